@@ -134,7 +134,6 @@ fn fill(
     store.publish(publication)?;
     if !header.is_seed() {
         siding_net::note_restored(&store)?;
-        Database::note_restored(&store)?;
     }
     store.close();
     Ok(())

@@ -14,6 +14,7 @@
 //! INVITES   invite           BOOKING              Booking       the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
+//!                            CONTESTED            -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
 //! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
 //! ```
@@ -33,6 +34,8 @@ pub(crate) const BOOKING: ColumnId = ColumnId(16);
 pub(crate) const REVOKED: ColumnId = ColumnId(17);
 /// Present once the slot that the invite wished for is its own.
 pub(crate) const CONFIRMED: ColumnId = ColumnId(18);
+/// Present once another node is known to have the same slot. Neither may use it from then on.
+pub(crate) const CONTESTED: ColumnId = ColumnId(19);
 
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
 pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
@@ -41,8 +44,6 @@ pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Booking {
     pub slot: Slot,
-    /// Whether the node will issue invites, from the slots that follow its own.
-    pub issues: bool,
     pub expires_at: u64,
 }
 

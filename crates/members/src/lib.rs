@@ -11,11 +11,13 @@
 //! [`Roster`] reads the membership, [`Membership`] changes it, and [`Review`] checks the changes that peers send.
 
 mod admission;
+mod bookings;
 mod certificate;
 mod error;
 mod invite;
 mod lapse;
 mod layout;
+mod lineage;
 mod membership;
 mod namesakes;
 mod review;
@@ -29,8 +31,9 @@ pub use admission::{Admitted, Credential, Refusal};
 pub use certificate::Witness;
 pub use error::{Error, Result};
 pub use invite::Invite;
+pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
 pub use review::Review;
 pub use roster::{Member, Release, Roster};
-pub use slots::{SLOTS, TERRITORY};
+pub use slots::{ROOMY_SLOTS, SLOTS, TERRITORY};
 pub use terms::{Rights, Scopes, Terms};

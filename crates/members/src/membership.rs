@@ -13,12 +13,13 @@ use serde::Serialize;
 use siding_store::{ColumnId, Holdings, Location, Need, NodeId, RowKey, Store};
 
 use crate::admission::Enrolment;
-use crate::certificate::{Certificate, Claim, Offer, Rescoping, Witness, encode, fleet_of};
-use crate::layout::{self, Booking, Kind, decode, invite_row, node_row, release_row};
+use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
+use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::NAMESAKES_MAX;
-use crate::slots::{Slot, Slots, Use};
+use crate::slots::Slot;
 use crate::{
-    Admitted, Credential, Error, Invite, Member, Refusal, Result, Rights, Roster, Scopes, Terms,
+    Admitted, Credential, Error, Invite, Lineage, Member, Refusal, Result, Rights, Roster, Scopes,
+    Terms,
 };
 
 /// A file in the node's folder.
@@ -51,8 +52,8 @@ pub struct Membership {
     /// Held from reading the roster to committing, so that no slot or invite is given out twice.
     turn: Mutex<()>,
     namesake_search: Mutex<Option<NamesakeSearch>>,
-    /// How many invites there were when wishes for slots were last looked at.
-    invites_seen: AtomicU64,
+    /// How many invites and nodes there were when the slots were last reviewed.
+    records_seen: AtomicU64,
 }
 
 impl Membership {
@@ -61,7 +62,7 @@ impl Membership {
             store,
             turn: Mutex::default(),
             namesake_search: Mutex::default(),
-            invites_seen: AtomicU64::new(0),
+            records_seen: AtomicU64::new(0),
         }
     }
 
@@ -76,7 +77,7 @@ impl Membership {
         let offer = Offer {
             fleet,
             issuer: node,
-            slot: Slot::Given(0),
+            slot: Slot::FOUNDER,
             scopes,
             rights,
             issued_at: now,
@@ -228,12 +229,13 @@ impl Membership {
         let issued_at = self.now();
         let expires_at = issued_at.saturating_add(terms.lifetime.as_secs_f64().ceil() as u64);
         let issues = terms.rights.with(&terms.scopes).members;
-        let (mut slots, mut change, mut invites) =
-            (self.slots(&roster)?.0, Change::default(), Vec::new());
+        let lineage = Lineage::of(&self.store)?;
+        let mut slots = roster.bookings(issued_at)?.slots;
+        let (mut change, mut invites) = (Change::default(), Vec::new());
         for _ in 0..count {
             let (fleet, slot, scopes) = (
                 self.store.fleet(),
-                slots.take(own.slot, issues),
+                slots.take(own.slot, &lineage, issues),
                 terms.scopes.clone(),
             );
             let offer = Offer {
@@ -249,11 +251,7 @@ impl Membership {
             change.state(
                 invite_row(id),
                 layout::BOOKING,
-                &Booking {
-                    slot,
-                    issues,
-                    expires_at,
-                },
+                &Booking { slot, expires_at },
             );
             invites.push(invite);
         }
@@ -261,11 +259,13 @@ impl Membership {
         Ok(invites)
     }
 
-    /// Grants the wishes for slots in this node's territory. It costs nothing unless there are new invites.
-    /// A folder that is still catching up must not call it, since it may not know what it has granted.
-    pub fn confirm_slots(&self) -> Result<()> {
-        let invites = self.store.snapshot().row_count(layout::INVITES);
-        if self.invites_seen.load(Ordering::Relaxed) == invites {
+    /// Grants the wishes for slots in this node's territory, and takes away any slot that two nodes
+    /// have. It costs nothing unless there are new invites or nodes. A folder that is still catching
+    /// up must not call it, since it may not know what it has granted.
+    pub fn review_slots(&self) -> Result<()> {
+        let snapshot = self.store.snapshot();
+        let records = snapshot.row_count(layout::INVITES) + snapshot.row_count(layout::NODES);
+        if self.records_seen.load(Ordering::Relaxed) == records {
             return Ok(());
         }
         let (_turn, roster) = (self.turn.lock(), self.roster());
@@ -273,16 +273,19 @@ impl Membership {
             .local()?
             .filter(|own| own.rights.members && own.shut_out.is_none())
         {
-            let ((mut slots, wishes), mut change) = (self.slots(&roster)?, Change::default());
-            for (row, _) in wishes
-                .into_iter()
-                .filter(|(_, slot)| slots.confirm(own.slot, *slot))
-            {
-                change.state(row, layout::CONFIRMED, &());
+            let mut bookings = roster.bookings(self.now())?;
+            let mut change = Change::default();
+            for row in bookings.newly_contested() {
+                change.state(row, layout::CONTESTED, &());
+            }
+            for (row, slot) in bookings.wishes {
+                if bookings.slots.confirm(own.slot, slot) {
+                    change.state(row, layout::CONFIRMED, &());
+                }
             }
             self.commit(change)?;
         }
-        self.invites_seen.store(invites, Ordering::Relaxed);
+        self.records_seen.store(records, Ordering::Relaxed);
         Ok(())
     }
 
@@ -460,36 +463,6 @@ impl Membership {
         Ok(())
     }
 
-    /// With the open wishes, each by the row of its invite.
-    fn slots(&self, roster: &Roster) -> Result<(Slots, Vec<(RowKey, u16)>)> {
-        let (mut slots, mut wishes, now) = (Slots::new(), Vec::new(), self.now());
-        for row in roster.snapshot.rows(layout::INVITES).documents() {
-            let (key, document) = row?;
-            let Some(booking) = document.value(layout::BOOKING).and_then(decode::<Booking>) else {
-                continue;
-            };
-            let has = |column| document.cell(column).is_some();
-            match booking.slot {
-                Slot::Given(slot) | Slot::Wished(slot)
-                    if booking.expires_at < now
-                        && Kind::Claim.read::<Claim>(&document).next().is_none() =>
-                {
-                    slots.note(slot, Use::Lapsed);
-                }
-                Slot::Given(slot) if booking.issues && !has(layout::REVOKED) => {
-                    slots.note(slot, Use::Issuer)
-                }
-                Slot::Wished(slot) if !has(layout::CONFIRMED) => {
-                    slots.note(slot, Use::Wished);
-                    wishes.push((key, slot));
-                }
-                Slot::Given(slot) | Slot::Wished(slot) => slots.note(slot, Use::Taken),
-                Slot::None => {}
-            }
-        }
-        Ok((slots, wishes))
-    }
-
     fn now(&self) -> u64 {
         (self.store.options().clock)() / 1_000_000
     }
@@ -540,5 +513,13 @@ impl Change {
             Kind::Claim.column(&claim.node),
             claim,
         );
+        // The invite's own booking is lost if its issuer was restored before it told anybody.
+        let Offer {
+            slot, expires_at, ..
+        } = *certificate.offer();
+        if kind == Kind::Vouched {
+            let booking = Booking { slot, expires_at };
+            self.state(invite_row(claim.invite), layout::BOOKING, &booking);
+        }
     }
 }

@@ -4,13 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{ColumnId, Document, Holdings, Need, NodeId, RowKey, Snapshot, WriterId};
+use siding_store::{ColumnId, Document, Holdings, Need, NodeId, RowKey, Snapshot};
 
 use crate::admission::Enrolment;
+use crate::bookings::usable_slot;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
 use crate::lapse::seconds;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
-use crate::slots::{SLOTS, Slot};
+use crate::slots::Slot;
 use crate::{Refusal, Result, Rights, Scopes};
 
 /// Bounds the look-ups that a stolen tablet can cause by what it states about itself.
@@ -100,21 +101,21 @@ impl Roster {
             .collect()
     }
 
-    /// Whether the fleet is known to have had more than `count` nodes.
-    pub fn is_larger_than(&self, count: usize) -> bool {
-        self.snapshot.row_count(layout::NODES) > count as u64
+    /// Whether the membership has changed after the snapshot with this sequence number.
+    pub fn has_changed_since(&self, sequence: u64) -> bool {
+        let is_membership = |table| table == layout::NODES || table == layout::INVITES;
+        self.snapshot.sequence() > sequence
+            && self.snapshot.merged_since(sequence).any(is_membership)
     }
 
-    /// Whether one of these writers made the fleet's first invite, or there has been none.
-    pub fn was_first_invite_by(&self, writers: &[WriterId]) -> Result<bool> {
-        let mut first = None;
-        for row in self.snapshot.rows(layout::INVITES).documents() {
-            first = first
-                .into_iter()
-                .chain(row?.1.cell(layout::BOOKING).map(|cell| cell.version))
-                .min();
-        }
-        Ok(first.is_none_or(|version| writers.contains(&version.author)))
+    /// How many nodes the fleet is known to have had.
+    pub fn size(&self) -> u64 {
+        self.snapshot.row_count(layout::NODES)
+    }
+
+    /// Whether the fleet is known to have had more than `count` nodes.
+    pub fn is_larger_than(&self, count: usize) -> bool {
+        self.size() > count as u64
     }
 
     /// All that `siding.release` has given up, in an order that is the same on all nodes.
@@ -204,22 +205,15 @@ impl Roster {
             .latest_change(certificate.claim.invite)
             .map_or(&offer.scopes, |change| &change.scopes);
         let invite = certificate.claim.invite;
-        let beyond_slots =
-            u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")) | 1 << 63;
-        let (slot, seat) = match offer.slot {
-            Slot::Given(slot) => (Some(slot), slot.into()),
-            Slot::Wished(slot) => (
-                self.document(invite_row(invite))?
-                    .cell(layout::CONFIRMED)
-                    .map(|_| slot),
-                beyond_slots,
-            ),
-            Slot::None => (None, beyond_slots),
+        let seat = match offer.slot {
+            Slot::FOUNDER => 0,
+            _ => u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")).max(1),
         };
+        let booking = self.document(invite_row(invite))?;
         Ok(Some(Member {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
-            slot: slot.filter(|slot| *slot < SLOTS),
+            slot: usable_slot(offer.slot, &booking),
             seat,
             inviter: offer.issuer,
             invited_at: offer.issued_at,

@@ -1,36 +1,74 @@
 //! Gives each node a small number of its own, without asking other nodes.
 //!
-//! A slot is what lets 32-bit sequences count on thousands of nodes without colliding. It is chosen when the invite
-//! is made. A node that issues invites owns the *territory* from its own slot up to the next issuer's, and hands out
-//! only those slots, so issuers that cannot reach each other never choose the same one. A new issuer's territory is cut
-//! from the top of its inviter's.
+//! A slot gives its node a share of every sequence, those that are yet to be made included. It is
+//! chosen when the invite is made. A node that issues invites owns a *territory* of slots, which is
+//! cut from its inviter's and starts with its own slot. It hands out only those, so issuers that
+//! cannot reach each other never choose the same one.
 //!
 //! ```text
-//! | 0 founder, its tablets ->      free      | depot 2, its tablets -> | depot 1, its tablets -> | 4096
+//! | 0 founder, its tablets ->    free    | depot 2, its tablets -> | depot 1, its tablets -> | 4096
 //! ```
 //!
-//! An issuer whose territory is full can only *wish* for a slot in another's, which counts once that one confirms it. So
-//! every slot has one node that decides about it, and no two nodes ever share one. To make clashes rare, each issuer
-//! starts its wishes at a place of its own in the room that the founder has not used: the first depot half way up, the
-//! next two at the quarters, and so on.
+//! An issuer whose territory is full can only *wish* for a slot in another's, which counts once
+//! that one confirms it. To make clashes rare, each issuer starts its wishes at a place of its own
+//! in the founder's territory: the first depot half way up, the next two at the quarters, and so on.
 //!
-//! A node can do without a slot, while it waits or for good. It is then lent its values by other nodes.
+//! A restored issuer does not know which slots it gave after its backup was made. So it starts far
+//! from where its original did (see `lineage.rs`). If two nodes get one slot all the same, the first
+//! issuer to hear of both takes it from both.
+//!
+//! A node can do without a slot, while it waits or for good. It then borrows its values.
 
-use rand::seq::IteratorRandom;
+use std::ops::Range;
+
+use rand::seq::{IndexedRandom, IteratorRandom};
 use serde::{Deserialize, Serialize};
+
+use crate::Lineage;
 
 /// Slots are below this. The founder has slot 0.
 pub const SLOTS: u16 = 4096;
 
-/// Room for a depot and its 75 tablets, forty times over.
-pub const TERRITORY: usize = 96;
+/// Room for a depot and its 75 tablets, forty times over. The founder's depots have the slots that
+/// are a multiple of this below [`SLOTS`].
+pub const TERRITORY: u16 = 96;
+
+/// The slots below this have larger shares, since a small fleet has values to spare.
+pub const ROOMY_SLOTS: u16 = 22;
+
+/// A slot is drawn from this part of the free ones, so that an issuer that was restored unawares is
+/// unlikely to repeat itself.
+const DRAWN_FROM: usize = 8;
+/// With more, the founder would stray among the slots that other issuers wish for.
+const CANDIDATES_MAX: usize = 64;
 
 /// What an invite offers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Slot {
     Given(u16),
+    /// The slot `first`, and the right to hand out the others up to `end`.
+    Territory {
+        first: u16,
+        end: u16,
+    },
     Wished(u16),
     None,
+}
+
+impl Slot {
+    pub const FOUNDER: Self = Self::Territory {
+        first: 0,
+        end: SLOTS,
+    };
+
+    pub fn number(self) -> Option<u16> {
+        match self {
+            Self::Given(slot) | Self::Wished(slot) | Self::Territory { first: slot, .. } => {
+                Some(slot).filter(|slot| *slot < SLOTS)
+            }
+            Self::None => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,96 +79,158 @@ pub(crate) enum Use {
     Wished,
     /// For good: the next node would repeat the values of a revoked one.
     Taken,
-    Issuer,
 }
 
 /// The slots as far as this node knows.
 #[derive(Clone)]
-pub(crate) struct Slots(Vec<Use>);
+pub(crate) struct Slots {
+    uses: Vec<Use>,
+    /// The narrowest territory that each slot is in. Its owner decides about the slot.
+    territories: Vec<Range<u16>>,
+}
 
 impl Slots {
     pub fn new() -> Self {
-        let mut slots = Self(vec![Use::Free; SLOTS.into()]);
-        slots.note(0, Use::Issuer);
+        let mut slots = Self {
+            uses: vec![Use::Free; SLOTS.into()],
+            territories: vec![0..SLOTS; SLOTS.into()],
+        };
+        slots.note(0, Use::Taken);
         slots
     }
 
     pub fn note(&mut self, slot: u16, state: Use) {
-        if let Some(known) = self.0.get_mut(usize::from(slot)) {
+        if let Some(known) = self.uses.get_mut(usize::from(slot)) {
             *known = state.max(*known);
         }
     }
 
-    /// Empty for a node that was not invited as an issuer.
-    fn territory(&self, own: Option<u16>) -> impl Iterator<Item = usize> {
-        let own = own
-            .map(usize::from)
-            .filter(|own| self.0.get(*own) == Some(&Use::Issuer));
-        own.into_iter()
-            .flat_map(|own| (own + 1..self.0.len()).take_while(|slot| self.0[*slot] != Use::Issuer))
+    pub fn note_territory(&mut self, territory: Range<u16>) {
+        self.note(territory.start, Use::Taken);
+        for slot in territory.start..territory.end.min(SLOTS) {
+            let known = &mut self.territories[usize::from(slot)];
+            if territory.len() < known.len() {
+                *known = territory.clone();
+            }
+        }
+    }
+
+    /// Whether some node has the slot, or may have been given it by another issuer than the founder.
+    pub fn may_be_in_use(&self, slot: u16) -> bool {
+        self.use_of(slot) != Use::Free || self.owner_of(slot) != 0
+    }
+
+    fn use_of(&self, slot: u16) -> Use {
+        self.uses[usize::from(slot)]
+    }
+
+    fn owner_of(&self, slot: u16) -> u16 {
+        self.territories[usize::from(slot)].start
+    }
+
+    fn is_free_for(&self, slot: u16, own: Option<u16>) -> bool {
+        self.use_of(slot) == Use::Free && Some(self.owner_of(slot)) == own
     }
 
     /// Chooses a slot on behalf of the node in slot `own`, for a node that `issues` invites or not.
-    pub fn take(&mut self, own: Option<u16>, issues: bool) -> Slot {
-        let free: Vec<usize> = self
-            .territory(own)
-            .filter(|slot| self.0[*slot] == Use::Free)
-            .collect();
+    pub fn take(&mut self, own: Option<u16>, lineage: &Lineage, issues: bool) -> Slot {
+        let mut free = Vec::from_iter((0..SLOTS).filter(|slot| self.is_free_for(*slot, own)));
         if free.is_empty() {
-            let spare = own
-                .and_then(|own| self.borrow(own))
-                .or_else(|| self.least_used())
-                .map(|slot| slot as u16);
-            return spare
-                .inspect(|slot| self.note(*slot, Use::Wished))
-                .map_or(Slot::None, Slot::Wished);
+            return self.wish(own);
         }
-        let slot = free[if issues {
-            free.len() - free.len().div_ceil(2).min(TERRITORY)
-        } else {
-            0
-        }] as u16;
-        self.note(slot, if issues { Use::Issuer } else { Use::Taken });
+        start_at_offset(&mut free, lineage);
+        if issues {
+            let territory = self.whole_territory(own, lineage);
+            let territory = territory.unwrap_or_else(|| last_third(&free));
+            self.note_territory(territory.clone());
+            return Slot::Territory {
+                first: territory.start,
+                end: territory.end,
+            };
+        }
+        let roomy = free.iter().take_while(|slot| **slot < ROOMY_SLOTS).count();
+        let candidates = match roomy {
+            0 => free.len().div_ceil(DRAWN_FROM).min(CANDIDATES_MAX),
+            _ => roomy,
+        };
+        let chosen = free[..candidates].choose(&mut rand::rng());
+        let slot = *chosen.expect("there is at least one candidate");
+        self.note(slot, Use::Taken);
         Slot::Given(slot)
+    }
+
+    /// The last of the issuer's territories of the full size in which every slot is free.
+    fn whole_territory(&self, own: Option<u16>, lineage: &Lineage) -> Option<Range<u16>> {
+        let mut free = Vec::new();
+        for first in (SLOTS % TERRITORY..SLOTS).step_by(TERRITORY.into()) {
+            if (first..first + TERRITORY).all(|slot| self.is_free_for(slot, own)) {
+                free.push(first..first + TERRITORY);
+            }
+        }
+        start_at_offset(&mut free, lineage);
+        free.pop()
+    }
+
+    fn wish(&mut self, own: Option<u16>) -> Slot {
+        let spare = own.and_then(|own| self.spare_slot_of_founder(own));
+        match spare.or_else(|| self.least_used()) {
+            Some(slot) => {
+                self.note(slot, Use::Wished);
+                Slot::Wished(slot)
+            }
+            None => Slot::None,
+        }
     }
 
     /// Grants a wish if that is up to the node in slot `own`, and nobody has the slot.
     pub fn confirm(&mut self, own: Option<u16>, wished: u16) -> bool {
-        let is_granted = self
-            .territory(own)
-            .any(|slot| slot == usize::from(wished) && self.0[slot] == Use::Wished);
+        let is_granted = wished < SLOTS
+            && Some(self.owner_of(wished)) == own
+            && self.use_of(wished) == Use::Wished;
         if is_granted {
             self.note(wished, Use::Taken);
         }
         is_granted
     }
 
-    /// A free slot that is outside every issuer's first [`TERRITORY`].
-    fn borrow(&self, own: u16) -> Option<usize> {
-        let (count, rank) = (
-            self.0.len(),
-            self.0.len().saturating_sub(own.into()) / TERRITORY,
-        );
-        let room = self
-            .0
-            .iter()
-            .skip(TERRITORY)
-            .take_while(|slot| **slot != Use::Issuer)
-            .count();
-        let start = TERRITORY + usize::from((rank as u16).reverse_bits()) * room / (1 << u16::BITS);
-        let is_spare = |slot: &usize| {
-            self.0[*slot] == Use::Free
-                && !self.0[slot.saturating_sub(TERRITORY - 1)..*slot].contains(&Use::Issuer)
-        };
-        (start..count).chain(TERRITORY..start).find(is_spare)
+    fn spare_slot_of_founder(&self, own: u16) -> Option<u16> {
+        let founders = Vec::from_iter((TERRITORY..SLOTS).filter(|slot| self.owner_of(*slot) == 0));
+        let rank = (SLOTS - own) / TERRITORY;
+        let start = usize::from(rank.reverse_bits()) * founders.len() / (1 << u16::BITS);
+        let (before, after) = founders.split_at(start);
+        let mut in_turn = after.iter().chain(before).copied();
+        in_turn.find(|slot| self.use_of(*slot) == Use::Free)
     }
 
-    fn least_used(&self) -> Option<usize> {
-        let least = self.0.iter().min().filter(|least| **least <= Use::Lapsed)?;
-        (0..self.0.len())
-            .filter(|slot| self.0[*slot] == *least)
+    fn least_used(&self) -> Option<u16> {
+        let least = *self.uses.iter().min()?;
+        if least > Use::Lapsed {
+            return None;
+        }
+        (0..SLOTS)
+            .filter(|slot| self.use_of(*slot) == least)
             .choose(&mut rand::rng())
     }
+}
+
+/// Turns an ascending list into the order in which this directory uses it.
+fn start_at_offset<T>(list: &mut [T], lineage: &Lineage) {
+    let offset = (lineage.offset * list.len() as f64) as usize;
+    list.rotate_left(offset.min(list.len()));
+}
+
+/// As much of the last third of `free` as has no gap.
+fn last_third(free: &[u16]) -> Range<u16> {
+    let most = free.len().div_ceil(3).min(TERRITORY.into());
+    let end = free[free.len() - 1] + 1;
+    let mut first = end;
+    for slot in free.iter().rev().take(most) {
+        if slot + 1 != first {
+            break;
+        }
+        first = *slot;
+    }
+    first..end
 }
 
 #[cfg(test)]
@@ -139,30 +239,29 @@ mod tests {
 
     use super::*;
 
-    /// The founder invites `depots`, and then all of them invite `tablets` each while apart. Gives the slots that
-    /// count once they have met.
+    fn take(slots: &mut Slots, own: u16, issues: bool) -> Slot {
+        slots.take(Some(own), &Lineage::first(), issues)
+    }
+
+    /// The founder invites `depots`, and then all of them invite `tablets` each while apart. Gives
+    /// the slots that count once they have met.
     fn enrol_apart(depots: usize, tablets: usize) -> Vec<u16> {
         let mut met = Slots::new();
-        let given = |slot| {
-            if let Slot::Given(slot) = slot {
-                slot
-            } else {
+        let mut issuers = vec![0];
+        for _ in 0..depots {
+            let Slot::Territory { first, .. } = take(&mut met, 0, true) else {
                 panic!("a depot has no territory")
-            }
-        };
-        let issuers = Vec::from_iter(
-            (0..depots)
-                .map(|_| given(met.take(Some(0), true)))
-                .chain([0]),
-        );
+            };
+            issuers.push(first);
+        }
         let (before, mut counted, mut wishes) = (met.clone(), issuers.clone(), Vec::new());
         for issuer in &issuers {
             let mut cut_off = before.clone();
             for _ in 0..tablets {
-                match cut_off.take(Some(*issuer), false) {
+                match take(&mut cut_off, *issuer, false) {
                     Slot::Given(slot) => counted.push(slot),
                     Slot::Wished(slot) => wishes.push(slot),
-                    Slot::None => {}
+                    Slot::Territory { .. } | Slot::None => {}
                 }
             }
         }
@@ -203,23 +302,56 @@ mod tests {
 
     #[test]
     fn only_an_issuer_has_a_territory_and_its_own_invitees_get_a_part() {
-        let mut founder = Slots::new();
-        assert_eq!(
-            [founder.take(Some(0), true), founder.take(Some(0), false)],
-            [Slot::Given(4000), Slot::Given(1)]
-        );
-        assert_eq!(founder.clone().take(Some(4000), true), Slot::Given(4048));
-        assert!(matches!(founder.take(Some(1), false), Slot::Wished(_)));
+        let mut slots = Slots::new();
+        let territory = |first| Slot::Territory { first, end: SLOTS };
+        assert_eq!(take(&mut slots, 0, true), territory(4000));
+        assert_eq!(take(&mut slots, 4000, true), territory(4064));
+        let Slot::Given(tablet @ 1..ROOMY_SLOTS) = take(&mut slots, 0, false) else {
+            panic!("the first tablet's slot is not roomy")
+        };
+        assert!(matches!(take(&mut slots, tablet, false), Slot::Wished(_)));
     }
 
     #[test]
     fn a_lapsed_slot_is_the_last_to_be_used() {
         let mut slots = Slots::new();
         slots.note(7, Use::Lapsed);
-        assert!((2..SLOTS).all(|_| matches!(slots.take(Some(0), false), Slot::Given(_))));
-        assert_eq!(
-            [slots.take(Some(0), false), slots.take(Some(0), false)],
-            [Slot::Wished(7), Slot::None]
-        );
+        assert!((2..SLOTS).all(|_| matches!(take(&mut slots, 0, false), Slot::Given(_))));
+        assert_eq!(take(&mut slots, 0, false), Slot::Wished(7));
+        assert_eq!(take(&mut slots, 0, false), Slot::None);
+    }
+
+    /// Every slot that an issuer parts with when it invites these many tablets and depots.
+    fn hand_out(
+        mut slots: Slots,
+        own: u16,
+        lineage: &Lineage,
+        (tablets, depots): (usize, usize),
+    ) -> BTreeSet<u16> {
+        let mut all = BTreeSet::new();
+        for number in 0..tablets + depots {
+            match slots.take(Some(own), lineage, number >= tablets) {
+                Slot::Given(slot) => _ = all.insert(slot),
+                Slot::Territory { first, end } => all.extend(first..end),
+                other => panic!("{other:?} although there is room"),
+            }
+        }
+        all
+    }
+
+    #[test]
+    fn a_restored_issuer_gives_none_of_the_slots_that_it_gave_after_its_backup() {
+        let mut backup = Slots::new();
+        take(&mut backup, 0, true);
+        for (own, invites) in [(0, (200, 3)), (4000, (12, 0))] {
+            let mut original = Lineage::first();
+            for _ in 0..100 {
+                let copy = original.copied();
+                let lost = hand_out(backup.clone(), own, &original, invites);
+                let again = hand_out(backup.clone(), own, &copy, invites);
+                assert!(lost.is_disjoint(&again));
+                original = copy;
+            }
+        }
     }
 }

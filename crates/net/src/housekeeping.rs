@@ -155,7 +155,7 @@ impl Node {
         self.review_catch_up()?;
         self.choose_partners(&connections);
         if self.catch_up.waiting().is_none() {
-            self.membership.confirm_slots()?;
+            self.membership.review_slots()?;
         }
         self.review_dismissal()?;
         self.review_names(&connections)?;

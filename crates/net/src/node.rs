@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_members::{Invite, Member, Membership};
+use siding_members::{Invite, Lineage, Member, Membership};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use siding_sync::strict::Clerk;
@@ -85,6 +85,11 @@ impl Node {
         let membership = Membership::new(store.clone());
         enrol(&membership, &store, &config)?;
         let standing = Standing::load(&store)?;
+        match Lineage::of(&store) {
+            // Nothing that depends on it can be handed out until it has been recorded.
+            Err(siding_members::Error::Store(error)) if error.is_bad_disk() => {}
+            recorded => _ = recorded?,
+        }
         let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
         let mut peers = Peers::new(store.node(), sightings::load(&store));
         for address in &config.peers {

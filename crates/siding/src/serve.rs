@@ -129,8 +129,9 @@ fn start(
     settings: &Settings,
 ) -> Result<(Arc<Database>, Arc<Network>, Arc<Engine>)> {
     let database = Database::new(store.clone())?;
-    database
-        .look_for_copying(network_config.listen.is_some() || !network_config.peers.is_empty())?;
+    if network_config.listen.is_some() || !network_config.peers.is_empty() {
+        database.expect_peers();
+    }
     let network = Arc::new(Network::start(store.clone(), network_config)?);
     let shares = Shares::new(
         megabytes(settings.cache_mb),

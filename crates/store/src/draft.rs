@@ -189,6 +189,11 @@ impl Draft {
         self.add(key, change)
     }
 
+    /// The scopes that have been written in so far.
+    pub fn scopes(&self) -> &BTreeSet<ScopeId> {
+        &self.scopes
+    }
+
     pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
         self.local
             .set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));

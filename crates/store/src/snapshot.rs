@@ -4,7 +4,7 @@
 //! It carries the schema and the row counts that belong to its data. All that it shows is already on disk.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use rocksdb::{DBRawIterator, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions};
@@ -138,6 +138,12 @@ impl Snapshot {
     /// The visible rows of `table`, in the order of their ids.
     pub fn rows(&self, table: TableId) -> Rows {
         Rows(self.scan_prefix(&keys::table(keys::DOCUMENT, table), 0))
+    }
+
+    /// The visible rows of `table` with these ids, in order.
+    pub fn rows_in(&self, table: TableId, ids: RangeInclusive<RowId>) -> Rows {
+        let key = |row: &RowId| keys::row(keys::DOCUMENT, RowKey::new(table, *row));
+        Rows(self.scan_between(&key(ids.start()), &key(ids.end())))
     }
 
     /// The rows of `table` that were deleted or have moved to a scope that is not held.

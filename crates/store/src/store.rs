@@ -241,6 +241,7 @@ pub struct Store {
     row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
     sequel: OnceLock<Sequel>,
+    own_merges: AtomicU64,
     pub(crate) salvage_turn: Mutex<()>,
 }
 
@@ -302,6 +303,7 @@ impl Store {
             row_ids: Mutex::new(RowIds::new(epoch, random.random())),
             gate,
             sequel: OnceLock::new(),
+            own_merges: AtomicU64::new(0),
             salvage_turn,
         })
     }
@@ -557,12 +559,35 @@ impl Store {
     /// It takes no row lock, and a small publication does not wait for a large one.
     pub fn publish(&self, publication: Publication) -> Result<()> {
         let (began, first_note) = (Instant::now(), self.next_note_number());
+        let returns_own_writes = self.returns_own_writes(&publication)?;
         self.merge(publication)?;
+        if returns_own_writes {
+            self.own_merges.fetch_add(1, Ordering::AcqRel);
+        }
         self.sequel
             .get()
             .into_iter()
             .for_each(|sequel| sequel(began, first_note));
         Ok(())
+    }
+
+    /// How many merges of this run have brought writes of this very node that it lacked. Any at all
+    /// show that the data directory was restored, or has a clone.
+    pub fn own_merges(&self) -> u64 {
+        self.own_merges.load(Ordering::Acquire)
+    }
+
+    fn returns_own_writes(&self, publication: &Publication) -> Result<bool> {
+        let snapshot = self.snapshot();
+        for ((scope, writer), head) in &publication.heads {
+            if head.origin.node == self.node() {
+                let known = snapshot.head(*scope, *writer)?;
+                if known.is_none_or(|known| known.position < head.position) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn merge(&self, publication: Publication) -> Result<()> {

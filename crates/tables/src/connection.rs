@@ -13,7 +13,7 @@ use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::interrupt::Interrupt;
 use crate::locks::{AdvisoryKey, Mode, Owner, Subject};
-use crate::sequences::Counter;
+use crate::sequences::Position;
 use crate::transaction::{Isolation, Transaction};
 use crate::writes::{TableWrites, Tick, Writes};
 
@@ -40,7 +40,7 @@ pub(crate) struct State {
     temporary_objects: BTreeMap<Oid, Cells>,
     /// The catalog with the temporary objects, and the version of the one that it was made from.
     catalog: Option<(u64, Arc<Catalog>)>,
-    pub temporary_sequences: HashMap<Oid, Counter>,
+    pub temporary_sequences: HashMap<Oid, Position>,
     /// How often the session holds each advisory lock, shared or not.
     pub advisory: HashMap<(AdvisoryKey, bool), u64>,
     pub current_values: HashMap<Oid, i64>,

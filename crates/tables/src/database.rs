@@ -15,7 +15,7 @@ use crate::errors::from_members;
 use crate::interpreter::Interpreter;
 use crate::locks::Locks;
 use crate::sample::Samples;
-use crate::sequences::{self, Sequences};
+use crate::sequences::Sequences;
 use crate::serializable::History;
 use crate::touches::Touches;
 
@@ -46,11 +46,6 @@ impl Database {
         StoredSchema::catalog_of(&**snapshot.schema())
     }
 
-    /// For a store that was restored from a backup of a running node, before it is used.
-    pub fn note_restored(store: &Store) -> Result<()> {
-        sequences::note_restored(store)
-    }
-
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
         let sequences = Arc::new(Sequences::new(&store));
         Ok(Arc::new(Self {
@@ -68,10 +63,11 @@ impl Database {
         }))
     }
 
-    /// To be called at a start, before any sequence is used. If the folder of a lone node turns out to be a copy and the
-    /// node `expects_peers`, its 64-bit sequences leap, since the original may have gone on counting.
-    pub fn look_for_copying(&self, expects_peers: bool) -> Result<()> {
-        self.sequences.look_for_copying(&self.store, expects_peers)
+    /// To be called at the start of a node that is set up for peers, before any sequence is used. If
+    /// it is alone and its folder is a copy, its 64-bit sequences then leap, since the original may
+    /// have had peers and gone on counting.
+    pub fn expect_peers(&self) {
+        self.sequences.expect_peers();
     }
 
     pub fn store(&self) -> &Arc<Store> {

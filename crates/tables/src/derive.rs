@@ -28,7 +28,7 @@ use crate::layout::{LazyRow, RowBuffers, signature};
 use crate::refreshes;
 use crate::sample;
 use crate::scopes;
-use crate::sequences::loans;
+use crate::sequences;
 
 /// The catalog as the store holds it.
 pub(crate) struct StoredSchema {
@@ -289,7 +289,7 @@ impl StoredSchema {
         out: &mut Derived,
     ) {
         if key.table < TableId::FIRST_USER {
-            if out.wants_notes() && loans::has_open_plea(key, new) {
+            if out.wants_notes() && sequences::has_open_request(key, new) {
                 out.note(Note::Unsettled(key).encode(&mut Vec::new()));
                 *self.last_unsettled.lock() = Some(Instant::now());
             }

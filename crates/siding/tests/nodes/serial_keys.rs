@@ -1,9 +1,11 @@
-//! Serial keys after a dump is restored, when a node has used up its share or has none, and after damage.
+//! Serial keys after a dump or a depot is restored, after `setval`, when a node has used up its share
+//! or has none, and after damage.
 
 use std::process::Command;
 
-use siding_fleet::{Node, Postgres};
+use siding_fleet::{Fleet, Link, Node, Postgres};
 
+use crate::copied_folders::copy;
 use crate::support::*;
 
 const INSERT: &str = "INSERT INTO t (n) SELECT generate_series(1, 300)";
@@ -246,4 +248,333 @@ fn a_node_whose_latest_count_was_in_a_lost_file_repeats_no_key() {
     tablet.restart().unwrap();
     tablet.run(INSERT);
     tablet.expect("SELECT count(*), count(DISTINCT a) FROM t", &["900|900"]);
+}
+
+const SCOPED: &str =
+    "CREATE TABLE t (a serial PRIMARY KEY, b bigserial UNIQUE, c smallserial UNIQUE, n int);
+    SELECT siding.set_scope_column('t', 'n')";
+const NO_REPEATS: &str =
+    "SELECT count(*) - least(count(DISTINCT a), count(DISTINCT b), count(DISTINCT c)) FROM t";
+
+fn insert(node: &Node, region: u32, rows: u32) {
+    node.run(&format!(
+        "INSERT INTO t (n) SELECT {region} FROM generate_series(1, {rows})"
+    ));
+}
+
+/// Stops the node, has `act` done to its folder and to a place for a copy, and starts it again.
+fn while_stopped(node: &mut Node, act: impl FnOnce(&std::path::Path, &std::path::Path)) {
+    node.stop().unwrap();
+    act(node.data(), &node.data().with_extension("copy"));
+    node.restart().unwrap();
+}
+
+fn back_up(node: &mut Node) {
+    while_stopped(node, copy);
+}
+
+fn restore(node: &mut Node) {
+    while_stopped(node, |data, backup| copy(backup, data));
+}
+
+fn sync_all(tablets: &[&(Node, Link)]) {
+    for _ in 0..2 {
+        for (tablet, link) in tablets {
+            link.heal();
+            tablet.wait_for_sync().unwrap();
+        }
+    }
+}
+
+/// Enrols a tablet that writes some rows and stays offline.
+fn enrol_and_leave(fleet: &Fleet, name: &str, depot: &Node, region: u32) -> (Node, Link) {
+    let (tablet, link) = enrol(fleet, name, depot, &[&region.to_string()]);
+    tablet.wait_for_sync().unwrap();
+    link.cut();
+    insert(&tablet, region, 50);
+    (tablet, link)
+}
+
+#[test]
+fn a_restored_depot_enrols_a_tablet_before_it_hears_of_one_enrolled_since_the_backup() {
+    let fleet = fleet();
+    let mut depot = found(&fleet, SCOPED);
+    back_up(&mut depot);
+    let first = enrol_and_leave(&fleet, "first", &depot, 3);
+    restore(&mut depot);
+    let second = enrol_and_leave(&fleet, "second", &depot, 4);
+    sync_all(&[&first, &second]);
+    insert(&first.0, 3, 50);
+    insert(&second.0, 4, 50);
+    sync_all(&[&first, &second]);
+    depot.expect("SELECT count(*) FROM t", &["200"]);
+    depot.expect(NO_REPEATS, &["0"]);
+}
+
+#[test]
+fn two_tablets_that_were_given_one_slot_part_once_a_depot_has_heard_of_both() {
+    let fleet = fleet();
+    let mut depot = found(&fleet, SCOPED);
+    let invites = |depot: &Node, count| {
+        depot.rows(&format!(
+            "SELECT siding.create_invites({count}, ARRAY['3'])"
+        ))
+    };
+    // With one slot left, a restored depot has no other to choose.
+    invites(&depot, 4094);
+    back_up(&mut depot);
+    let lost = invites(&depot, 1).remove(0);
+    restore(&mut depot);
+    let again = invites(&depot, 1).remove(0);
+    let tablets = [("first", lost), ("second", again)].map(|(name, invite)| {
+        let link = link_to(&depot);
+        let tablet = fleet.node(name).join(invite).peer(link.address());
+        (tablet.start().unwrap(), link)
+    });
+    let next = "SELECT nextval('t_a_seq')";
+    // While they share the slot, they count in step.
+    wait_until(|| {
+        tablets[0]
+            .0
+            .number(next)
+            .abs_diff(tablets[1].0.number(next))
+            > 1000
+    });
+    sync_all(&[&tablets[0], &tablets[1]]);
+    for (tablet, link) in &tablets {
+        link.cut();
+        insert(tablet, 3, 100);
+    }
+    sync_all(&[&tablets[0], &tablets[1]]);
+    depot.expect("SELECT count(*) FROM t", &["200"]);
+    depot.expect(NO_REPEATS, &["0"]);
+}
+
+#[test]
+fn a_restored_depot_neither_uses_nor_lends_what_it_lent_to_a_tablet_that_is_away() {
+    let fleet = fleet();
+    let mut depot = found(&fleet, "CREATE TABLE t (id smallserial)");
+    let away = enrol(&fleet, "away", &depot, &["3"]);
+    let other = enrol(&fleet, "other", &depot, &["4"]);
+    let borrow = |tablet| (0..10).for_each(|_| insert_patiently(tablet, 100));
+    back_up(&mut depot);
+    other.1.cut();
+    borrow(&away.0);
+    away.1.cut();
+    restore(&mut depot);
+    insert_patiently(&depot, 1000);
+    other.1.heal();
+    borrow(&other.0);
+    sync_all(&[&away, &other]);
+    depot.expect("SELECT count(*), count(DISTINCT id) FROM t", &["3000|3000"]);
+}
+
+#[test]
+fn a_restored_tablet_that_has_worked_offline_repeats_nothing_once_it_has_caught_up() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE t (id smallserial, has_caught_up bool)",
+    );
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    back_up(&mut tablet);
+    (0..10).for_each(|_| insert_patiently(&tablet, 30));
+    tablet.wait_for_sync().unwrap();
+    link.cut();
+    restore(&mut tablet);
+    insert_patiently(&tablet, 1);
+    link.heal();
+    tablet.wait_for_sync().unwrap();
+    tablet.run("INSERT INTO t (has_caught_up) SELECT true FROM generate_series(1, 100)");
+    tablet.expect(
+        "SELECT count(*) FROM t AS later JOIN t USING (id) WHERE later.has_caught_up",
+        &["100"],
+    );
+}
+
+#[test]
+fn a_tablet_and_its_clone_that_are_both_connected_repeat_no_key() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t (id serial, n int)");
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    insert(&tablet, 3, 50);
+    back_up(&mut tablet);
+    let clone = fleet
+        .node("clone")
+        .data(tablet.data().with_extension("copy"));
+    let clone = clone.peer(link.address()).start().unwrap();
+    for _ in 0..10 {
+        [&tablet, &clone]
+            .iter()
+            .for_each(|node| insert(node, 3, 50));
+    }
+    depot.eventually("SELECT count(*) FROM t", &["1050"]);
+    depot.expect("SELECT count(DISTINCT id) FROM t", &["1050"]);
+}
+
+const SET_TO_MAX: &str =
+    "SELECT setval('t_a_seq', max(a)), setval('t_b_seq', max(b)), setval('t_c_seq', max(c)) FROM t";
+
+#[test]
+fn setval_to_the_greatest_key_that_a_node_sees_hands_out_no_other_nodes_keys() {
+    let fleet = fleet();
+    let founder = found(&fleet, SCOPED);
+    insert(&founder, 3, 10);
+    insert(&founder, 4, 10);
+    let tablet = enrol(&fleet, "tablet", &founder, &["3"]);
+    let depot = enrol(&fleet, "depot2", &founder, &[]);
+    for _ in 0..3 {
+        // The founder counts on meanwhile, and the others do not hear of it.
+        [&tablet.1, &depot.1].iter().for_each(|link| link.cut());
+        insert(&founder, 4, 10);
+        for node in [&tablet.0, &depot.0, &founder] {
+            node.run(SET_TO_MAX);
+            insert(node, 3, 10);
+        }
+        sync_all(&[&tablet, &depot]);
+    }
+    founder.expect("SELECT count(*) FROM t", &["140"]);
+    founder.expect(NO_REPEATS, &["0"]);
+}
+
+#[test]
+fn nodes_that_call_setval_with_each_others_keys_do_not_use_the_sequence_up() {
+    let fleet = fleet();
+    // Each of the 256 rounds has about 9,000 values.
+    let depot = found(
+        &fleet,
+        "CREATE SEQUENCE s MAXVALUE 2100000; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('s'))",
+    );
+    let [first, second] = ["first", "second"].map(|name| enrol(&fleet, name, &depot, &["3"]));
+    for _ in 0..3 {
+        for node in [&first.0, &second.0, &depot] {
+            // So many take a node to the last round.
+            (0..9).for_each(|_| insert_patiently(node, 1000));
+            sync_all(&[&first, &second]);
+            node.run("SELECT setval('s', max(id)) FROM t");
+        }
+    }
+    depot.expect("SELECT count(DISTINCT id) FROM t", &["81000"]);
+}
+
+#[test]
+fn a_tablet_has_a_week_of_values_straight_after_it_enrols_or_hears_of_a_sequence() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t (a serial PRIMARY KEY)");
+    // These take the slots that have larger shares.
+    depot.run("SELECT siding.create_invites(30, ARRAY['3'])");
+    let (tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    link.cut();
+    tablet.run("INSERT INTO t SELECT FROM generate_series(1, 150000)");
+    link.heal();
+    depot.run("CREATE TABLE later (a serial PRIMARY KEY)");
+    tablet.eventually("SELECT to_regclass('later')", &["later"]);
+    link.cut();
+    tablet.run("INSERT INTO later SELECT FROM generate_series(1, 150000)");
+}
+
+#[test]
+fn a_tablets_values_fit_every_column_that_stores_them_or_refers_to_them() {
+    let fleet = fleet();
+    let mut depot = found(
+        &fleet,
+        "CREATE SEQUENCE in_text; CREATE SEQUENCE in_trigger; CREATE SEQUENCE in_values; CREATE SEQUENCE short;
+         CREATE TABLE t (a int DEFAULT nextval('in_text'::text), b int, c int, d smallint DEFAULT nextval('short'::text));
+         CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.b := nextval('in_trigger'); RETURN NEW; END $$;
+         CREATE TRIGGER fill BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fill();
+         CREATE TABLE parents (id bigserial PRIMARY KEY);
+         CREATE TABLE children (id bigint PRIMARY KEY REFERENCES parents);
+         CREATE TABLE grandchildren (id int REFERENCES children);
+         CREATE TABLE sites (id bigserial PRIMARY KEY)",
+    );
+    let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    let add_site = "INSERT INTO sites DEFAULT VALUES";
+    depot.run(add_site);
+    depot.stop().unwrap();
+    depot.restart().unwrap();
+    [&depot, &tablet].iter().for_each(|node| node.run(add_site));
+
+    // The second time, the nodes come back to values that they have begun on.
+    for _ in 0..2 {
+        depot.run("CREATE TABLE visits (site int REFERENCES sites)");
+        tablet.wait_for_sync().unwrap();
+        for node in [&depot, &tablet] {
+            node.run(
+                "INSERT INTO t (c) VALUES (nextval('in_values'));
+                 INSERT INTO parents DEFAULT VALUES;
+                 INSERT INTO children VALUES (lastval());
+                 INSERT INTO grandchildren VALUES (lastval());
+                 INSERT INTO sites DEFAULT VALUES;
+                 INSERT INTO visits VALUES (lastval())",
+            );
+        }
+        tablet.wait_for_sync().unwrap();
+        depot.run("DROP TABLE visits");
+        tablet.wait_for_sync().unwrap();
+        tablet.run(add_site);
+    }
+    tablet.wait_for_sync().unwrap();
+    depot.expect("SELECT count(*) FROM siding.conflicts", &["0"]);
+
+    depot.run("SELECT setval('in_values', 5000000000)");
+    tablet.wait_for_sync().unwrap();
+    depot.expect("SELECT nextval('in_values')", &["5000000001"]);
+    tablet.expect("SELECT nextval('in_values') > 5000000001", &["t"]);
+}
+
+#[test]
+fn a_sequence_that_is_redefined_repeats_none_of_the_values_that_it_has_handed_out() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t (id smallserial)");
+    let tablet = enrol(&fleet, "tablet", &depot, &["3"]);
+    // The depot has not heard of the first values, and knows of the others.
+    tablet.1.cut();
+    insert_patiently(&tablet.0, 100);
+    depot.run("ALTER TABLE t ALTER id TYPE int; ALTER SEQUENCE t_id_seq AS int");
+    insert_patiently(&depot, 20_000);
+    for change in [
+        "INCREMENT 3",
+        "START 1000",
+        "INCREMENT 1",
+        "MAXVALUE 2000000000",
+    ] {
+        sync_all(&[&tablet]);
+        insert_patiently(&tablet.0, 1000);
+        sync_all(&[&tablet]);
+        depot.run(&format!("ALTER SEQUENCE t_id_seq {change}"));
+        insert_patiently(&depot, 1000);
+    }
+    depot.expect(
+        "SELECT count(*), count(DISTINCT id) FROM t",
+        &["28100|28100"],
+    );
+}
+
+#[test]
+fn a_dump_of_a_depot_that_is_not_the_founder_counts_on_past_the_founders_keys() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (a serial PRIMARY KEY, n int)");
+    let (depot, _link) = enrol(&fleet, "depot2", &founder, &[]);
+    founder.run(INSERT);
+    depot.wait_for_sync().unwrap();
+    let dumped = "SELECT last_value >= 300 AND last_value < 10000, is_called FROM t_a_seq";
+    session(&depot).expect(dumped, &["t|t"]);
+    session(&depot).run(INSERT);
+    session(&depot).expect(dumped, &["t|t"]);
+}
+
+#[test]
+fn a_tablet_hears_nothing_of_the_loans_of_another_crew() {
+    let fleet = fleet();
+    let depot = found(&fleet, SCOPED);
+    let busy = enrol(&fleet, "busy", &depot, &["3"]);
+    let idle = enrol(&fleet, "idle", &depot, &["4"]);
+    sync_all(&[&busy, &idle]);
+    let received = "SELECT rows_received FROM siding.peers";
+    let before = idle.0.number(received);
+    for _ in 0..20 {
+        insert(&busy.0, 3, 50);
+        sync_all(&[&busy, &idle]);
+    }
+    assert_eq!(idle.0.number(received), before);
 }

@@ -5,10 +5,10 @@
 //!
 //! Rows that need `upkeep.rs` are the exception, since users can see that they do. The merge that brings them sees
 //! to them itself before it is acknowledged, so `siding.wait_for_sync` covers it. So does one that brings
-//! a plea for the values of a sequence, for which a statement may be waiting.
+//! a request for a loan of serial values, for which a statement may be waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -24,8 +24,7 @@ use crate::derive::StoredSchema;
 use crate::errors::from_store;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
-use crate::sequences::Sequences;
-use crate::sequences::loans::LOANS;
+use crate::sequences::{LOANS, Sequences};
 use crate::snapshot::Snapshot;
 
 /// What the local keys of suspects start with. The rest is the suspect.
@@ -41,8 +40,8 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
 
-/// When a depot answers a plea that was meant for another node, in seconds. It varies so that not all of them do.
-const STEP_IN_AFTER: std::ops::Range<u64> = 2..10;
+/// When a depot answers a request that the founder has not, in seconds. It varies so that not all of them do.
+const STEP_IN_AFTER: std::ops::Range<u64> = 1..8;
 
 pub(crate) struct Checker {
     work: Arc<Work>,
@@ -52,10 +51,8 @@ pub(crate) struct Checker {
 struct Work {
     store: Arc<Store>,
     sequences: Arc<Sequences>,
-    /// The pleas that were meant for other nodes, and when to step in. Their authors repeat them, so they are not stored.
+    /// The requests that the founder should answer, and when to step in. Their authors repeat them, so they are not stored.
     overheard: Mutex<BTreeMap<RowKey, Instant>>,
-    /// The catalog's version when this node last saw to it that it has values of every sequence.
-    provided_for: AtomicU64,
     bell: Arc<Bell>,
     interrupt: Arc<Interrupt>,
     interpreter: OnceLock<Arc<dyn Interpreter>>,
@@ -101,22 +98,12 @@ impl Bell {
 impl Checker {
     pub fn new(store: &Arc<Store>, sequences: &Arc<Sequences>) -> Self {
         let (store, sequences) = (Arc::clone(store), Arc::clone(sequences));
-        let (
-            overheard,
-            provided_for,
-            bell,
-            interrupt,
-            interpreter,
-            should_review,
-            should_hurry,
-            turn,
-            settling,
-        ) = Default::default();
+        let (overheard, bell, interrupt, interpreter, should_review, should_hurry, turn, settling) =
+            Default::default();
         let work = Arc::new(Work {
             store,
             sequences,
             overheard,
-            provided_for,
             bell,
             interrupt,
             interpreter,
@@ -221,11 +208,8 @@ impl Work {
     }
 
     fn follow_merge(&self, began: Instant, first_note: u64) {
+        self.report(self.sequences.follow_merge(&self.store));
         let stored = self.store.snapshot();
-        let catalog = StoredSchema::catalog_of(&**stored.schema());
-        if self.provided_for.swap(catalog.version(), Ordering::Relaxed) != catalog.version() {
-            self.report(Sequences::provide(&self.store, catalog));
-        }
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
         if is_urgent && *stored.holdings() == Holdings::Everything && self.is_ready() {
             let mut pages = stored
@@ -249,7 +233,7 @@ impl Work {
         draft.skip_gate();
         for key in keys {
             match self.upkeep(&snapshot) {
-                _ if key.table == LOANS => self.hear_plea(&snapshot, key)?,
+                _ if key.table == LOANS => self.hear_request(&snapshot, key)?,
                 Some(upkeep) => upkeep.settle(key, &mut draft)?,
                 None => {}
             }
@@ -257,14 +241,12 @@ impl Work {
         self.store.commit(draft).map(drop).map_err(from_store)
     }
 
-    fn hear_plea(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
-        match Sequences::is_addressee(&self.store, key)? {
-            Some(true) => self.sequences.lend(&self.store, snapshot.catalog(), key)?,
-            Some(false) if *snapshot.stored.holdings() == Holdings::Everything => {
-                let due = Instant::now() + Duration::from_secs(rand::random_range(STEP_IN_AFTER));
-                self.overheard.lock().entry(key).or_insert(due);
-            }
-            _ => {}
+    fn hear_request(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
+        if Sequences::is_first_lender(&self.store, key)? {
+            self.sequences.lend(&self.store, snapshot.catalog(), key)?;
+        } else if *snapshot.stored.holdings() == Holdings::Everything {
+            let due = Instant::now() + Duration::from_secs(rand::random_range(STEP_IN_AFTER));
+            self.overheard.lock().entry(key).or_insert(due);
         }
         Ok(())
     }

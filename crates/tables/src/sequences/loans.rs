@@ -1,122 +1,121 @@
-//! Values that one node gives up for another, which is running out.
+//! Values from a depot's bank, for a node that is running out.
 //!
-//! The node writes a *plea*, and whoever answers takes values from its own count and writes them into the same document.
-//! Each gives only what is its own, so no two need to agree on anything, and two answers to one plea do no harm.
+//! The node writes a *request*, and whoever answers writes a loan into the same row. Each depot
+//! lends only what is its own, so no two need to agree, and two answers to one request do no harm.
 //!
-//! ```text
-//! row: the sequence, and a hash of the seat that pleads
-//! 16      the latest plea
-//! 17..    the loans, each under its hash
-//! ```
+//! The row is in one of the borrower's scopes, so it reaches the depots and the borrower's crew,
+//! and not the whole fleet. It belongs to a data directory, so two clones never share a new loan.
 
 use serde::{Deserialize, Serialize};
-use siding_members::Member;
-use siding_store::{ColumnId, Document, Draft, Location, NodeId, RowId, RowKey, TableId};
+use siding_store::{ColumnId, Document, Draft, Location, NodeId, RowKey, Snapshot};
 use siding_values::Result;
 
-use super::counter::Stretch;
-use super::decode;
+use super::address_set::AddressSet;
+use super::records::{self, LOANS};
 use crate::catalog::Oid;
-use crate::catalog::identity::stable_hash;
 use crate::catalog::stored::to_bytes;
 use crate::errors::from_store;
 
-pub(crate) const LOANS: TableId = TableId(20);
-
-const PLEA: ColumnId = ColumnId::FIRST_USER;
-
-/// Less would not outlast the values that a crash skips.
-const LOAN_MIN: u64 = 64;
+const REQUEST: ColumnId = ColumnId::FIRST_USER;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Plea {
-    number: u32,
-    wanted: u64,
-    left: u64,
-    /// The node's inviter, which answers at once. Depots step in if it does not.
-    pub addressee: NodeId,
+pub(super) struct Request {
+    /// Tells it from the requests before it.
+    id: u64,
+    pub layout_id: u64,
+    pub wanted: u64,
+    /// A depot that should answer at once, as the founder does. A node with no slot names its
+    /// inviter, since it has nothing to live on meanwhile.
+    pub lender: Option<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Loan {
-    plea: u32,
-    pub anchor_id: u64,
-    pub stretches: Vec<Stretch>,
+struct Loan {
+    request: u64,
+    layout_id: u64,
+    values: AddressSet,
 }
 
-pub(super) fn key(sequence: Oid, seat: u64) -> RowKey {
-    RowKey::new(
-        LOANS,
-        RowId(u128::from(sequence) << 96 | stable_hash(&seat) >> 32),
-    )
+/// All that has been lent under a layout: to one directory, or to any.
+pub(super) fn lent(
+    snapshot: &Snapshot,
+    sequence: Oid,
+    directory: Option<u64>,
+    layout_id: u64,
+) -> Result<AddressSet> {
+    let mut values = AddressSet::default();
+    for document in records::documents(snapshot, LOANS, sequence, directory) {
+        for (_, loan) in records::read_all::<Loan>(&document?) {
+            if loan.layout_id == layout_id {
+                values.insert_all(&loan.values);
+            }
+        }
+    }
+    Ok(values)
 }
 
-pub(super) fn sequence_of(key: RowKey) -> Oid {
-    (key.row.0 >> 96) as Oid
+/// Whether some depot should look at this row.
+pub(crate) fn has_open_request(key: RowKey, document: &Document) -> bool {
+    key.table == LOANS && Request::open_in(document).is_some()
 }
 
-/// Each with the number of its cell.
-pub(super) fn loans(document: &Document) -> impl Iterator<Item = (u32, Loan)> {
-    let cells = document.columns().filter(|cell| cell.column != PLEA);
-    cells.filter_map(|cell| Some((cell.column.0, decode(&cell.value).ok()?)))
-}
+impl Request {
+    /// The request in a row, unless it has been answered.
+    pub fn open_in(document: &Document) -> Option<Self> {
+        let request: Self = postcard::from_bytes(document.value(REQUEST)?).ok()?;
+        let loans = records::read_all::<Loan>(document);
+        let is_open = loans.iter().all(|(_, loan)| loan.request != request.id);
+        is_open.then_some(request)
+    }
 
-pub(super) fn open_plea(document: &Document) -> Option<Plea> {
-    let plea: Plea = decode(document.value(PLEA)?).ok()?;
-    loans(document)
-        .all(|(_, loan)| loan.plea != plea.number)
-        .then_some(plea)
-}
+    /// The request to write into a row. One that is still open is only said again, unless more is
+    /// wanted now: an answer to it may be on its way already.
+    pub fn next_in(
+        document: &Document,
+        layout_id: u64,
+        wanted: u64,
+        lender: Option<NodeId>,
+    ) -> Self {
+        let open = Self::open_in(document)
+            .filter(|open| open.layout_id == layout_id && open.wanted >= wanted);
+        Self {
+            id: open.map_or_else(rand::random, |open| open.id),
+            layout_id,
+            wanted,
+            lender,
+        }
+    }
 
-/// Whether some node should look at this document.
-pub(crate) fn has_open_plea(key: RowKey, document: &Document) -> bool {
-    key.table == LOANS && open_plea(document).is_some()
-}
-
-/// A plea that is still open is only said again.
-pub(super) fn plead(
-    draft: &mut Draft,
-    (key, seen): (RowKey, &Document),
-    own: &Member,
-    wanted: u64,
-    left: u64,
-) -> Result<()> {
-    let number = loans(seen)
-        .map(|(_, loan)| loan.plea.wrapping_add(1))
-        .max()
-        .unwrap_or(0);
-    let plea = Plea {
-        number,
-        wanted: wanted.max(LOAN_MIN),
-        left,
-        addressee: own.inviter,
-    };
-    draft
-        .update(key, seen, Location::GLOBAL, [(PLEA, to_bytes(&plea))])
-        .map_err(from_store)
-}
-
-impl Plea {
-    /// What a node that has `left` values gives. It stays the richer of the two, so values never go back and forth.
-    pub fn granted(&self, left: u64) -> u64 {
-        self.wanted.min(left.saturating_sub(self.left) / 4)
+    pub fn write(
+        &self,
+        key: RowKey,
+        seen: &Document,
+        location: Location,
+        draft: &mut Draft,
+    ) -> Result<()> {
+        draft
+            .update(key, seen, location, [(REQUEST, to_bytes(self))])
+            .map_err(from_store)
     }
 
     pub fn answer(
         &self,
+        key: RowKey,
+        seen: &Document,
+        values: AddressSet,
         draft: &mut Draft,
-        (key, seen): (RowKey, &Document),
-        anchor_id: u64,
-        stretches: Vec<Stretch>,
     ) -> Result<()> {
-        let loan = Loan {
-            plea: self.number,
-            anchor_id,
-            stretches,
+        let Some(location) = seen.location() else {
+            return Ok(());
         };
-        let column = ColumnId(PLEA.0 + 1 + (stable_hash(&loan) % (1 << 28)) as u32);
+        let loan = Loan {
+            request: self.id,
+            layout_id: self.layout_id,
+            values,
+        };
+        let cell = (records::column_for(&loan), to_bytes(&loan));
         draft
-            .update(key, seen, Location::GLOBAL, [(column, to_bytes(&loan))])
+            .update(key, seen, location, [cell])
             .map_err(from_store)
     }
 }

@@ -1,510 +1,766 @@
-//! One sequence during one run of a node: its counter, and how far that is saved and marked.
+//! One sequence during one run of a node: its count, and how far that is saved and marked.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use siding_members::{Member, Roster, SLOTS};
-use siding_store::{Draft, RowId, RowKey, ScopeId, Snapshot, Store, TableId};
-use siding_values::Result;
+use siding_members::{Lineage, Member, Roster};
+use siding_store::{Draft, Holdings, Location, RowKey, ScopeId, Snapshot, TableId};
+use siding_values::{Error, Result, error};
 
-use super::counter::{Anchor, Counter, Node, REMEDY};
-use super::lanes::{Lanes, Place};
-use super::{Subject, anchor_key, decode, loans, read, write};
+use super::Subject;
+use super::columns::Columns;
+use super::count::{Count, Position, Stretch, Terms};
+use super::floors::{Change, Floor, Floors};
+use super::layout::{Lane, Layout};
+use super::loans::{self, Request};
+use super::marks::{Mark, Run};
+use super::records::{self, FLOORS, LOANS};
 use crate::catalog::stored::to_bytes;
 use crate::catalog::{Oid, Sequence};
+use crate::derive::StoredSchema;
 use crate::errors::{from_members, from_store};
 
-/// The store's table of marks, by sequence, seat and scope. A mark goes into a scope that its commit writes anyway,
-/// so that it reaches the node's own depots and crew, and not the whole fleet.
-const MARKS: TableId = TableId(18);
+/// What the local keys of saved counts start with.
+const COUNTS: &[u8] = b"sequence/";
 
-/// What the local keys of saved counters start with.
-const COUNTERS: &[u8] = b"sequence/";
+/// How many values a crash may cost: as in PostgreSQL at first, and more in a bulk load, which
+/// saves less often.
+const SAVED_AHEAD_MIN: u64 = 32;
+const SAVED_AHEAD_MAX: u64 = 8192;
+const MARKED_AHEAD: u64 = 1024;
 
-/// How many values a crash may cost: as in PostgreSQL at first, and more in a bulk load, which saves less often.
-const SAVED_AHEAD: std::ops::RangeInclusive<u64> = 32..=8192;
-const MARKED_AHEAD: std::ops::RangeInclusive<u64> = 8..=1024;
+/// What a node would like to have in hand. It asks for more at three quarters of this, which is
+/// still more than a crew inserts in a week.
+const RESERVE_MAX: u64 = 250_000;
+/// Reserves are planned for a fleet that may yet grow to this size.
+const FLEET_MIN: u64 = 16;
+/// The least that a node asks for once it is using a sequence.
+const LOAN_MIN: u64 = 64;
 
-/// Two clones that each take `n` values collide with a chance of `n` in half of this.
-const LEAP_MAX: Place = 1 << 31;
-
-/// How long after a plea a statement that has no value waits for the answer, and when the plea is made again.
+/// How long after a request a statement that has no value waits for the answer, and when the
+/// request is made again.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
-const PLEA_INTERVAL: Duration = Duration::from_secs(10);
+const REQUEST_INTERVAL: Duration = Duration::from_secs(10);
 
-/// A counter on disk. The values that may have been taken since are passed over when it is read.
-#[derive(Clone, Serialize, Deserialize)]
+const REMEDY: &str = "Connect it to a depot, which lends it more. Or, on a depot, change the column and its sequence to bigint.";
+
+/// A count on disk. It is ahead of all values that have been handed out.
+#[derive(Serialize, Deserialize)]
 struct Saved {
-    /// Counts the runs of the node that have used the sequence.
-    run: u64,
-    turns: u64,
-    /// How many values the run had taken.
-    taken: u64,
-    ahead: u64,
+    run: Run,
     /// See [`Snapshot::replacement`].
     replacement: u64,
-    /// Whether the run is known to have gone on after this.
-    is_outlived: bool,
-    counter: Counter,
+    count: Count,
 }
 
-/// Records that the run of each saved counter went on after it.
-pub(crate) fn note_restored(store: &Store) -> Result<()> {
-    let snapshot = store.snapshot();
-    let mut draft = store.draft(&snapshot);
-    for found in snapshot
-        .locals(COUNTERS)
-        .decoded(|key, value| Ok((key.to_vec(), decode::<Saved>(value))))
-    {
-        let (key, saved) = found.map_err(from_store)?;
-        draft.put_local(
-            &key,
-            &to_bytes(&Saved {
-                is_outlived: true,
-                ..saved?
-            }),
-        );
-    }
-    store.commit(draft).map(drop).map_err(from_store)
+/// The last request for a loan, until one comes.
+#[derive(Clone, Copy)]
+struct Asked {
+    at: Instant,
+    wanted: u64,
+    had_none_left: bool,
+}
+
+/// What a commit takes along to other nodes, to be noted once it has succeeded.
+pub(super) struct News {
+    floor_change: Option<Change>,
+    marked_in: Vec<ScopeId>,
+    marked_until: u64,
+    turns: u64,
+}
+
+/// What `nextval` comes to.
+pub(super) enum Next {
+    Value {
+        value: i64,
+        warning: Option<String>,
+    },
+    /// There is none left, but a loan may be on its way.
+    Wait,
 }
 
 #[derive(Clone)]
 pub(super) struct Running {
-    pub counter: Counter,
-    pub lanes: Lanes,
+    pub count: Count,
+    pub terms: Terms,
+    /// As they are stored, and a change of this node's that is not.
+    floors: Floors,
+    floor_change: Option<Change>,
     /// `None` in no fleet, which counts as the founder does.
     member: Option<Member>,
-    run: u64,
-    replacement: u64,
-    pub taken: u64,
-    /// How many values may be taken before the counter must be saved again, and before a new mark is due.
-    pub saved_until: u64,
-    pub marked_until: u64,
+    lineage: Lineage,
+    /// Whether the node is set up for peers, so that a copy cannot take itself to be alone.
+    expects_peers: bool,
+    /// See [`Mark::author`].
+    author: u64,
+    run: Run,
+    column_max: i64,
+
+    /// The values that come next, so that they need not be looked for each time.
+    stretch: Option<Stretch>,
+    /// How many values this run has taken, and may take before the count must be saved again.
+    taken: u64,
+    saved_until: u64,
+    /// How many of them the mark in each scope covers.
+    marked_until: HashMap<ScopeId, u64>,
     /// How often the values to come have become others than earlier marks say.
-    pub turns: u64,
-    /// The catalog's version that `lanes` is for, and the store's last merge when the anchor was read.
-    catalog_version: Option<u64>,
-    last_merge: Option<u64>,
-    /// Whether the run began without a leap, because the node seemed to be alone.
-    owes_leap: bool,
-    pleaded_at: Option<Instant>,
+    turns: u64,
+    saved_at_turn: u64,
+    asked: Option<Asked>,
+    warn_below: u64,
+    has_moved_away: bool,
+    /// Whether the next value from a wide lane is one that another run could come to as well.
+    pub owes_leap: bool,
+
+    /// How things stood when the catalog and the store were last read.
+    catalog_version: u64,
+    read_at: u64,
+    own_merges: u64,
+    /// The value of `own_merges` when this node's loans were last looked up.
+    loans_checked_at: Option<u64>,
 }
 
 impl Running {
-    fn new(subject: Subject, snapshot: &Snapshot) -> Result<Self> {
-        let (
-            run,
-            taken,
-            saved_until,
-            marked_until,
-            turns,
-            catalog_version,
-            last_merge,
-            owes_leap,
-            pleaded_at,
-        ) = Default::default();
+    /// One that has taken nothing, and has not looked for what earlier runs took.
+    pub fn new(subject: Subject, expects_peers: bool, column_max: i64) -> Result<Self> {
+        let own_merges = subject.store.own_merges();
+        let snapshot = subject.store.snapshot();
+        let lineage = Lineage::of(subject.store).map_err(from_members)?;
+        let member = Roster::new(&snapshot).local().map_err(from_members)?;
+        let seat = member.as_ref().map_or(0, |member| member.seat);
+        let floors = Floors::read(&snapshot, subject.sequence, seat)?;
         Ok(Self {
-            counter: Counter::new(subject.sequence),
-            lanes: subject.lanes(),
-            member: Roster::new(snapshot).local().map_err(from_members)?,
-            replacement: snapshot.replacement().map_err(from_store)?,
-            run,
-            taken,
-            saved_until,
-            marked_until,
-            turns,
-            catalog_version,
-            last_merge,
-            owes_leap,
-            pleaded_at,
+            count: Count::new(subject.sequence),
+            terms: terms(subject.sequence, column_max, member.as_ref(), floors),
+            floors,
+            floor_change: None,
+            member,
+            lineage,
+            expects_peers,
+            author: Mark::author(subject.store.node(), seat),
+            run: Run {
+                directory: lineage.id,
+                number: 0,
+                id: rand::random(),
+            },
+            column_max,
+            stretch: None,
+            taken: 0,
+            saved_until: 0,
+            marked_until: HashMap::default(),
+            turns: 0,
+            saved_at_turn: 0,
+            asked: None,
+            warn_below: u64::MAX,
+            has_moved_away: false,
+            owes_leap: true,
+            catalog_version: subject.catalog.version(),
+            read_at: snapshot.sequence(),
+            own_merges,
+            loans_checked_at: None,
         })
     }
 
     /// For a sequence that is being created. A clone of this node may be creating it too.
-    pub fn fresh(subject: Subject) -> Result<Self> {
-        let mut running = Self::new(subject, &subject.store.snapshot())?;
-        if running.seat() != 0 {
-            running.leap(subject.sequence);
-        }
-        Ok(running)
-    }
-
-    pub fn load(subject: Subject, started_alone: bool) -> Result<Self> {
-        let (oid, snapshot) = (subject.sequence.oid, subject.store.snapshot());
-        let mut running = Self::new(subject, &snapshot)?;
-        let local = snapshot
-            .local(&running.local_key(oid))
-            .map_err(from_store)?;
-        let local: Option<Saved> = local.map(|bytes| decode(&bytes)).transpose()?;
-        let is_doubtful =
-            local.as_ref().map_or(0, |local| local.replacement) != running.replacement;
-        let mut marks = Vec::new();
-        for scope in snapshot.scopes().map_err(from_store)? {
-            marks.extend(read::<Saved>(&snapshot, running.mark_key(oid, scope))?);
-        }
-        // A mark of the same run as a sound local record is only further ahead. One of a later run shows a lost future.
-        marks.retain(|mark| {
-            mark.counter
-                .anchor
-                .is_none_or(|anchor| anchor.is_plausible())
-        });
-        marks.retain(|mark| {
-            is_doubtful
-                || local
-                    .as_ref()
-                    .is_none_or(|local| local.is_outlived || mark.run > local.run)
-        });
-        let reach = |saved: &Saved| {
-            (
-                saved.run,
-                saved.turns,
-                saved.taken.saturating_add(saved.ahead),
-            )
-        };
-        if let Some(saved) = marks.into_iter().chain(local).max_by_key(reach) {
-            (running.counter, running.run) = (saved.counter, saved.run.saturating_add(1));
-            for _ in 0..saved.ahead.min(*SAVED_AHEAD.end()) {
-                // If the values run out, the client hears of it at its own call.
-                running.count(subject).ok();
-            }
-        }
-        let leaps = running.seat() != 0 || !started_alone || is_doubtful;
-        running.owes_leap = !leaps;
-        running.refresh(subject)?;
-        if leaps {
-            running.leap(subject.sequence);
-        }
-        Ok(running)
-    }
-
-    pub fn seat(&self) -> u64 {
-        self.member.as_ref().map_or(0, |member| member.seat)
-    }
-
-    fn own_slot(&self) -> Option<u16> {
-        self.member.as_ref().map_or(Some(0), |member| member.slot)
-    }
-
-    /// Where there are so many values, a node that has no slot shares one, and leaps to anywhere in it.
-    fn slot(&self) -> Option<u16> {
-        self.own_slot().or(self
-            .lanes
-            .is_wide()
-            .then(|| (self.seat() % u64::from(SLOTS)) as u16))
-    }
-
-    fn leap(&mut self, sequence: &Sequence) {
-        if let Some(slot) = self
-            .slot()
-            .filter(|_| self.lanes.is_wide() && !sequence.cycle)
-        {
-            let most = self
-                .own_slot()
-                .map_or((self.lanes.share(Some(slot)) / 2).into(), |_| LEAP_MAX);
-            self.counter.leap(
-                sequence,
-                &self.lanes,
-                (self.seat(), slot),
-                rand::random_range(1..most),
-            );
-            self.turn();
-        }
-    }
-
-    /// For when the values to come have changed, so that nothing which was saved or marked covers them.
-    pub fn turn(&mut self) {
-        (self.saved_until, self.marked_until, self.turns) =
-            (self.taken, self.taken, self.turns + 1);
-    }
-
-    /// Takes in a changed definition, another node's `setval`, and loans.
-    pub fn refresh(&mut self, subject: Subject) -> Result<()> {
-        if self.catalog_version.replace(subject.catalog.version())
-            != Some(subject.catalog.version())
-            && let before = std::mem::replace(&mut self.lanes, subject.lanes())
-            && before != self.lanes
-        {
-            self.turn();
-            if self.own_slot().is_none() {
-                self.leap(subject.sequence);
-            }
-        }
+    pub fn start_afresh(&mut self, subject: Subject) -> Result<()> {
         let snapshot = subject.store.snapshot();
-        if self.last_merge != Some(snapshot.last_merge()) {
-            self.follow_anchor(subject, &snapshot)?;
-            self.follow_fleet(subject, &Roster::new(&snapshot))?;
-            if snapshot.row_count(loans::LOANS) > 0 {
-                self.take_loans(subject, &snapshot)?;
-            }
-            self.last_merge = Some(snapshot.last_merge());
+        // One that was rolled back may have had its OID.
+        let key = local_key(subject.sequence.oid);
+        if snapshot.local(&key).map_err(from_store)?.is_some() {
+            let mut draft = subject.store.draft(&snapshot);
+            draft.delete_local(&key);
+            subject.store.commit(draft).map_err(from_store)?;
+        }
+        if self.lineage.generation > 0 && !self.terms.is_founder() {
+            self.move_away(subject.sequence);
         }
         Ok(())
     }
 
-    fn follow_anchor(&mut self, subject: Subject, snapshot: &Snapshot) -> Result<()> {
-        let anchor: Option<Anchor> =
-            read(snapshot, anchor_key(subject.sequence.oid))?.filter(Anchor::is_plausible);
-        // A node that stopped just after a commit does not know that its news has been told.
-        self.counter.has_news &= self.counter.anchor != anchor;
-        if let Some(anchor) =
-            anchor.filter(|_| !self.counter.has_news && self.counter.anchor != anchor)
-        {
-            self.counter.follow(anchor, &self.lanes);
-            self.turn();
-        }
-        Ok(())
-    }
-
-    fn follow_fleet(&mut self, subject: Subject, roster: &Roster) -> Result<()> {
-        // A node that started alone, and has peers that another run invited, may be a copy from before that run.
-        if self.owes_leap && roster.is_larger_than(1) {
-            if !roster
-                .was_first_invite_by(&subject.store.writers())
-                .map_err(from_members)?
-            {
-                self.leap(subject.sequence);
-            }
-            self.owes_leap = false;
-        }
-        if self.own_slot().is_none()
-            && let Some(own) = roster.local().map_err(from_members)?
-            && own.slot.is_some()
-            && own.seat == self.seat()
-        {
-            self.member = Some(own);
-            self.turn();
-        }
-        Ok(())
-    }
-
-    fn take_loans(&mut self, subject: Subject, snapshot: &Snapshot) -> Result<()> {
-        let document = snapshot
-            .document(loans::key(subject.sequence.oid, self.seat()))
-            .map_err(from_store)?;
-        for (id, loan) in loans::loans(&document) {
-            if !self.counter.loans.contains(&id) {
-                self.counter.loans.push(id);
-                self.counter
-                    .borrow(&loan.stretches, loan.anchor_id, &self.lanes);
-                self.pleaded_at = None;
-                self.turn();
-            }
-        }
-        Ok(())
-    }
-
-    fn count(&mut self, subject: Subject) -> Result<i64> {
-        let is_alone = || !Roster::new(&subject.store.snapshot()).is_larger_than(1);
-        let node = Node {
-            is_alone: &is_alone,
-            ..self.node()
+    /// Goes on from where earlier runs have come to.
+    pub fn resume(&mut self, subject: Subject, started_alone: bool) -> Result<()> {
+        let (oid, snapshot) = (subject.sequence.oid, subject.store.snapshot());
+        let saved = match snapshot.local(&local_key(oid)).map_err(from_store)? {
+            Some(bytes) => Some(
+                postcard::from_bytes::<Saved>(&bytes)
+                    .map_err(|_| Error::corrupt("the position of a sequence is damaged"))?,
+            ),
+            None => None,
         };
-        self.counter.next(subject.sequence, &self.lanes, node)
+        let replacement = snapshot.replacement().map_err(from_store)?;
+        let is_whole = saved
+            .as_ref()
+            .is_some_and(|it| it.replacement == replacement);
+        let last_run = saved.as_ref().map(|saved| saved.run);
+        let is_alone = started_alone && self.may_be_alone();
+        match saved {
+            Some(saved) => self.count = saved.count,
+            None => self.follow_cycle(subject.sequence),
+        }
+
+        // A mark of a run that the saved count comes from is only further ahead, and would leave a
+        // gap. Nor can a lone node's marks be newer than its count, unless that was damaged.
+        let own_merges = self.own_merges;
+        self.absorb_marks(&snapshot, oid, |run| {
+            let is_earlier = last_run
+                .is_some_and(|last| last.directory == run.directory && last.number >= run.number);
+            !is_whole || own_merges > 0 || !(is_earlier || is_alone)
+        })?;
+        self.run.number = last_run.map_or(0, |run| run.number.saturating_add(1));
+        self.take_loans(&snapshot, oid)?;
+
+        let is_copy = match last_run {
+            Some(run) => run.directory != self.lineage.id,
+            None => self.lineage.generation > 0,
+        };
+        if own_merges > 0 || (!is_alone && (is_copy || self.terms.layout.is_wide())) {
+            self.move_away(subject.sequence);
+        }
+        Ok(())
     }
 
-    fn node(&self) -> Node<'static> {
-        Node {
-            seat: self.seat(),
-            slot: self.slot(),
-            is_alone: &|| false,
+    /// Whether this node counts as PostgreSQL does.
+    pub fn is_alone(&self, snapshot: &Snapshot) -> bool {
+        !Roster::new(snapshot).is_larger_than(1) && self.may_be_alone()
+    }
+
+    /// A copy from before the node's first peer looks alone although its original may not be, and
+    /// with 64 bits it need not take that risk.
+    fn may_be_alone(&self) -> bool {
+        let is_suspect = self.expects_peers && self.lineage.generation > 0;
+        self.terms.is_founder() && !(is_suspect && self.terms.layout.is_wide())
+    }
+
+    pub fn floors(&self) -> Floors {
+        self.floors.with(self.floor_change)
+    }
+
+    pub fn column_max(&self) -> i64 {
+        self.column_max
+    }
+
+    /// For when the values to come have changed, so that nothing which was saved or marked covers
+    /// them.
+    pub fn turn(&mut self) {
+        self.stretch = None;
+        self.saved_until = self.taken;
+        for until in self.marked_until.values_mut() {
+            *until = self.taken.min(*until);
+        }
+        self.turns += 1;
+    }
+
+    fn move_away(&mut self, sequence: &Sequence) {
+        if !sequence.cycle {
+            self.count.move_away(&self.terms);
+            self.has_moved_away = true;
+            self.owes_leap = true;
+            self.turn();
         }
     }
 
-    /// The next value, and perhaps a warning for the client. `None` if there is none yet, but a loan may be on its way.
-    pub fn next(&mut self, subject: Subject) -> Result<Option<(i64, Option<String>)>> {
+    /// Takes in a changed definition, and what merges have brought: floors, loans, a slot, and the
+    /// marks of another run of this node.
+    pub fn refresh(&mut self, subject: Subject) -> Result<()> {
+        let (sequence, before) = (subject.sequence, self.terms);
+        // In this order, so that the snapshot has all that the number counts.
+        let own_merges = subject.store.own_merges();
+        let snapshot = subject.store.snapshot();
+        let is_redefined = self.catalog_version != subject.catalog.version();
+        let has_merged = |table: TableId| {
+            snapshot.last_merge() > self.read_at
+                && snapshot.merged_since(self.read_at).any(|it| it == table)
+        };
+        let has_new_floors = has_merged(FLOORS);
+        let has_new_loans = has_merged(LOANS);
+        let has_new_members = Roster::new(&snapshot).has_changed_since(self.read_at);
+
+        if is_redefined {
+            self.column_max = Columns::of(subject.catalog).largest_value(sequence.oid);
+            self.stretch = None;
+        }
+        if has_new_members {
+            self.member = Roster::new(&snapshot).local().map_err(from_members)?;
+        }
+        if is_redefined || has_new_floors {
+            let floors = Floors::read(&snapshot, sequence, self.terms.seat)?;
+            let has_moved = floors.highest() != self.floors.highest();
+            self.floors = floors;
+            if has_moved {
+                self.follow_cycle(sequence);
+            }
+        }
+        if is_redefined || has_new_floors || has_new_members {
+            self.update_terms(sequence);
+        }
+        let has_new_layout = before.layout_id != self.terms.layout_id;
+        if has_new_loans || has_new_layout {
+            self.take_loans(&snapshot, sequence.oid)?;
+        }
+        if own_merges != self.own_merges {
+            self.meet_other_run(subject, &snapshot)?;
+        } else if has_new_layout && !self.is_alone(&snapshot) {
+            let own = self.run;
+            self.absorb_marks(&snapshot, sequence.oid, |run| {
+                run.directory != own.directory
+            })?;
+        }
+        self.catalog_version = subject.catalog.version();
+        self.read_at = snapshot.sequence();
+        self.own_merges = own_merges;
+        Ok(())
+    }
+
+    fn update_terms(&mut self, sequence: &Sequence) {
+        let (member, floors) = (self.member.as_ref(), self.floors());
+        let new = terms(sequence, self.column_max, member, floors);
+        let old = std::mem::replace(&mut self.terms, new);
+        if old == new {
+            return;
+        }
+        // Every run of this node would start at the same place in a new lane or above a new floor.
+        let is_new_lane = old.layout_id != new.layout_id || old.slot != new.slot;
+        let next = self.count.position.next_rank(&new.layout);
+        self.owes_leap |= is_new_lane || new.floor > old.floor.max(next);
+        self.turn();
+    }
+
+    /// A sequence that cycles promises no unique values, so each node counts on from the last
+    /// `setval` by itself.
+    fn follow_cycle(&mut self, sequence: &Sequence) {
+        let set_to = self.floors.highest().set_to;
+        if sequence.cycle && set_to != Floor::NONE.set_to {
+            self.count.position = Position::before(set_to, &self.terms.layout);
+            self.count.plain.position = self.count.position;
+        }
+    }
+
+    /// A merge has shown that this directory was restored, or has a clone.
+    fn meet_other_run(&mut self, subject: Subject, snapshot: &Snapshot) -> Result<()> {
+        let next = |running: &Self| {
+            running
+                .count
+                .next_stretch(&running.terms)
+                .map(|it| it.first)
+        };
+        let (own, next_before) = (self.run, next(self));
+        self.absorb_marks(snapshot, subject.sequence.oid, |run| run != own)?;
+        // A clone that is still running will go on from where its marks end.
+        if !self.has_moved_away || next(self) != next_before {
+            self.move_away(subject.sequence);
+        }
+        Ok(())
+    }
+
+    fn absorb_marks(
+        &mut self,
+        snapshot: &Snapshot,
+        sequence: Oid,
+        is_news: impl Fn(Run) -> bool,
+    ) -> Result<()> {
+        let before = self.count.clone();
+        for mut mark in Mark::read_all(snapshot, sequence, Some(self.author))? {
+            if mark.layout_id != self.terms.layout_id {
+                mark.used = Default::default();
+            }
+            if is_news(mark.run) {
+                self.count
+                    .absorb(&self.terms, mark.plain.as_ref(), &mark.used);
+            }
+        }
+        if self.count != before {
+            self.turn();
+        }
+        Ok(())
+    }
+
+    fn take_loans(&mut self, snapshot: &Snapshot, sequence: Oid) -> Result<()> {
+        if self.terms.layout.is_wide() {
+            return Ok(());
+        }
+        let (directory, layout_id) = (self.lineage.id, self.terms.layout_id);
+        let mut all = loans::lent(snapshot, sequence, Some(directory), layout_id)?;
+        let borrowed = &mut self.count.share_mut(&self.terms).borrowed;
+        all.insert_all(borrowed);
+        if all != *borrowed {
+            *borrowed = all;
+            self.asked = None;
+            self.warn_below = u64::MAX;
+            self.turn();
+        }
+        Ok(())
+    }
+
+    /// Changes this node's floor. Other nodes are told with the next save or commit.
+    pub fn change_floor(&mut self, sequence: &Sequence, change: Change) {
+        let earlier = self.floor_change;
+        self.floor_change = Some(earlier.map_or(change, |earlier| earlier.then(change)));
+        self.update_terms(sequence);
+        self.turn();
+    }
+
+    pub fn next(&mut self, subject: Subject) -> Result<Next> {
+        let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
+        let is_alone = self.is_alone(&snapshot);
+        if is_alone && !sequence.cycle {
+            self.extend_plain_count(sequence);
+        }
+        let is_shared = !is_alone && !sequence.cycle;
+        if is_shared && !self.find_stretch() {
+            self.borrow_if_low(subject, true)?;
+            if !self.find_stretch() {
+                return self.wait_or_fail(sequence);
+            }
+        }
         let mut warning = None;
         if self.taken >= self.saved_until {
-            let ahead = (self.taken / 8).clamp(*SAVED_AHEAD.start(), *SAVED_AHEAD.end());
-            self.save(subject, ahead)?;
-            let left = self
-                .left(subject)
-                .filter(|left| *left < self.wanted() / 2 + ahead);
-            left.into_iter()
-                .try_for_each(|left| self.plead(subject, left))?;
-            let name = &subject.sequence.name;
-            warning = left
-                .filter(|left| left.saturating_sub(ahead) < self.lanes.share(self.slot()) / 4)
-                .map(|_| format!("this node has used three quarters of its share of sequence \"{name}\". {REMEDY}"));
+            if is_shared {
+                self.borrow_if_low(subject, true)?;
+                warning = self.warning(sequence, &snapshot);
+            }
+            let ahead = (self.taken / 8).clamp(SAVED_AHEAD_MIN, SAVED_AHEAD_MAX);
+            self.save(subject, self.affordable(ahead, is_shared))?;
         }
-        let value = self.count(subject);
-        if value.is_err() && self.left(subject) == Some(0) {
-            self.plead(subject, 0)?;
-            if self
-                .pleaded_at
-                .is_some_and(|at| at.elapsed() < ANSWER_PATIENCE)
-            {
-                return Ok(None);
+        if is_shared && self.find_stretch() {
+            let stretch = self.stretch.as_mut().expect("it was just found");
+            self.count.take(&self.terms, stretch, 1);
+        } else {
+            assert!(!is_shared, "borrowing takes no values away");
+            self.count.plain.position.advance(sequence)?;
+            self.count.position = self.count.plain.position;
+            self.stretch = None;
+        }
+        self.taken += 1;
+        let value = self.count.position.last;
+        Ok(Next::Value { value, warning })
+    }
+
+    /// Tells whether there is a value left.
+    fn find_stretch(&mut self) -> bool {
+        if self.stretch.is_none_or(|stretch| stretch.count == 0) {
+            self.stretch = self.count.next_stretch(&self.terms);
+            let is_in_lane = self.stretch.is_none_or(|stretch| stretch.is_in_lane());
+            if self.owes_leap && self.terms.layout.is_wide() && is_in_lane {
+                self.count.leap(&self.terms);
+                self.owes_leap = false;
+                self.turn();
+                self.stretch = self.count.next_stretch(&self.terms);
             }
         }
-        self.taken += u64::from(value.is_ok());
-        value.map(|value| Some((value, warning)))
+        self.stretch.is_some()
     }
 
-    /// `None` where it does not matter, because nobody lends such values.
-    fn left(&self, subject: Subject) -> Option<u64> {
-        let is_shared = subject.has_loans(&self.lanes)
-            && Roster::new(&subject.store.snapshot()).is_larger_than(1);
-        is_shared.then(|| {
-            self.counter
-                .left(subject.sequence, &self.lanes, self.node())
-        })
+    fn wait_or_fail(&self, sequence: &Sequence) -> Result<Next> {
+        if self
+            .asked
+            .is_some_and(|it| it.at.elapsed() < ANSWER_PATIENCE)
+        {
+            return Ok(Next::Wait);
+        }
+        let error = error!(
+            SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+            "nextval: this node has used up its share of the values of sequence \"{}\"",
+            sequence.name
+        );
+        Err(error.with_hint(REMEDY))
     }
 
-    /// Doubling what a bulk load has taken so far keeps it ahead of the round trips.
-    fn wanted(&self) -> u64 {
-        self.lanes.share(self.slot()).max(self.taken)
+    /// One when a quarter of the reserve is left, and one each time that has halved again.
+    fn warning(&mut self, sequence: &Sequence, snapshot: &Snapshot) -> Option<String> {
+        let left = self.count.left(&self.terms);
+        if left >= self.warn_below.min(self.reserve(snapshot) / 4) {
+            return None;
+        }
+        self.warn_below = left / 2;
+        let name = &sequence.name;
+        Some(format!(
+            "this node has used three quarters of its share of sequence \"{name}\". {REMEDY}"
+        ))
     }
 
-    fn plead(&mut self, subject: Subject, left: u64) -> Result<()> {
-        let is_due = subject.restart.is_none()
-            && self
-                .pleaded_at
-                .is_none_or(|at| at.elapsed() > PLEA_INTERVAL);
-        let Some(own) = self
-            .member
-            .as_ref()
-            .filter(|own| is_due && own.shut_out.is_none())
-        else {
+    /// How many of `ahead` values a crash or a restore may cost, where few are left.
+    fn affordable(&self, ahead: u64, is_shared: bool) -> u64 {
+        match is_shared {
+            true => ahead.min(self.count.left(&self.terms) / 16 + 1),
+            false => ahead,
+        }
+    }
+
+    /// The count as it will be after so many more values.
+    fn count_after(&self, sequence: &Sequence, snapshot: &Snapshot, ahead: u64) -> Count {
+        let mut count = self.count.clone();
+        if !self.is_alone(snapshot) && !sequence.cycle {
+            count.skip(&self.terms, ahead);
+            return count;
+        }
+        for _ in 0..ahead {
+            if count.plain.position.advance(sequence).is_err() {
+                break;
+            }
+            count.position = count.plain.position;
+        }
+        count
+    }
+
+    /// How many values this node would like to have in hand: its part of what the founder can lend,
+    /// and at least an ordinary slot's share if it has no slot or has begun to use the sequence.
+    fn reserve(&self, snapshot: &Snapshot) -> u64 {
+        let Terms { layout, floor, .. } = self.terms;
+        if layout.is_wide() {
+            return 0;
+        }
+        let [bank, _] = Lane::banks(0).expect("the founder has banks");
+        let bank = layout.addresses_from(bank, floor);
+        let fleet = Roster::new(snapshot).size().max(FLEET_MIN);
+        let mut reserve = (bank.end - bank.start) / (2 * fleet);
+        if self.terms.slot.is_none() || self.is_in_use() {
+            reserve = reserve.max(layout.ordinary_share());
+        }
+        reserve.min(RESERVE_MAX)
+    }
+
+    fn is_in_use(&self) -> bool {
+        let share = self.count.share(&self.terms);
+        share.is_some_and(|share| share.used.ranges().next().is_some())
+    }
+
+    /// Whether this node should ask for a loan. Doubling what a bulk load has taken so far keeps it
+    /// ahead of the round trips.
+    pub fn is_low(&self, subject: Subject, snapshot: &Snapshot) -> bool {
+        if self.terms.layout.is_wide() || subject.sequence.cycle || self.is_alone(snapshot) {
+            return false;
+        }
+        let enough = (self.reserve(snapshot) * 3).div_ceil(4).max(self.taken / 2);
+        self.count.left(&self.terms) < enough
+    }
+
+    /// Asks for a loan if few values are left. `is_needed` says that a statement is taking values.
+    pub fn borrow_if_low(&mut self, subject: Subject, is_needed: bool) -> Result<()> {
+        let (oid, snapshot) = (subject.sequence.oid, subject.store.snapshot());
+        let left = self.count.left(&self.terms);
+        let has_run_out = is_needed && left == 0 && !self.terms.layout.is_wide();
+        let is_member = self.member.as_ref().is_some_and(|it| it.shut_out.is_none());
+        if !is_member || !(has_run_out || self.is_low(subject, &snapshot)) {
             return Ok(());
-        };
-        let (key, snapshot) = (
-            loans::key(subject.sequence.oid, own.seat),
-            subject.store.snapshot(),
-        );
-        let (seen, mut draft) = (
-            snapshot.document(key).map_err(from_store)?,
-            subject.store.draft(&snapshot),
-        );
-        loans::plead(&mut draft, (key, &seen), own, self.wanted(), left)?;
+        }
+        let mut wanted = self.reserve(&snapshot).saturating_sub(left).max(self.taken);
+        if is_needed {
+            wanted = wanted.max(LOAN_MIN);
+        }
+        let is_repeat = self.asked.is_some_and(|asked| {
+            let is_worse = wanted >= 2 * asked.wanted || (has_run_out && !asked.had_none_left);
+            !is_worse && asked.at.elapsed() < REQUEST_INTERVAL
+        });
+        let scope = self.home_scope(&snapshot);
+        let key = records::key(LOANS, oid, self.lineage.id, scope);
+        let seen = snapshot.document(key).map_err(from_store)?;
+        let is_open =
+            Request::open_in(&seen).is_some_and(|it| it.layout_id == self.terms.layout_id);
+        if is_open && (is_repeat || !is_needed) {
+            return Ok(());
+        }
+
+        let mut draft = subject.store.draft(&snapshot);
         draft.skip_gate();
+        let without_slot = self.member.as_ref().filter(|member| member.slot.is_none());
+        let lender = without_slot.map(|member| member.inviter);
+        let request = Request::next_in(&seen, self.terms.layout_id, wanted, lender);
+        request.write(key, &seen, Location::of(scope), &mut draft)?;
         subject.store.commit(draft).map_err(from_store)?;
-        self.pleaded_at = Some(Instant::now());
+        self.asked = Some(Asked {
+            at: Instant::now(),
+            wanted,
+            had_none_left: has_run_out,
+        });
+        // Any other depot keeps its small bank for when the founder cannot be reached.
+        if is_needed && (self.terms.is_founder() || has_run_out) {
+            self.lend(subject, key)?;
+        }
         Ok(())
     }
 
-    /// Answers the plea in this row if it is open and this node can afford to. The loan is saved and marked as values
-    /// that were used are, in the same commit.
+    /// A scope that this node may write in, that depots hold, and that few other nodes do.
+    fn home_scope(&self, snapshot: &Snapshot) -> ScopeId {
+        let granted = self.member.as_ref().map(|member| &member.holdings);
+        match granted.map(|granted| granted.intersection(snapshot.holdings())) {
+            Some(Holdings::Everything) => ScopeId::DEPOTS,
+            Some(Holdings::Only(scopes)) => scopes.first().copied().unwrap_or(ScopeId::GLOBAL),
+            None => ScopeId::GLOBAL,
+        }
+    }
+
+    /// Answers the request in this row, if it is open and this node has anything to lend.
     pub fn lend(&mut self, subject: Subject, key: RowKey) -> Result<()> {
         let (oid, snapshot) = (subject.sequence.oid, subject.store.snapshot());
         let seen = snapshot.document(key).map_err(from_store)?;
-        let Some((plea, left)) = loans::open_plea(&seen).zip(self.left(subject)) else {
+        let Some(request) = Request::open_in(&seen) else {
             return Ok(());
         };
-        let count = plea.granted(left);
-        if count == 0 || key == loans::key(oid, self.seat()) {
+        // Only a node that holds everything gets all of its loans back after a restore.
+        let holds_everything = *snapshot.holdings() == Holdings::Everything;
+        if request.layout_id != self.terms.layout_id || !holds_everything {
             return Ok(());
         }
-        let stretches = self
-            .counter
-            .lend(subject.sequence, &self.lanes, self.node(), count);
-        self.turn();
+        if self.loans_checked_at != Some(self.own_merges) {
+            let known = loans::lent(&snapshot, oid, None, self.terms.layout_id)?;
+            self.count.share_mut(&self.terms).lent.insert_all(&known);
+            self.loans_checked_at = Some(self.own_merges);
+        }
+        let generation = self.lineage.generation;
+        let values = self.count.lend(&self.terms, generation, request.wanted);
+        if values.ranges().next().is_none() {
+            return Ok(());
+        }
         let mut draft = subject.store.draft(&snapshot);
+        request.answer(key, &seen, values, &mut draft)?;
+        self.save_with(subject, 0, draft)?;
+        self.take_loans(&subject.store.snapshot(), oid)
+    }
+
+    /// Saves the count as it will be after `ahead` more values.
+    pub fn save(&mut self, subject: Subject, ahead: u64) -> Result<()> {
+        let draft = subject.store.draft(&subject.store.snapshot());
+        self.save_with(subject, ahead, draft)
+    }
+
+    /// The commit is this node's own business, so it does not wait for strict mode's peers.
+    fn save_with(&mut self, subject: Subject, ahead: u64, mut draft: Draft) -> Result<()> {
+        let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
         draft.skip_gate();
-        plea.answer(
-            &mut draft,
-            (key, &seen),
-            self.counter.anchor_id(),
-            stretches,
-        )?;
-        self.put(oid, 0, &mut draft);
-        write(
-            &snapshot,
-            &mut draft,
-            self.mark_key(oid, ScopeId::GLOBAL),
-            ScopeId::GLOBAL,
-            &self.saved(0),
-        )?;
+        let count = self.count_after(sequence, &snapshot, ahead);
+        self.put(sequence.oid, count, &snapshot, &mut draft)?;
+        // The floor of a sequence that is being created waits for that transaction.
+        let committed = StoredSchema::catalog_of(&**snapshot.schema());
+        let change = self
+            .floor_change
+            .filter(|_| committed.sequence(sequence.oid).is_some());
+        if let Some(change) = change {
+            change.write(&snapshot, sequence, self.terms.seat, &mut draft)?;
+        }
+        // If the commit fails, either count may be the one on disk.
+        self.saved_until = self.taken;
         subject.store.commit(draft).map_err(from_store)?;
-        if left - count < self.lanes.share(self.slot()) / 2 {
-            self.plead(subject, left - count)
-        } else {
-            Ok(())
-        }
-    }
-
-    pub fn needs_mark(&self) -> bool {
-        !self.lanes.is_wide() && self.taken > self.marked_until
-    }
-
-    /// Adds a mark to a commit that writes in `scope`, and tells how many taken values that will cover.
-    pub fn mark(
-        &self,
-        oid: Oid,
-        scope: ScopeId,
-        snapshot: &Snapshot,
-        draft: &mut Draft,
-    ) -> Result<u64> {
-        let ahead = u64::try_from(self.lanes.block)
-            .unwrap_or(u64::MAX)
-            .clamp(*MARKED_AHEAD.start(), *MARKED_AHEAD.end());
-        write(
-            snapshot,
-            draft,
-            self.mark_key(oid, scope),
-            scope,
-            &self.saved(ahead),
-        )
-        .map(|()| self.taken + ahead)
-    }
-
-    fn saved(&self, ahead: u64) -> Saved {
-        let Self {
-            run,
-            turns,
-            taken,
-            replacement,
-            ..
-        } = *self;
-        Saved {
-            run,
-            turns,
-            taken,
-            ahead,
-            replacement,
-            is_outlived: false,
-            counter: self.counter.clone(),
-        }
-    }
-
-    pub fn put(&self, oid: Oid, ahead: u64, draft: &mut Draft) {
-        draft.put_local(&self.local_key(oid), &to_bytes(&self.saved(ahead)));
-    }
-
-    pub fn save(
-        &mut self,
-        Subject {
-            store,
-            sequence,
-            restart,
-            ..
-        }: Subject,
-        ahead: u64,
-    ) -> Result<()> {
-        if restart.is_none() {
-            let mut draft = store.draft(&store.snapshot());
-            self.put(sequence.oid, ahead, &mut draft);
-            store.commit(draft).map_err(from_store)?;
-        }
         self.saved_until = self.taken + ahead;
+        self.saved_at_turn = self.turns;
+        self.note_stored(change);
         Ok(())
     }
 
-    /// With the seat, so that a node that is enrolled again starts at the beginning of its new share.
-    fn local_key(&self, sequence: Oid) -> Vec<u8> {
-        [
-            COUNTERS,
-            &sequence.to_be_bytes(),
-            &self.seat().to_be_bytes(),
-        ]
-        .concat()
+    /// Adds the count to a draft just as it stands. It must not change until that is committed.
+    pub fn put_exactly(&mut self, oid: Oid, snapshot: &Snapshot, draft: &mut Draft) -> Result<()> {
+        self.saved_until = self.taken;
+        self.put(oid, self.count.clone(), snapshot, draft)
     }
 
-    fn mark_key(&self, sequence: Oid, scope: ScopeId) -> RowKey {
-        let id = RowId::named(&[
-            &scope.0.to_be_bytes(),
-            &self.seat().to_be_bytes(),
-            &sequence.to_be_bytes(),
-        ]);
-        RowKey::new(MARKS, id)
+    /// Saves the count if a merge has moved it, so that a restart does not take it back.
+    pub fn save_if_it_has_moved(&mut self, subject: Subject) -> Result<()> {
+        if self.saved_at_turn != self.turns {
+            self.save(subject, 0)?;
+        }
+        Ok(())
     }
+
+    pub fn is_saved_ahead(&self) -> bool {
+        self.taken > 0
+    }
+
+    fn put(&self, oid: Oid, count: Count, snapshot: &Snapshot, draft: &mut Draft) -> Result<()> {
+        let saved = Saved {
+            run: self.run,
+            replacement: snapshot.replacement().map_err(from_store)?,
+            count,
+        };
+        draft.put_local(&local_key(oid), &to_bytes(&saved));
+        Ok(())
+    }
+
+    /// Has the next commit leave a mark although no value was taken from this count.
+    pub fn owe_mark(&mut self) {
+        self.taken += 1;
+        self.turn();
+    }
+
+    /// Whether values have been taken that no mark covers. Wide lanes need none, as each run leaps.
+    pub fn is_unmarked(&self, scope: Option<ScopeId>) -> bool {
+        let marked_until = match scope {
+            Some(scope) => self.marked_until.get(&scope),
+            None => self.marked_until.values().max(),
+        };
+        let has_marks = self.terms.is_founder() || !self.terms.layout.is_wide();
+        has_marks && self.taken > marked_until.copied().unwrap_or(0)
+    }
+
+    /// Adds to a transaction's draft this node's floor, if it has changed, and a mark in each of
+    /// these scopes that needs one.
+    pub fn announce(
+        &self,
+        subject: Subject,
+        scopes: &BTreeSet<ScopeId>,
+        draft: &mut Draft,
+    ) -> Result<Option<News>> {
+        let mut marked_in = Vec::from_iter(scopes.iter().copied());
+        marked_in.retain(|scope| self.is_unmarked(Some(*scope)));
+        if marked_in.is_empty() && self.floor_change.is_none() {
+            return Ok(None);
+        }
+        let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
+        if let Some(change) = self.floor_change {
+            change.write(&snapshot, sequence, self.terms.seat, draft)?;
+        }
+        let ahead = self.affordable(MARKED_AHEAD, !self.is_alone(&snapshot));
+        let count = self.count_after(sequence, &snapshot, ahead);
+        let share = count
+            .share(&self.terms)
+            .filter(|_| !self.terms.layout.is_wide());
+        let mark = Mark {
+            run: self.run,
+            plain: self.terms.is_founder().then(|| count.plain.clone()),
+            layout_id: self.terms.layout_id,
+            used: share.map(|share| share.used.clone()).unwrap_or_default(),
+        };
+        for scope in &marked_in {
+            mark.write(&snapshot, sequence.oid, self.author, *scope, draft)?;
+        }
+        Ok(Some(News {
+            floor_change: self.floor_change,
+            marked_in,
+            marked_until: self.taken + ahead,
+            turns: self.turns,
+        }))
+    }
+
+    /// Notes that what [`Self::announce`] added has been committed.
+    pub fn note_announced(&mut self, news: News) {
+        if news.turns == self.turns {
+            for scope in news.marked_in {
+                self.marked_until.insert(scope, news.marked_until);
+            }
+        }
+        self.note_stored(news.floor_change);
+    }
+
+    fn note_stored(&mut self, change: Option<Change>) {
+        if change.is_some() && change == self.floor_change {
+            self.floors = self.floors();
+            self.floor_change = None;
+        }
+    }
+}
+
+fn terms(sequence: &Sequence, column_max: i64, member: Option<&Member>, floors: Floors) -> Terms {
+    let layout = Layout::new(sequence, column_max, floors.highest().set_to);
+    Terms {
+        layout,
+        layout_id: layout.id(),
+        seat: member.map_or(0, |member| member.seat),
+        slot: member.map_or(Some(0), |member| member.slot),
+        floor: floors.highest().of_lanes(&layout),
+        plain_floor: floors.others.narrow,
+    }
+}
+
+fn local_key(sequence: Oid) -> Vec<u8> {
+    [COUNTS, &sequence.to_be_bytes()].concat()
 }

@@ -18,6 +18,7 @@ use crate::catalog::{Catalog, Column, Oid, Table, identity};
 use crate::conflicts;
 use crate::errors::from_store;
 use crate::scopes::{self, Locator};
+use crate::sequences::Uses;
 use crate::snapshot::Snapshot;
 use crate::writes::{Tick, Write};
 
@@ -53,8 +54,6 @@ impl Sweep {
 
 struct Drafted {
     draft: Draft,
-    /// One of the scopes that it writes rows in.
-    scope: Option<ScopeId>,
     /// The rows that were updated to the values that they had.
     touched: Vec<RowId>,
 }
@@ -83,13 +82,13 @@ impl Transaction {
         let has_written = self.connection.0.state.lock().tick != state.start
             || !state.sequences.is_empty()
             || !state.local.is_empty();
-        let restarts = BTreeMap::from_iter(
-            state
-                .restarts
-                .iter()
-                .map(|(_, oid, restart)| (*oid, restart.clone())),
-        );
-        let (participant, sequences) = (state.participant.clone(), state.sequences.clone());
+        let restarts = state.restarts.iter();
+        let uses = Uses {
+            used: state.sequences.clone(),
+            restarts: restarts.map(|(_, oid, it)| (*oid, it.clone())).collect(),
+            changes_schema: !state.definitions.is_empty(),
+        };
+        let participant = state.participant.clone();
         drop(state);
         if !has_written {
             *is_committed = true;
@@ -98,24 +97,12 @@ impl Transaction {
 
         let (database, catalog) = (self.database(), self.catalog());
         let rescoped = self.rescoped_tables(&catalog);
-        let Drafted {
-            mut draft,
-            scope,
-            touched,
-        } = self.draft(&catalog, &rescoped)?;
-        let news = database.sequences.announce(
-            database.store(),
-            &catalog,
-            sequences,
-            &restarts,
-            scope,
-            &mut draft,
-        )?;
+        let Drafted { draft, touched } = self.draft(&catalog, &rescoped)?;
         let write = || {
             let mut outcome = Ok(());
             database
                 .sequences
-                .commit_restarts(database.store(), &restarts, draft, |draft| {
+                .commit(database.store(), &catalog, uses, draft, |draft| {
                     outcome = database.store().commit(draft).map(drop);
                     *is_committed =
                         matches!(outcome, Ok(()) | Err(siding_store::Error::Unconfirmed(_)));
@@ -127,7 +114,6 @@ impl Transaction {
             Some(participant) => participant.commit(write),
             None => write(),
         };
-        database.sequences.settle(news, *is_committed);
         if *is_committed {
             database.touches.record(touched);
             self.collect_old_ids(&rescoped);
@@ -196,7 +182,6 @@ impl Transaction {
             draft,
             locator,
             sweeps: &sweeps,
-            scope: None,
             touched: Vec::new(),
         };
         for oid in latest
@@ -220,10 +205,7 @@ impl Transaction {
             .filter_map(|oid| catalog.table(*oid))
             .try_for_each(|table| writer.move_table(&latest, table))?;
         let RowWriter {
-            mut draft,
-            scope,
-            touched,
-            ..
+            mut draft, touched, ..
         } = writer;
         for (place, (_, sweep)) in sweeps
             .iter()
@@ -240,11 +222,7 @@ impl Transaction {
         for (_, dismissal) in dismissed {
             dismissal.write(&mut draft).map_err(from_store)?;
         }
-        Ok(Drafted {
-            draft,
-            scope,
-            touched,
-        })
+        Ok(Drafted { draft, touched })
     }
 
     fn sweep(&self, sweep: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {
@@ -324,7 +302,6 @@ struct RowWriter<'a> {
     draft: Draft,
     locator: Locator<'a>,
     sweeps: &'a [(Tick, Sweep)],
-    scope: Option<ScopeId>,
     touched: Vec<RowId>,
 }
 
@@ -437,7 +414,6 @@ impl RowWriter<'_> {
             return Ok(());
         }
         let location = self.locator.locate(table, &write.version, &seen)?;
-        self.scope = self.scope.max(Some(location.scope));
         let mut converted = conversions::cells(&write.version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();

@@ -1,18 +1,23 @@
 //! A transaction's calls of `nextval` and `setval`. As in PostgreSQL, rolling back undoes only a RESTART.
 
+use std::ops::Bound;
+use std::sync::Arc;
+
 use siding_values::{Result, Value, bail};
 
 use super::Transaction;
-use crate::catalog::{Oid, Sequence, TEMPORARY_SCHEMA};
+use crate::catalog::{Oid, Sequence, TEMPORARY_SCHEMA, Table};
 use crate::errors::vanished;
 use crate::keys::KeyRange;
-use crate::sequences::{Counter, Subject};
+use crate::sequences::{Columns, Keys, Position, Restart, Subject};
+use crate::snapshot::Snapshot;
 
 impl Transaction {
     /// `nextval`.
     pub fn next_value(&self, sequence: Oid) -> Result<i64> {
-        let value = self.with_sequence(sequence, Counter::next_plain, |subject| {
-            let (value, warning) = self.database().sequences.next(subject)?;
+        let value = self.with_sequence(sequence, Position::advance, |subject| {
+            let restart = self.restart_of(sequence);
+            let (value, warning) = self.database().sequences.next(subject, restart.as_ref())?;
             self.note_use(sequence, warning);
             Ok(value)
         })?;
@@ -24,71 +29,73 @@ impl Transaction {
 
     /// RESTART. Other transactions see it once it is committed. A temporary sequence is restarted for good.
     pub fn restart_sequence(&self, sequence: Oid, value: i64) -> Result<()> {
-        self.with_sequence(
-            sequence,
-            |_, _| Ok(()),
-            |subject| {
-                let restart = (
-                    self.connection.0.take_tick(),
-                    sequence,
-                    self.database().sequences.fork(subject)?,
-                );
-                self.state.lock().restarts.push(restart);
-                Ok(())
-            },
-        )?;
-        self.set_value(sequence, value, false)
+        let position = Position {
+            last: value,
+            is_called: false,
+        };
+        self.set_position(sequence, position, true)
     }
 
     /// `setval`.
     pub fn set_value(&self, sequence: Oid, value: i64, is_called: bool) -> Result<()> {
-        let catalog = self.catalog();
-        let Sequence {
-            name,
-            minimum,
-            maximum,
-            ..
-        } = &**catalog
-            .sequence(sequence)
-            .ok_or_else(|| vanished(sequence))?;
-        if !(*minimum..=*maximum).contains(&value) {
-            bail!(
-                NUMERIC_VALUE_OUT_OF_RANGE,
-                "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
-            );
-        }
-        let set_temporary = |counter: &mut Counter, _: &Sequence| {
-            (counter.last, counter.is_called) = (value, is_called);
-            Ok(())
+        let position = Position {
+            last: value,
+            is_called,
         };
-        self.with_sequence(sequence, set_temporary, |subject| {
-            let warning = self.database().sequences.set(
-                subject,
-                value,
-                is_called,
-                self.furthest_in_use(subject)?,
-            )?;
-            self.note_use(sequence, warning);
-            Ok(())
-        })?;
+        // As in PostgreSQL, it is rolled back with a RESTART that came before it.
+        self.set_position(sequence, position, self.restart_of(sequence).is_some())?;
         if is_called {
-            self.connection
-                .0
-                .state
-                .lock()
-                .current_values
-                .insert(sequence, value);
+            let mut connection = self.connection.0.state.lock();
+            connection.current_values.insert(sequence, value);
         }
         Ok(())
     }
 
+    fn set_position(&self, oid: Oid, position: Position, is_restart: bool) -> Result<()> {
+        let catalog = self.catalog();
+        let sequence = catalog.sequence(oid).ok_or_else(|| vanished(oid))?;
+        let (value, minimum, maximum) = (position.last, sequence.minimum, sequence.maximum);
+        if !(minimum..=maximum).contains(&value) {
+            bail!(
+                NUMERIC_VALUE_OUT_OF_RANGE,
+                "setval: value {value} is out of bounds for sequence \"{}\" ({minimum}..{maximum})",
+                sequence.name
+            );
+        }
+        let set_temporary = |temporary: &mut Position, _: &Sequence| {
+            *temporary = position;
+            Ok(())
+        };
+        self.with_sequence(oid, set_temporary, |subject| {
+            let keys = ColumnKeys {
+                snapshot: self.latest(),
+                columns: Columns::of(subject.catalog).filled_by(oid),
+                is_ascending: subject.sequence.increment > 0,
+            };
+            let sequences = &self.database().sequences;
+            let mut warning = None;
+            if is_restart {
+                let restart = sequences.restart(subject, position, &keys)?;
+                let tick = self.connection.0.take_tick();
+                self.state.lock().restarts.push((tick, oid, restart));
+            } else {
+                warning = sequences.set(subject, position, &keys)?;
+            }
+            self.note_use(oid, warning);
+            Ok(())
+        })
+    }
+
     /// A sequence's `last_value` and `is_called`, on this node.
     pub fn sequence_position(&self, sequence: Oid) -> Result<(i64, bool)> {
-        let of_temporary =
-            |counter: &mut Counter, _: &Sequence| Ok((counter.last, counter.is_called));
-        self.with_sequence(sequence, of_temporary, |subject| {
-            self.database().sequences.position(subject)
-        })
+        let of_temporary = |position: &mut Position, _: &Sequence| Ok(*position);
+        let position = self.with_sequence(sequence, of_temporary, |subject| {
+            let restart = self.restart_of(sequence);
+            let is_used = self.connection.current_value(Some(sequence)).is_some();
+            let sequences = &self.database().sequences;
+            sequences.position(subject, restart.as_ref(), is_used)
+        })?;
+        Ok((position.last, position.is_called))
     }
 
     pub(super) fn start_sequence(&self, sequence: Oid) -> Result<()> {
@@ -99,38 +106,30 @@ impl Transaction {
         )
     }
 
+    fn restart_of(&self, sequence: Oid) -> Option<Restart> {
+        let state = self.state.lock();
+        let latest = state.restarts.iter().rfind(|(_, oid, _)| *oid == sequence);
+        latest.map(|(_, _, restart)| restart.clone())
+    }
+
     fn with_sequence<T>(
         &self,
         oid: Oid,
-        temporary: impl FnOnce(&mut Counter, &Sequence) -> Result<T>,
+        temporary: impl FnOnce(&mut Position, &Sequence) -> Result<T>,
         shared: impl FnOnce(Subject) -> Result<T>,
     ) -> Result<T> {
         let catalog = self.catalog();
         let sequence = catalog.sequence(oid).ok_or_else(|| vanished(oid))?;
         if sequence.schema != TEMPORARY_SCHEMA {
-            let restart = self
-                .state
-                .lock()
-                .restarts
-                .iter()
-                .rfind(|(_, of, _)| *of == oid)
-                .map(|(.., it)| it.clone());
-            let (store, restart) = (self.database().store(), restart.as_ref());
             return shared(Subject {
-                store,
+                store: self.database().store(),
                 catalog: &catalog,
                 sequence,
-                restart,
             });
         }
         let mut connection = self.connection.0.state.lock();
-        temporary(
-            connection
-                .temporary_sequences
-                .entry(oid)
-                .or_insert_with(|| Counter::new(sequence)),
-            sequence,
-        )
+        let position = connection.temporary_sequences.entry(oid);
+        temporary(position.or_insert(Position::start_of(sequence)), sequence)
     }
 
     fn note_use(&self, sequence: Oid, warning: Option<String>) {
@@ -138,56 +137,62 @@ impl Transaction {
         state.sequences.insert(sequence);
         state.warnings.extend(warning);
     }
+}
 
-    /// The furthest value in the column that owns a sequence. A dump of another fleet has values in the blocks of many
-    /// slots, while its `setval` tells only of the node that was dumped.
-    fn furthest_in_use(
-        &self,
-        Subject {
-            catalog, sequence, ..
-        }: Subject,
-    ) -> Result<Option<i64>> {
-        let table = sequence
-            .owner
-            .and_then(|owner| catalog.table(catalog.objects.live(owner)?.heading().parent));
-        let Some((table, position)) =
-            table.and_then(|table| Some((table, table.position_of(sequence.owner?)?)))
-        else {
-            return Ok(None);
+/// The keys in some columns, each given by its table and its position.
+struct ColumnKeys<'a> {
+    snapshot: Snapshot,
+    columns: Vec<(&'a Arc<Table>, usize)>,
+    /// Whether the furthest key is the greatest.
+    is_ascending: bool,
+}
+
+impl Keys for ColumnKeys<'_> {
+    fn furthest(&self, limit: i64, accept: &dyn Fn(i64) -> bool) -> Result<Option<i64>> {
+        let is_beyond = |key: i64, other: i64| match self.is_ascending {
+            true => key > other,
+            false => key < other,
         };
-        let is_ascending = sequence.increment > 0;
-        let index = table.indexes.iter().find(|index| {
-            index.predicate.is_none()
-                && index.keys.first().and_then(|part| part.position()) == Some(position)
-        });
-        let mut scan = match index {
-            Some(index) => {
-                let not_null = KeyRange {
-                    lower: std::ops::Bound::Included(Value::Int(i64::MIN)),
-                    ..KeyRange::equal(Vec::new())
-                };
-                self.latest().scan_index(
-                    table,
-                    index.oid,
-                    &not_null,
-                    is_ascending != index.keys[0].descending,
-                    &[position],
-                )?
-            }
-            None => self.latest().scan(table, &[position])?,
+        let (least, greatest) = match self.is_ascending {
+            true => (i64::MIN, limit),
+            false => (limit, i64::MAX),
         };
-        let (mut row, mut furthest) = (table.empty_row(), None::<i64>);
-        while (index.is_none() || furthest.is_none()) && scan.next(&mut row)?.is_some() {
-            let Some(value) = row[position].as_int() else {
-                continue;
-            };
-            furthest = Some(furthest.map_or(value, |known| {
-                if is_ascending {
-                    known.max(value)
-                } else {
-                    known.min(value)
+        let range = KeyRange {
+            lower: Bound::Included(Value::Int(least)),
+            upper: Bound::Included(Value::Int(greatest)),
+            ..KeyRange::equal(Vec::new())
+        };
+        let mut furthest = None;
+        for &(table, position) in &self.columns {
+            let index = table.indexes.iter().find(|index| {
+                let first = index.keys.first().and_then(|part| part.position());
+                index.predicate.is_none() && first == Some(position)
+            });
+            let mut scan = match index {
+                Some(index) => {
+                    let is_backward = self.is_ascending != index.keys[0].descending;
+                    self.snapshot
+                        .scan_index(table, index.oid, &range, is_backward, &[position])?
                 }
-            }));
+                None => self.snapshot.scan(table, &[position])?,
+            };
+            let mut row = table.empty_row();
+            while scan.next(&mut row)?.is_some() {
+                let Some(key) = row[position].as_int().filter(|key| !is_beyond(*key, limit)) else {
+                    continue;
+                };
+                let is_further = furthest.is_none_or(|known| is_beyond(key, known));
+                if is_further && !accept(key) {
+                    continue;
+                }
+                if is_further {
+                    furthest = Some(key);
+                }
+                // An index gives the furthest keys first.
+                if index.is_some() {
+                    break;
+                }
+            }
         }
         Ok(furthest)
     }

@@ -27,15 +27,15 @@ SELECT count(*), count(DISTINCT id) FROM narrow;
 SELECT count(*), count(DISTINCT id), max(id) < 2 ^ 53 FROM wide;
 --> 400 | 400 | t
 
--- A load with explicit keys and a setval, on a node that is not the founder.
+-- A load with explicit keys and a setval, on a node that is not the founder. Only the founder counts on from the value itself.
 -- @depot2
 INSERT INTO narrow VALUES (40000000, 'load'); SELECT setval('narrow_id_seq', 40000000);
-INSERT INTO narrow (node) VALUES ('after') RETURNING id;
---> 40000001
+INSERT INTO narrow (node) VALUES ('after') RETURNING id > 40000000;
+--> t
 -- @sync
 -- @depot
-INSERT INTO narrow (node) VALUES ('after') RETURNING id > 40000001;
---> t
+INSERT INTO narrow (node) VALUES ('after') RETURNING id;
+--> 40000001
 
 -- setval to the greatest key, which is another node's, makes nobody collide with that node.
 -- @sync

@@ -1,0 +1,349 @@
+//! `setval` and RESTART, and schema changes that divide a sequence's values anew.
+//!
+//! An application calls `setval` for one of two reasons. It has put keys of its own into a column,
+//! which all nodes must now stay above. Or it calls `setval(max(id))` out of habit, with a key that
+//! some node handed out. That must cost the fleet nothing, or the busiest node's key would use up
+//! everybody's share. So the floor goes above the keys that no node handed out, and only those.
+//!
+//! The caller itself goes on above the value. The founder counts on from it, one by one, as far as
+//! no other node can have those values. Any other node goes on in its own share: it could not know
+//! how far the founder has counted meanwhile.
+
+use std::ops::Range;
+
+use siding_members::Roster;
+use siding_store::{Holdings, Snapshot};
+use siding_values::Result;
+
+use super::Subject;
+use super::address_set::AddressSet;
+use super::count::{Plain, Position, Terms};
+use super::floors::{Change, Floor};
+use super::layout::{Lane, Layout, RANK_LIMIT, Rank, steps_within};
+use super::marks::Mark;
+use super::running::Running;
+use crate::catalog::Sequence;
+use crate::errors::from_members;
+
+/// The most values by which the plain count is extended at a time.
+const EXTENSION_MAX: i128 = 1 << 23;
+
+/// The keys in the columns that a sequence fills.
+pub(crate) trait Keys {
+    /// The furthest key that is not beyond `limit` and that `accept` is true of.
+    fn furthest(&self, limit: i64, accept: &dyn Fn(i64) -> bool) -> Result<Option<i64>>;
+}
+
+/// What a call of `setval` comes to.
+#[derive(Clone, Copy)]
+pub(super) struct Setting {
+    pub position: Position,
+    /// Above the keys that no node handed out.
+    keys: Floor,
+    /// Whether the value is one that some node handed out.
+    is_handed_out: bool,
+}
+
+/// Tells the values that nodes have handed out from those that an application chose.
+struct HandedOut {
+    layout: Layout,
+    known: AddressSet,
+    /// Where this node does not have the others' marks, any key in their lanes is taken for theirs.
+    assumed: Vec<Lane>,
+}
+
+impl HandedOut {
+    fn find(running: &Running, subject: Subject, snapshot: &Snapshot) -> Result<Self> {
+        let terms = &running.terms;
+        let mut found = Self {
+            layout: terms.layout,
+            known: AddressSet::default(),
+            assumed: Vec::new(),
+        };
+        if running.is_alone(snapshot) {
+            return Ok(found);
+        }
+        if holds_everything(snapshot) && !terms.layout.is_wide() {
+            found.known = used_by_all(subject, snapshot, terms.layout_id)?;
+        } else {
+            found.assumed = lanes_of_others(terms, snapshot)?;
+        }
+        if let Some(share) = running.count.share(terms) {
+            found.known.insert_all(&share.used);
+        }
+        Ok(found)
+    }
+
+    fn has(&self, rank: Rank, is_key: bool) -> bool {
+        let Some((lane, address)) = self.layout.address_at(rank) else {
+            return false;
+        };
+        self.known.contains(address) || (is_key && self.assumed.binary_search(&lane).is_ok())
+    }
+}
+
+impl Setting {
+    /// This reads the columns, so `running` should be a copy that holds up nobody.
+    pub fn plan(
+        running: &Running,
+        subject: Subject,
+        position: Position,
+        keys: &dyn Keys,
+    ) -> Result<Self> {
+        let mut setting = Self {
+            position,
+            keys: Floor::NONE,
+            is_handed_out: false,
+        };
+        if subject.sequence.cycle {
+            return Ok(setting);
+        }
+        let (layout, snapshot) = (running.terms.layout, subject.store.snapshot());
+        let handed_out = HandedOut::find(running, subject, &snapshot)?;
+        let furthest_key = |limit: Rank, accept: &dyn Fn(Rank) -> bool| {
+            let found = keys.furthest(layout.value(limit), &|key| accept(layout.rank(key)))?;
+            Ok::<_, siding_values::Error>(found.map(|key| layout.rank(key)))
+        };
+
+        // Both `max(id)` and `max(id) + 1` are common.
+        let value = layout.rank(position.last);
+        let furthest = furthest_key(RANK_LIMIT, &|_| true)?;
+        let is_key = furthest.is_none_or(|furthest| value <= furthest + layout.step);
+        setting.is_handed_out =
+            handed_out.has(value, is_key) || handed_out.has(value - layout.step, is_key);
+        let Some(furthest) = furthest else {
+            return Ok(setting);
+        };
+
+        // A dump of another fleet has keys in many lanes, while its `setval` tells of only one.
+        let narrow_end = match layout.is_wide() {
+            _ if !holds_everything(&snapshot) => layout.plain_end,
+            true => Layout::narrow(subject.sequence, running.column_max()).end,
+            false => layout.end,
+        };
+        let is_foreign = |rank| !handed_out.has(rank, true);
+        let is_settled = |rank| setting.is_handed_out && rank < running.terms.floor;
+        let narrow = match furthest < narrow_end && is_foreign(furthest) {
+            true => Some(furthest),
+            false => furthest_key(narrow_end - 1, &|rank| is_foreign(rank) || is_settled(rank))?,
+        };
+        if let Some(narrow) = narrow {
+            setting.keys = Floor::within_layout(narrow + 1);
+        }
+        if holds_everything(&snapshot) && is_foreign(furthest) {
+            setting.keys.wide = furthest + 1;
+        }
+        Ok(setting)
+    }
+}
+
+impl Running {
+    /// Does what `setting` says. Tells whether the next value is the one that PostgreSQL would give.
+    pub fn set(&mut self, subject: Subject, setting: Setting) -> Result<bool> {
+        let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
+        let position = setting.position;
+        let next = position.next_rank(&self.terms.layout);
+        let change = match setting.is_handed_out {
+            true => Change::raise(setting.keys),
+            false => Change {
+                floor: setting.keys.max(Floor::at(next)),
+                replaces: holds_everything(&snapshot),
+            },
+        };
+        if self.floors().would_change(change, self.terms.is_founder()) {
+            self.change_floor(sequence, change);
+        }
+
+        if sequence.cycle || (self.terms.is_founder() && !setting.is_handed_out) {
+            self.count.position = position;
+            self.count.plain.position = position;
+            self.count.plain.extension = 0..0;
+            self.count.plain.resets = self.count.plain.resets.saturating_add(1);
+            if !sequence.cycle && next >= self.terms.layout.plain_end {
+                let limit = self.first_rank_in_use(next, &snapshot)?;
+                self.extend_to(sequence, next..limit);
+            }
+        } else {
+            self.raise_plain_count(setting.keys.narrow);
+            self.move_on(position);
+        }
+        self.turn();
+        let stretch = self.count.next_stretch(&self.terms);
+        Ok(sequence.cycle || self.is_alone(&snapshot) || stretch.is_none_or(|it| it.first == next))
+    }
+
+    /// Has this node go on above `position`, if it is not there yet.
+    pub fn move_on(&mut self, position: Position) {
+        let layout = &self.terms.layout;
+        let next = position.next_rank(layout);
+        if next > self.count.position.next_rank(layout) || !self.count.position.is_called {
+            self.count.position = position;
+            self.owes_leap = true;
+            self.turn();
+        }
+    }
+
+    fn raise_plain_count(&mut self, rank: Rank) {
+        let layout = &self.terms.layout;
+        let next = self.count.plain.position.next_rank(layout);
+        if next < rank {
+            let first = next + steps_within(rank - next, layout.step) * layout.step;
+            self.count.plain.position = Position::before(first, layout);
+        }
+    }
+
+    /// Lets a lone node count on where the lanes begin. Nodes that join later start above that.
+    pub fn extend_plain_count(&mut self, sequence: &Sequence) {
+        let (layout, plain) = (&self.terms.layout, &self.count.plain);
+        let next = plain.position.next_rank(layout);
+        if next >= layout.plain_end && !plain.extension.contains(&next) {
+            self.change_floor(sequence, Change::raise(Floor::at(next)));
+            self.extend_to(sequence, next..RANK_LIMIT);
+        }
+    }
+
+    /// Gives the plain count the first of these ranks, and leaves most of what follows to others.
+    fn extend_to(&mut self, sequence: &Sequence, free: Range<Rank>) {
+        let Layout { step, end, .. } = self.terms.layout;
+        let count = (steps_within(end - free.start, step) / 64 + 1).min(EXTENSION_MAX);
+        let extension = free.start..free.end.min(free.start + count * step);
+        self.change_floor(sequence, Change::raise(Floor::within_layout(extension.end)));
+        self.count.plain.extension = extension;
+    }
+
+    /// The first rank from `rank` on that another node may hand out, or that this one has.
+    fn first_rank_in_use(&self, rank: Rank, snapshot: &Snapshot) -> Result<Rank> {
+        let mut first = RANK_LIMIT;
+        if self.is_alone(snapshot) {
+            return Ok(first);
+        }
+        let layout = &self.terms.layout;
+        let mut addresses = Vec::new();
+        for lane in lanes_of_others(&self.terms, snapshot)? {
+            addresses.extend(layout.addresses_from(lane, rank).next());
+        }
+        if let Some(share) = self.count.share(&self.terms) {
+            for lane in lanes_of(0) {
+                let ahead = layout.addresses_from(lane, rank);
+                addresses.extend(share.used.first_in(&ahead));
+                addresses.extend(share.lent.first_in(&ahead));
+            }
+        }
+        for address in addresses {
+            first = first.min(layout.locate(address).0);
+        }
+        Ok(first)
+    }
+
+    /// For the commit of a schema change after which the lanes are not where they were in `old`.
+    /// All nodes then go on above what was handed out before. If there is room, they go above all
+    /// that could have been, which also covers the nodes that are offline.
+    pub fn leave_layout(&mut self, subject: Subject, old: &Layout) -> Result<()> {
+        let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
+        let new = Layout::narrow(sequence, self.column_max());
+        let mut floor = -RANK_LIMIT;
+        if self.is_alone(&snapshot) {
+            floor = self.count.plain.position.next_rank(&new);
+        } else if new.sign == old.sign && new.end - old.end >= old.end - old.plain_end {
+            floor = old.end;
+        } else if new.sign == old.sign {
+            floor = self.plain_count_so_far(subject, &snapshot)?;
+            for range in used_by_all(subject, &snapshot, old.id())?.ranges() {
+                let lane = Lane::containing(range.start).expect("a set has only lanes");
+                let end = range.end.min(old.addresses_from(lane, new.end).start);
+                if range.start < end {
+                    floor = floor.max(old.locate(end - 1).0 + 1);
+                }
+            }
+        }
+        self.raise_plain_count(floor);
+        self.change_floor(sequence, Change::raise(Floor::within_layout(floor)));
+        Ok(())
+    }
+
+    /// The rank that the founder's plain count has come to, as far as this node knows.
+    fn plain_count_so_far(&self, subject: Subject, snapshot: &Snapshot) -> Result<Rank> {
+        let layout = &self.terms.layout;
+        let mut plain = self.count.plain.clone();
+        if !self.terms.is_founder() {
+            let reach = |plain: &Plain| (plain.resets, plain.position.next_rank(layout));
+            for mark in Mark::read_all(snapshot, subject.sequence.oid, Some(Mark::FOUNDER))? {
+                if let Some(marked) = mark.plain.filter(|marked| reach(marked) > reach(&plain)) {
+                    plain = marked;
+                }
+            }
+        }
+        Ok(plain.position.next_rank(layout).max(self.terms.plain_floor))
+    }
+
+    /// Where a database that is restored from a dump of this node should count on.
+    ///
+    /// After a value in a narrow lane come those of other nodes, so a depot that is in one tells
+    /// where the plain count stands, and if that has ended, the furthest value of any node.
+    pub fn position_for_dump(&self, subject: Subject) -> Result<Position> {
+        let (layout, snapshot) = (&self.terms.layout, subject.store.snapshot());
+        let own = self.count.position;
+        let is_in_lane = layout.address_at(layout.rank(own.last)).is_some();
+        let is_own_best = match self.terms.is_founder() {
+            _ if subject.sequence.cycle => true,
+            true if own == self.count.plain.position => true,
+            _ => is_in_lane && (layout.is_wide() || !holds_everything(&snapshot)),
+        };
+        if is_own_best {
+            return Ok(own);
+        }
+        let mut next = self.plain_count_so_far(subject, &snapshot)?;
+        if !self.terms.is_founder() {
+            next = next.max(self.floors().highest().set_to);
+        }
+        if next >= layout.plain_end {
+            next = next.max(self.terms.floor).max(own.next_rank(layout));
+            for range in used_by_all(subject, &snapshot, self.terms.layout_id)?.ranges() {
+                let lane = Lane::containing(range.start).expect("a set has only lanes");
+                let end = range.end.min(layout.addresses_from(lane, -RANK_LIMIT).end);
+                if range.start < end {
+                    next = next.max(layout.locate(end - 1).0 + layout.step);
+                }
+            }
+        }
+        let mut position = Position::before(next.min(layout.end), layout);
+        if next == own.next_rank(layout) {
+            position = own;
+        } else if layout.rank(position.last) < layout.rank(subject.sequence.start) {
+            position = Position::start_of(subject.sequence);
+        }
+        Ok(position)
+    }
+}
+
+fn holds_everything(snapshot: &Snapshot) -> bool {
+    *snapshot.holdings() == Holdings::Everything
+}
+
+/// What the marks of all nodes cover.
+fn used_by_all(subject: Subject, snapshot: &Snapshot, layout_id: u64) -> Result<AddressSet> {
+    let mut used = AddressSet::default();
+    for mark in Mark::read_all(snapshot, subject.sequence.oid, None)? {
+        if mark.layout_id == layout_id {
+            used.insert_all(&mark.used);
+        }
+    }
+    Ok(used)
+}
+
+fn lanes_of(slot: u16) -> impl Iterator<Item = Lane> {
+    let banks = Lane::banks(slot).into_iter().flatten();
+    banks.chain([Lane::of_slot(slot)])
+}
+
+/// The lanes that other nodes may be counting in, in order.
+fn lanes_of_others(terms: &Terms, snapshot: &Snapshot) -> Result<Vec<Lane>> {
+    let mut lanes = Vec::new();
+    for slot in Roster::new(snapshot).slots_in_use().map_err(from_members)? {
+        if Some(slot) != terms.slot {
+            lanes.extend(lanes_of(slot));
+        }
+    }
+    lanes.sort_unstable();
+    Ok(lanes)
+}
