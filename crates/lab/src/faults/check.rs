@@ -205,29 +205,6 @@ impl History<'_> {
             .any(|&(rewound, (to, at))| rewound == node && to <= end && start <= at)
     }
 
-    fn is_copied(&self, node: usize) -> bool {
-        self.events.iter().any(|event| match *event {
-            Event::Rewind {
-                node: rewound,
-                is_copy,
-                ..
-            } => is_copy && rewound == node,
-            Event::Clone {
-                node: clone,
-                original,
-            } => [clone, original].contains(&node),
-            _ => false,
-        })
-    }
-
-    /// Whether a depot has by then worked offline from an old folder. It may use or lend again what it had lent.
-    fn has_stale_lender(&self, by: Micros) -> bool {
-        self.events.iter().any(|event| match *event {
-            Event::OldAndOffline { node, at } => at < by && self.members[node].holds_everything(),
-            _ => false,
-        })
-    }
-
     fn has_bad_disk(&self, node: usize, (start, end): Span) -> bool {
         self.events.iter().any(|event| match *event {
             Event::BadDisk {
@@ -256,9 +233,6 @@ impl History<'_> {
                         .any(|&(given, _, at)| given == node && at < span.1)
             }
             Some("2200H") => failure.message.contains("tickets_number_seq"),
-            Some("23505") if failure.message.contains("tickets_number_key") => {
-                self.is_copied(node) || self.has_stale_lender(span.1)
-            }
             Some("23505") => failure.message.contains("sites_code_key"),
             Some("42703" | "42704") => is_write && failure.message.contains("added_"),
             Some(_) => false,

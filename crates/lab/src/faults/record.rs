@@ -58,11 +58,6 @@ pub enum Event {
         at: Micros,
         is_copy: bool,
     },
-    /// The node's folder was put back, and it is started where no peer can tell it so.
-    OldAndOffline {
-        node: usize,
-        at: Micros,
-    },
     /// From now on the node may or may not hold this region besides its own, until the end.
     Rescope {
         node: usize,
@@ -227,8 +222,6 @@ pub struct Read {
     pub things: Vec<Thing>,
     /// The region of each row of `halves`, and that of its partner.
     pub halves: Vec<(Region, Region)>,
-    /// The rows of `tickets` that share their number with another.
-    pub repeated_tickets: usize,
     pub conflicts: Vec<Conflict>,
     /// By `siding.collection`.
     pub tombstones: i64,

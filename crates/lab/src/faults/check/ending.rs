@@ -175,9 +175,17 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
         .map(|thing| format!("{thing:?}"))
 }
 
-/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits or fewer. The run
-/// lends only those of 16 bits.
+/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits or fewer.
 fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Verdict) {
+    let copied = BTreeSet::from_iter(history.events.iter().flat_map(|event| match *event {
+        Event::Rewind {
+            node,
+            is_copy: true,
+            ..
+        } => vec![node],
+        Event::Clone { node, original } => vec![node, original],
+        _ => Vec::new(),
+    }));
     let mut takers = HashMap::new();
     for write in writes {
         let serials = write
@@ -186,8 +194,7 @@ fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Ver
             .flat_map(|&(large, small)| [(64, large), (32, small)]);
         for key in serials.chain(write.tickets.iter().map(|ticket| (16, *ticket))) {
             if let Some(other) = takers.insert(key, write)
-                && !(key.0 <= 32 && history.is_copied(write.node) && history.is_copied(other.node))
-                && !(key.0 == 16 && history.has_stale_lender(write.end.max(other.end)))
+                && !(key.0 <= 32 && copied.contains(&write.node) && copied.contains(&other.node))
             {
                 let (first, second) = (history.describe(other.id), history.describe(write.id));
                 verdict.violate(

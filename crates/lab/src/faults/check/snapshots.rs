@@ -260,8 +260,6 @@ impl Snapshot<'_> {
             }
             _ => None,
         }));
-        wanted
-            .extend((0..self.read.repeated_tickets).filter_map(|_| entry("unique", "tickets", 0)));
         let is_checked_elsewhere = |it: &Conflict| {
             it.kind == "incomplete"
                 || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))

@@ -130,12 +130,6 @@ impl Victim<'_> {
         self.machine.hardware.settle(self.machine.node.data())?;
         let is_offline = self.random.random();
         self.set_offline(is_offline);
-        if is_offline {
-            self.record(Event::OldAndOffline {
-                node: self.node,
-                at: self.now(),
-            });
-        }
         self.machine.node.respawn()?;
         self.wait(2.0, 4.0);
         self.set_offline(false);
