@@ -232,7 +232,9 @@ impl History<'_> {
                         .iter()
                         .any(|&(given, _, at)| given == node && at < span.1)
             }
-            Some("2200H") => failure.message.contains("tickets_number_seq"),
+            Some("2200H") => ["tickets_number_seq", "vouchers"]
+                .iter()
+                .any(|small| failure.message.contains(small)),
             Some("23505") => failure.message.contains("sites_code_key"),
             Some("42703" | "42704") => is_write && failure.message.contains("added_"),
             Some(_) => false,

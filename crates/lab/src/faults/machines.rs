@@ -8,6 +8,7 @@
 //!                   depot-2 -- tablets
 //! ```
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -17,6 +18,7 @@ use siding_fleet::{Direction, Fleet, Link, Node, Profile};
 use super::hardware::{self, Hardware};
 use super::record::{Member, REGIONS};
 
+pub const FOUNDER: usize = 0;
 pub const DEPOTS: usize = 3;
 pub const LOSABLE_DEPOT: usize = 2;
 pub const STRICT: usize = DEPOTS;
@@ -91,6 +93,8 @@ pub struct Machines {
     /// Whoever holds a machine's lock is hurting it, and leaves it running.
     pub machines: Vec<Mutex<Machine>>,
     pub routes: Vec<Route>,
+    /// The invite that each tablet uses when it next joins again, if it is not to ask the founder.
+    pub spare_invites: Mutex<BTreeMap<usize, String>>,
 }
 
 impl Machines {
@@ -110,6 +114,7 @@ impl Machines {
             members: Vec::new(),
             machines: Vec::new(),
             routes: Vec::new(),
+            spare_invites: Mutex::default(),
         };
         for index in 0..count {
             let is_clone = index == count - 1;

@@ -164,6 +164,7 @@ pub struct Write {
     /// The `bigserial` and the `serial` value of each mark.
     pub serials: Vec<(i64, i64)>,
     pub tickets: Vec<i64>,
+    pub vouchers: Vec<i64>,
     pub updates: Vec<Update>,
     pub moved_to: Option<Region>,
     pub inserted: Vec<Thing>,

@@ -3,6 +3,7 @@
 use postgres::Client;
 use rand::prelude::*;
 
+use super::machines::FOUNDER;
 use super::record::{CELLS, COLUMNS, FIRST_ROAMER, MOVER, REGIONS, SETTLED_PER_REGION, UNSCOPED};
 use super::record::{Failure, Id, Member, Region, Thing, Update, Write};
 use super::sql::numbers;
@@ -113,6 +114,14 @@ impl Transaction<'_> {
             );
             self.write.tickets = self.send(sql)?.concat();
         }
+        if self.random.random_bool(0.03) {
+            let sql = "SELECT nextval('vouchers') FROM generate_series(1, 80)";
+            self.write.vouchers = self.send(sql.to_owned())?.concat();
+        }
+        // The founder would go back to its own greatest key, as PostgreSQL does, while its other client takes the next.
+        if self.write.node != FOUNDER && self.random.random_bool(0.01) {
+            self.set_sequences_to_greatest_keys()?;
+        }
         let settled = region * SETTLED_PER_REGION..(region + 1) * SETTLED_PER_REGION;
         match self.random.random_range(0..100) {
             0..25 => self.overwrite(settled, 50),
@@ -126,6 +135,16 @@ impl Transaction<'_> {
             91..95 => self.move_cell(region),
             _ => self.replace_tag(region),
         }
+    }
+
+    /// What many applications do at each start.
+    fn set_sequences_to_greatest_keys(&mut self) -> Outcome {
+        for (table, column) in [("marks", "id"), ("marks", "small"), ("tickets", "number")] {
+            self.send(format!(
+                "SELECT setval('{table}_{column}_seq', max({column})) FROM {table} HAVING count(*) > 0"
+            ))?;
+        }
+        Ok(())
     }
 
     /// Writes one or both of `a` and `b` in some of these rows, as far as the node has them.

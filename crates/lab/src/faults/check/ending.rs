@@ -175,33 +175,44 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
         .map(|thing| format!("{thing:?}"))
 }
 
-/// Only a folder that was put back or cloned may repeat a value, and only one of 32 bits or fewer.
+/// Only a folder that was put back or cloned may repeat a value, only one of 32 bits or fewer, and only
+/// one that it or its twin has taken.
 fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Verdict) {
-    let copied = BTreeSet::from_iter(history.events.iter().flat_map(|event| match *event {
-        Event::Rewind {
-            node,
-            is_copy: true,
-            ..
-        } => vec![node],
-        Event::Clone { node, original } => vec![node, original],
-        _ => Vec::new(),
-    }));
-    let mut takers = HashMap::new();
+    let mut may_repeat = BTreeSet::new();
+    for event in history.events {
+        match *event {
+            Event::Rewind {
+                node,
+                is_copy: true,
+                ..
+            } => may_repeat.extend([(node, node)]),
+            Event::Clone { node, original } => {
+                may_repeat.extend([(node, original), (original, node)])
+            }
+            _ => {}
+        }
+    }
+    let mut takers = HashMap::<_, Vec<&Write>>::new();
     for write in writes {
-        let serials = write
-            .serials
-            .iter()
-            .flat_map(|&(large, small)| [(64, large), (32, small)]);
-        for key in serials.chain(write.tickets.iter().map(|ticket| (16, *ticket))) {
-            if let Some(other) = takers.insert(key, write)
-                && !(key.0 <= 32 && copied.contains(&write.node) && copied.contains(&other.node))
-            {
+        let mut keys = Vec::new();
+        for (large, small) in &write.serials {
+            keys.extend([("bigserial", *large), ("serial", *small)]);
+        }
+        keys.extend(write.tickets.iter().map(|ticket| ("ticket", *ticket)));
+        keys.extend(write.vouchers.iter().map(|voucher| ("voucher", *voucher)));
+        for (kind, value) in keys {
+            let others = takers.entry((kind, value)).or_default();
+            let is_excused = |other: &&Write| {
+                kind != "bigserial" && may_repeat.contains(&(write.node, other.node))
+            };
+            if let Some(other) = others.iter().find(|other| !is_excused(other)) {
                 let (first, second) = (history.describe(other.id), history.describe(write.id));
                 verdict.violate(
                     Promise::SerialKeys,
-                    format!("{first} and {second} both got {}", key.1),
+                    format!("{first} and {second} both got the {kind} {value}"),
                 );
             }
+            others.push(write);
         }
     }
 }

@@ -26,6 +26,7 @@ impl Victim<'_> {
         copy_folder(&data, &copy)?;
         self.machine.node.respawn()?;
         self.wait(2.0, 5.0);
+        self.invite_half_of_the_tablets(0);
         if !self.discard_folder(to)? {
             return Ok(fs::remove_dir_all(copy).map(|()| false)?);
         }
@@ -40,6 +41,7 @@ impl Victim<'_> {
             return Ok(false);
         }
         self.wait(2.0, 8.0);
+        self.invite_half_of_the_tablets(0);
         let is_discarded = self.discard_folder(to)?;
         if is_discarded {
             self.restore(&file);
@@ -132,6 +134,7 @@ impl Victim<'_> {
         self.set_offline(is_offline);
         self.machine.node.respawn()?;
         self.wait(2.0, 4.0);
+        self.invite_half_of_the_tablets(1);
         self.set_offline(false);
         Ok(())
     }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use rand::prelude::*;
 
 use super::Victim;
-use crate::faults::machines::invite;
+use crate::faults::machines::{DEPOTS, ORIGINAL, invite};
 use crate::faults::record::{Event, REGIONS, Region};
 use crate::faults::writer::Work;
 
@@ -30,7 +30,27 @@ impl Victim<'_> {
         self.crash(false).map(|()| is_revoked)
     }
 
+    /// If this is a depot, it makes invites for the tablets with even numbers or for those with odd ones. It does the
+    /// one in the time that a restore takes from it, and the other before it has heard of that time.
+    pub(super) fn invite_half_of_the_tablets(&self, parity: usize) {
+        let Some(mut depot) = (self.node < DEPOTS)
+            .then(|| self.clients.connect(self.node))
+            .flatten()
+        else {
+            return;
+        };
+        for tablet in (ORIGINAL + 1..self.fleet.clone_index()).filter(|tablet| tablet % 2 == parity)
+        {
+            if let Ok(invite) = invite(&mut depot, &self.fleet.members[tablet]) {
+                self.fleet.spare_invites.lock().insert(tablet, invite);
+            }
+        }
+    }
+
     pub(super) fn new_invite(&self) -> Option<String> {
+        if let Some(invite) = self.fleet.spare_invites.lock().remove(&self.node) {
+            return Some(invite);
+        }
         invite(
             &mut self.clients.connect(0)?,
             &self.fleet.members[self.node],
