@@ -113,10 +113,8 @@ When the run was widened to scopes, backups, collection and lost files, it found
 - **`siding.reached_depot` was true after a salvage**, while the salvaged commits were on no other node. The count of unsynced commits had
   started again with the new copy.
 - **A restored depot gave out values that it had lent before** (seeds 7021 and 8002), in one case 13 s after it was back in touch. It had taken one value while it was
-  still behind, and a node reads its marks only when a run first uses the sequence. **This is not fixed.** The new run's marks overwrite
-  the lost ones, so reading them again is not enough. It is within what a folder that works offline may do, and the documents now say how far
-  that goes. The check had excused repeats only between two copied folders. It now also excuses a lent value after a depot was started offline
-  from an old folder, and demands that the rows be listed as `unique`.
+  still behind, and a node reads its marks only when a run first uses the sequence. The check was loosened for that at first. It is strict
+  again, and [the second design of sequences](sequences.md#the-second-design) removes the cause.
 
 ## Where the check was wrong
 

@@ -45,7 +45,7 @@ A rescoped node's month ends only if it has said that it has handed over, so a t
 
 A 32-bit `serial` must not collide among 3,040 nodes, so each needs a unique number below 4,096. A hash of the key collides within about
 75 nodes. Striping by issuer needs unique issuer numbers, which is the same problem again. So an issuer owns a range, and cuts a new
-issuer's range (96, or half of what is left) from its own. When a range runs out its owner can only wish for another's slot: see
+issuer's range (96, or a third of what is left) from its own. When a range runs out its owner can only wish for another's slot: see
 [sequences.md](sequences.md).
 
 ## Cost

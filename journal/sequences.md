@@ -15,6 +15,8 @@ check the chosen one for all 4,096 slots, and on real nodes.
 The price is a fixed share: 262,000 values of each `serial` for an ordinary tablet, and 8M for a depot. An even division
 of all 31 bits among 3,040 nodes would give only 706,000.
 
+## The first design
+
 **Loans** top a share up (`loans.rs`). One grantor would have tied the fleet to its founder, and more slots for a busy node would have run
 out of slots. So any node lends from its own count, as if it had called `nextval`, which needs no agreement and no new way of surviving
 a crash. Our first idea was to lend the *last* values, to leave the lender no gap. But one `setval(max(id))` would then have put every
@@ -40,3 +42,55 @@ The file system does, though: a copy of a file has another inode or time of chan
 latest value is in the damaged file, the wreck yields an earlier one of the same run, and only marks of *later* runs overruled it. Letting
 every mark do so would widen the gap after each crash. So the store now says when it has been replaced, and a count from before that
 yields to the furthest mark. Reading the code found a second hole: `setval` did not make a new mark due, so a restored node went back to the value.
+
+## The second design
+
+**What was wrong.** Fault runs (seeds 7021 and 8002) showed a restored depot using and lending again what it had lent. Eleven new tests on real nodes
+then failed on the first design. These are the causes:
+
+| cause | a test's outcome |
+| --- | --- |
+| A depot lent from the count that it used itself, so a restore took both back | 2,128 distinct values among 3,000 |
+| A restored depot gave the lowest free slot again | 100 repeats among 200 rows |
+| Marks were read once in a run, and a new run overwrote the old one's | Each of 100 values was repeated after catching up; two connected clones had 550 distinct among 1,050 |
+| `setval` moved the plain count to its caller, which could not know how far the last owner had come | 60 repeats among 140 rows |
+| `setval(max(id))` raised the floor of all nodes to the busiest one's key | Inserts never ended |
+| The lanes followed the definition, and nothing kept old values out of the new lanes | 79 repeats after five `ALTER`s |
+| A sequence was taken for wide unless a default named it by OID | Overflows |
+
+**Loans only** would have deleted slots, territories and rounds. It was reasoned through and not built, for three reasons. A slot is one loan that
+covers every sequence, those that do not exist yet included; without it a tablet that hears of a table and is cut off before its request is
+answered has nothing. The fleet would make 3,040 × 60 loans before a row is written. And it does not remove the hard case: a restored lender and
+a borrower who is away have no third party to ask, whether the loan is a slot or a range. So slots stay, and loans stay rare.
+
+**No design can be both safe and available there,** since the restored depot has exactly the state that it had before it gave the slot away. It
+must choose differently for a reason outside that state. We use two. The file system tells it that it is a copy (`members/src/lineage.rs`),
+and a copy chooses far from its original: another third of the free slots, and the other of two *banks* to lend from. That is certain for one
+restore. For two restores of one backup, and for a snapshot of the disk, each choice is also random, and a slot that two nodes turn out to have
+is taken from both. The price is that half of what is set aside for lending lies idle.
+
+| option for the restored lender (all reasoned) | why not |
+| --- | --- |
+| Lend nothing until it has caught up | The only node that knows of a loan may be away for a week. |
+| Choose at random, and no more | With 95 slots, or a `smallserial`'s few blocks, one restore in tens would collide. |
+| Lend upwards, and downwards after a restore | As safe as two banks only if each direction stops half way. |
+| Two banks, by the parity of the copy's generation | Chosen. |
+
+**A count is now a set.** A node keeps the set of the values that it has used, and takes the first unused one after its last. Marks are such
+sets, and taking one in is a union, so it can be done after any merge and in any order. It also makes skipping free: `setval(max(id))`, and the
+jump of a copy, leave the values in between for later. That replaced the anchor and its owner, the rules for which mark overrules which count,
+and the special step after `siding restore`. A mark now goes into every scope that its commit writes, since a restored depot that heard from only one crew
+got that crew's rows without the mark.
+
+**`setval` gave up one thing.** Only the founder counts on from the very value. Another depot cannot know whether the founder is counting there
+just then, so "the next value is 40,000,001" and "no two nodes take one value" cannot both hold for it.
+
+**Wide values lie above 2^31,** so when an `integer` foreign key is added, every node finds its narrow lane as it left it. Keeping `bigserial` under
+2^31 until a copy is noticed would have let old keys fit too, but a snapshot of a disk would then repeat 64-bit values.
+
+**Wrong guesses.** We let the founder alone answer at once, to spare the depots' small banks. A test showed that a tablet with no slot then had
+nothing for some seconds after enrolling at a depot that was apart, so such a tablet names its inviter. And a request that was said again with a
+larger amount counted as answered by the loan for the smaller one, which had waited in the link: 81 values came where 290 were wanted.
+
+The model in `sequences/tests.rs` has six nodes take, borrow, set and restore at random. It was written after the code, found nothing, and has no clones
+and no second restore before catching up; the tests on real nodes found the mistakes above.
