@@ -26,6 +26,7 @@ use crate::conflicts::{flaws, upkeep};
 use crate::keys::{self, Membership, Reference};
 use crate::layout::{LazyRow, RowBuffers, signature};
 use crate::refreshes;
+use crate::renumbering;
 use crate::sample;
 use crate::scopes;
 use crate::sequences;
@@ -313,6 +314,9 @@ impl StoredSchema {
                 let [before, after] = [&change.old, &change.new]
                     .map(|side| side.as_ref().map(|side| side.row.document));
                 sample::derive(key, before, after, change.out);
+                if renumbering::derive(key, before, after, change.out) && change.out.wants_notes() {
+                    change.note_renumbered();
+                }
                 let [before, after] = [&change.old, &change.new]
                     .map(|side| side.as_ref().and_then(Side::row_of_materialized_view));
                 refreshes::derive(key, before, after, change.out);
@@ -436,6 +440,21 @@ impl Change<'_, '_> {
         }
     }
 
+    /// Even a parent that has ended with the key that it had may not be the one that its children meant.
+    fn note_renumbered(&mut self) {
+        let (Some(_), Some(new)) = (&self.old, &mut self.new) else {
+            return;
+        };
+        let references = new.catalog.references_to(new.table.oid);
+        for link in references.iter().filter_map(|it| new.catalog.link(it)) {
+            let note = Note::Parent {
+                constraint: link.constraint.oid,
+                referenced: link.referenced(new.row.with(&link.key.parent_columns)),
+            };
+            self.out.note(note.encode(&mut self.keys.note));
+        }
+    }
+
     fn note_unjudged(&mut self) {
         if self
             .new
@@ -484,11 +503,14 @@ impl Change<'_, '_> {
             let Some(link) = new.catalog.link(constraint) else {
                 continue;
             };
-            // Even a write of the same value ends a row's exemption from a key that is NOT VALID.
-            if !self
-                .old
-                .as_ref()
-                .is_some_and(|old| constraint.validated && new.agrees(old, &link.key.columns))
+            // Even a write of the same value ends a row's exemption from a key that is NOT VALID, and
+            // outdates its acknowledgement of a parent.
+            let is_unchanged = |old: &Side| {
+                constraint.validated
+                    && new.agrees(old, &link.key.columns)
+                    && !renumbering::has_acknowledgement(new.row.document)
+            };
+            if !self.old.as_ref().is_some_and(is_unchanged)
                 && link.parent_key(new.row.with(&link.key.columns), key) != Reference::None
             {
                 let followed = link

@@ -1,5 +1,5 @@
-//! The keys of the entries that are derived from rows, which have no values. `sample.rs` and
-//! `refreshes.rs` have two more kinds.
+//! The keys of the entries that are derived from rows, which have no values. `sample.rs`,
+//! `refreshes.rs` and `renumbering.rs` have three more kinds.
 //!
 //! ```text
 //! in an index:   | index's OID: 4 | each part, in its order | row id: 16 |
@@ -380,6 +380,12 @@ impl Link<'_> {
             }
         }
         Reference::Key
+    }
+
+    /// Whether a row of an earlier version of the parent table has the referenced values in their places.
+    pub fn has_parent_like(&self, earlier: &Table) -> bool {
+        let mut positions = self.key.parent_columns.iter();
+        self.parent.extends(earlier) && positions.all(|position| *position < earlier.columns.len())
     }
 
     /// Whether the child takes its scope from the parent.

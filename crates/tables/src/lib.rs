@@ -13,6 +13,7 @@ mod derive;
 mod keys;
 mod layout;
 mod refreshes;
+mod renumbering;
 mod scopes;
 mod type_history;
 

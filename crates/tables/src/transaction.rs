@@ -15,6 +15,7 @@ mod define;
 mod locking;
 mod numbering;
 mod parents;
+mod renumber;
 mod repair;
 mod rescoping;
 mod rows;
@@ -29,11 +30,13 @@ use siding_values::{Result, bail};
 
 pub use change_type::Using;
 pub use constraints::PendingChecks;
+pub(crate) use conversions::source_of as source_of_conversion;
 pub use locking::{Locked, LockedRow};
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
+use self::renumber::Renumbered;
 use self::repair::Dismissal;
 use crate::catalog::stored::Cells;
 use crate::catalog::{Catalog, Oid};
@@ -97,6 +100,7 @@ struct State {
     /// Keys and values of the node's own, to be stored with the commit.
     local: Vec<(Vec<u8>, Vec<u8>)>,
     parents: KnownParents,
+    renumbered: Renumbered,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     warnings: Vec<String>,

@@ -289,16 +289,16 @@ impl TypeHistory {
         let Some(origin) = self.origin(named) else {
             return false;
         };
-        let unknown = &self.steps[origin.next..];
-        unknown.iter().enumerate().any(|(place, step)| {
-            // A foreign key that is converted as its parent's key was still points to the same row.
-            let lifts = |later: &Arc<Conversion>| {
-                later.method != Method::Fence
-                    && later.formula.is_some()
-                    && later.formula == step.formula
-            };
-            step.method == Method::Fence && !unknown[place..].iter().any(lifts)
-        })
+        let mut standing = Vec::new();
+        for step in &self.steps[origin.next..] {
+            if step.method == Method::Fence {
+                standing.push(step.formula);
+            } else if step.formula.is_some() && standing.last() == Some(&step.formula) {
+                // A foreign key that is converted as its parent's key was points to the same row again.
+                standing.pop();
+            }
+        }
+        !standing.is_empty()
     }
 
     fn origin(&self, named: Option<ConversionId>) -> Option<Origin<'_>> {

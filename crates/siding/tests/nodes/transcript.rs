@@ -40,6 +40,7 @@ transcripts!(
     many_conflicts,
     materialized_views,
     queries_over_conflicts,
+    renumbered_keys,
     schema_changes,
     scope_rules,
     scoping_rows,

@@ -4,6 +4,8 @@
 //! which was never used. So the same migration on two nodes makes one table, and a table that is dropped and created
 //! again is a new one, which late writes to the old one do not reach.
 
+use std::ops::Range;
+
 use siding_store::ColumnId;
 
 use super::{Definition, Oid};
@@ -54,7 +56,7 @@ pub(crate) fn stable_hash(content: &impl serde::Serialize) -> u128 {
     u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-fn hash_within(content: &impl serde::Serialize, start: u32, end: u32) -> u32 {
+pub(crate) fn hash_within(content: &impl serde::Serialize, start: u32, end: u32) -> u32 {
     start + (stable_hash(content) % u128::from(end - start)) as u32
 }
 
@@ -80,12 +82,15 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
     oid >= FIRST_TEMPORARY_OID
 }
 
+/// The cells of a row that hold its columns. Those above are `renumbering.rs`'s.
+pub(crate) const COLUMN_CELLS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
+
 /// The cell that holds a column after the rewrite with this id, or with 0 before any.
 pub(crate) fn cell_id(column: Oid, rewrite: u32) -> ColumnId {
     ColumnId(hash_within(
         &(column, rewrite),
-        ColumnId::FIRST_USER.0,
-        1 << 28,
+        COLUMN_CELLS.start,
+        COLUMN_CELLS.end,
     ))
 }
 

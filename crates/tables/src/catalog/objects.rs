@@ -17,6 +17,8 @@ pub(crate) struct Objects {
     roots: OrdSet<Oid>,
     /// The parts of each table or view.
     parts: OrdMap<Oid, OrdSet<Oid>>,
+    /// For each table, the sorted columns that each foreign key to it has ever pointed to.
+    referenced: OrdMap<Oid, OrdSet<Vec<Oid>>>,
 }
 
 #[derive(Debug)]
@@ -60,6 +62,7 @@ impl Default for Objects {
             all: OrdMap::unit(PUBLIC_SCHEMA, public),
             roots: OrdSet::unit(PUBLIC_SCHEMA),
             parts: OrdMap::new(),
+            referenced: OrdMap::new(),
         }
     }
 }
@@ -98,6 +101,11 @@ impl Objects {
             .filter_map(|oid| self.get(*oid))
     }
 
+    /// The columns of each key of a table that a foreign key points to, or did before it was dropped.
+    pub fn keys_ever_referenced(&self, table: Oid) -> impl Iterator<Item = &Vec<Oid>> {
+        self.referenced.get(&table).into_iter().flatten()
+    }
+
     /// Overwrites some of an object's cells.
     pub fn write(&mut self, oid: Oid, changed: &Cells) {
         let mut cells = self
@@ -115,6 +123,16 @@ impl Objects {
             }
             Some(_) if !object.is_dropped() => drop(self.roots.insert(oid)),
             _ => drop(self.roots.remove(&oid)),
+        }
+        if let Some(Definition::Constraint(constraint)) = &object.definition
+            && let Some(key) = constraint.foreign_key()
+        {
+            let mut columns = Vec::from_iter(key.parent_columns.iter().map(|oid| *oid as Oid));
+            columns.sort_unstable();
+            self.referenced
+                .entry(key.parent)
+                .or_default()
+                .insert(columns);
         }
         self.all.insert(oid, Arc::new(object));
     }

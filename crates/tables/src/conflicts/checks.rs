@@ -102,6 +102,7 @@ impl RowCheck {
         self.since.is_none_or(|since| {
             document
                 .columns()
+                .filter(|cell| identity::COLUMN_CELLS.contains(&cell.column.0))
                 .any(|cell| cell.version.time.micros > since)
         })
     }

@@ -5,6 +5,7 @@ use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use super::upkeep::FILLED_AT;
+use crate::catalog::identity::COLUMN_CELLS;
 use crate::catalog::{Catalog, Expression, Oid};
 use crate::layout::LazyRow;
 
@@ -94,9 +95,12 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
     flaws
 }
 
-/// False for a cell that a delete has seen, or that only stands in for a default.
+/// False for a cell that a delete has seen, that only stands in for a default, or that is no column's.
 pub(crate) fn is_someones_write(document: &Document, cell: &Cell) -> bool {
-    !cell.erased && cell.version.time != FILLED_AT && !document.was_seen_by_delete(cell)
+    COLUMN_CELLS.contains(&cell.column.0)
+        && !cell.erased
+        && cell.version.time != FILLED_AT
+        && !document.was_seen_by_delete(cell)
 }
 
 /// For a document that is not a visible row of a table that exists.

@@ -5,13 +5,16 @@
 //! its key. Only nodes that hold everything do this, so that a crew's tablets do not all write the same. Several depots
 //! may, and their writes merge.
 
-use siding_store::{Cell, Document, Draft, Location, Place, RowKey, ScopeId, Store, Time, Version};
+use siding_store::{
+    Cell, Document, Draft, Location, Place, RowId, RowKey, ScopeId, Store, Time, Version,
+};
 use siding_values::{Result, SqlState, Value, cell, error};
 
 use crate::catalog::{Column, Fill, ScopeRule, Table};
 use crate::errors::from_store;
 use crate::keys::Reference;
 use crate::layout::{LazyRow, RowBuffers};
+use crate::renumbering::Parentage;
 use crate::scopes::{self, Locator};
 use crate::snapshot::Snapshot;
 use crate::type_history::ConversionId;
@@ -57,7 +60,7 @@ impl Upkeep<'_> {
             return Ok(());
         };
         self.fill(table, key, &document, draft)?;
-        if let Some(location) = self.rightful_location(table, &document)? {
+        if let Some(location) = self.rightful_location(table, key.row, &document)? {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
             draft
@@ -136,7 +139,12 @@ impl Upkeep<'_> {
     }
 
     /// `None` if the row is there already, or there is no telling.
-    fn rightful_location(&self, table: &Table, document: &Document) -> Result<Option<Location>> {
+    fn rightful_location(
+        &self,
+        table: &Table,
+        id: RowId,
+        document: &Document,
+    ) -> Result<Option<Location>> {
         let mut buffers = RowBuffers::default();
         let mut row = LazyRow::new(table, document, &mut buffers);
         if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
@@ -167,6 +175,9 @@ impl Upkeep<'_> {
             .iter()
             .any(|parent| followed == Some(link.parent.key(*parent)))
         {
+            return Ok(None);
+        }
+        if self.snapshot.parentage(&link, id, &key)? == Parentage::Wrong {
             return Ok(None);
         }
         let mut locator = Locator::new(catalog, self.snapshot, Default::default());

@@ -13,6 +13,7 @@ use super::note::{Note, digest};
 use crate::catalog::{Catalog, Oid};
 use crate::errors::from_store;
 use crate::keys::{Link, Membership, Reference};
+use crate::renumbering::{self, Parentage};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 
@@ -20,18 +21,11 @@ use crate::snapshot::Snapshot;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Suspect {
     /// A key of a unique index. It stays the suspect, whichever rows come and go.
-    Duplicate {
-        key: Vec<u8>,
-    },
-    Orphan {
-        constraint: Oid,
-        row: RowId,
-    },
+    Duplicate { key: Vec<u8> },
+    /// A child that has no parent, or that renumbering has put under the wrong one.
+    Orphan { constraint: Oid, row: RowId },
     /// A row that breaks a check which calls a user's function.
-    Faulty {
-        table: Oid,
-        row: RowId,
-    },
+    Faulty { table: Oid, row: RowId },
 }
 
 impl Suspect {
@@ -74,6 +68,22 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
     let mut lost_parents = BTreeMap::<Oid, Vec<Vec<Value>>>::new();
     // Only committed rows count here: the transaction's own writes have been checked.
     let (mut counter, hearing) = (EntryCounter::new(&snapshot.stored), Hearing::new(snapshot));
+    let mut renumbered_links = BTreeMap::new();
+    for link in catalog
+        .tables()
+        .flat_map(|table| &table.constraints)
+        .filter_map(|it| catalog.link(it))
+    {
+        if renumbering::has_entry(&snapshot.stored, link.parent.oid, None)? {
+            renumbered_links.insert(link.constraint.oid, link);
+        }
+    }
+    let has_wrong_parent = |constraint, row, key: &[u8]| match renumbered_links.get(&constraint) {
+        Some(link) => snapshot
+            .parentage(link, row, key)
+            .map(|it| it == Parentage::Wrong),
+        None => Ok(false),
+    };
     for note in notes.into_iter().filter_map(Note::decode) {
         snapshot.reader.interrupt.check()?;
         match note {
@@ -86,18 +96,21 @@ pub(super) fn suspects(snapshot: &Snapshot, pages: &[NotePage]) -> Result<BTreeS
                 row,
                 follows,
             } => {
-                let is_suspect = match if key.is_empty() {
+                let count = if key.is_empty() {
                     Count::None
                 } else {
                     counter.count(key)?
-                } {
+                };
+                let is_suspect = match count {
                     Count::None => true,
                     Count::One(parent) => {
                         follows.is_some_and(|followed| followed != digest(parent))
                     }
                     Count::Many => follows.is_some(),
                 };
-                suspects.extend(is_suspect.then_some(Suspect::Orphan { constraint, row }));
+                if is_suspect || has_wrong_parent(constraint, row, key)? {
+                    suspects.insert(Suspect::Orphan { constraint, row });
+                }
             }
             Note::Parent {
                 constraint,
@@ -192,7 +205,7 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             };
             let is_orphan = match link.parent_key(&values, &mut found_key) {
                 Reference::None => false,
-                Reference::Key => snapshot.parent(&link, &found_key)?.is_none(),
+                Reference::Key => snapshot.parentage(&link, *row, &found_key)? <= Parentage::Wrong,
                 Reference::Impossible => true,
             };
             Ok(Vec::from_iter(

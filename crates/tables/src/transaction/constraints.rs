@@ -49,6 +49,10 @@ enum Demand {
         referenced: Arc<[Value]>,
         restrict: bool,
     },
+    /// The row acknowledges its parent, if it has one that is renumbered. [`Self::Row`] includes this.
+    Acknowledges(RowId),
+    /// So do all the children that point to these values.
+    ChildrenAcknowledge(Arc<[Value]>),
 }
 
 /// What `SET CONSTRAINTS` has said.
@@ -177,9 +181,15 @@ impl Transaction {
         let constraint = catalog
             .table(check.table)
             .and_then(|table| table.constraint(check.constraint));
-        !matches!(check.demand, Demand::NoChildren { restrict: true, .. })
-            && constraint
-                .is_some_and(|constraint| self.is_deferred(constraint.oid, constraint.deferral))
+        matches!(
+            check.demand,
+            Demand::Row(_)
+                | Demand::NoChildren {
+                    restrict: false,
+                    ..
+                }
+        ) && constraint
+            .is_some_and(|constraint| self.is_deferred(constraint.oid, constraint.deferral))
     }
 
     pub(super) fn run_deferred_checks(&self) -> Result<()> {
@@ -192,7 +202,7 @@ impl Transaction {
     }
 
     /// Queues what a write that has just been logged leaves to be checked.
-    pub(super) fn queue_checks(&self, change: Change, tick: Tick) -> Result<()> {
+    pub(super) fn queue_checks(&self, catalog: &Catalog, change: Change, tick: Tick) -> Result<()> {
         let table = change.table;
         let pending_on = Some(table.oid);
         let queue = |table, constraint, demand| {
@@ -219,26 +229,34 @@ impl Transaction {
         for (constraint, key) in table.foreign_keys() {
             let has_value =
                 |new: &[Value]| key.columns.iter().any(|position| !new[*position].is_null());
-            if change.new.is_some_and(has_value)
-                && change.touches(&key.columns)
-                && self.enforces(table, table, constraint.oid)
-            {
+            if !change.new.is_some_and(has_value) || !change.touches(&key.columns) {
+                continue;
+            }
+            if self.enforces(table, table, constraint.oid) {
                 queue(table.oid, constraint.oid, Demand::Row(change.row));
+            } else if self.has_renumbered_rows(key.parent)? {
+                queue(table.oid, constraint.oid, Demand::Acknowledges(change.row));
+            }
+        }
+
+        let references = catalog.references_to(table.oid);
+        if !references.is_empty() && self.has_renumbered_rows(table.oid)? {
+            for link in references.iter().filter_map(|it| catalog.link(it)) {
+                if link.has_parent_like(table) && change.touches(&link.key.parent_columns) {
+                    for row in change.old.into_iter().chain(change.new) {
+                        let demand = Demand::ChildrenAcknowledge(link.referenced(row).into());
+                        queue(link.child.oid, link.constraint.oid, demand);
+                    }
+                }
             }
         }
 
         let Some(old) = change.old else { return Ok(()) };
-        let catalog = self.catalog();
-        for constraint in catalog.references_to(table.oid) {
-            let fits = |link: Link| {
-                link.parent.extends(table)
-                    && link
-                        .key
-                        .parent_columns
-                        .iter()
-                        .all(|position| *position < old.len())
-            };
-            if !catalog.link(constraint).is_none_or(fits) {
+        for constraint in references {
+            if catalog
+                .link(constraint)
+                .is_some_and(|link| !link.has_parent_like(table))
+            {
                 return Err(schema_moved());
             }
             let Some(link) = catalog
@@ -282,7 +300,8 @@ impl Transaction {
             };
             match (&check.demand, catalog.link(constraint)) {
                 (Demand::Row(row), Some(link)) => {
-                    self.check_parent(catalog, link, *row, &mut buffers)?
+                    self.check_parent(catalog, link, *row, &mut buffers)?;
+                    self.acknowledge_parent(link, *row)?;
                 }
                 (Demand::Row(row), None) => self.check_key(table, constraint, *row)?,
                 (
@@ -292,7 +311,11 @@ impl Transaction {
                     },
                     Some(link),
                 ) => self.check_children(catalog, link, referenced, *restrict)?,
-                (Demand::NoChildren { .. }, None) => {}
+                (Demand::Acknowledges(row), Some(link)) => self.acknowledge_parent(link, *row)?,
+                (Demand::ChildrenAcknowledge(referenced), Some(link)) => {
+                    self.adopt_children(link, referenced)?
+                }
+                (_, None) => {}
             }
         }
         Ok(())

@@ -47,7 +47,7 @@ pub(super) fn push(
 }
 
 /// The stored cell that a change was made from, if it is a conversion.
-fn source_of(row: &RowVersion, cell: ColumnId) -> Option<ColumnId> {
+pub(crate) fn source_of(row: &RowVersion, cell: ColumnId) -> Option<ColumnId> {
     let (source, shown) = row.change(receipt_of(cell))?.split_first_chunk()?;
     (row.change(cell) == Some(shown)).then_some(ColumnId(u32::from_le_bytes(*source)))
 }

@@ -41,6 +41,7 @@ enum Remedy {
 impl Transaction {
     /// `siding.dismiss`. False if the row has no entry that can be dismissed.
     pub fn dismiss(&self, row: RowId) -> Result<bool> {
+        let has_accepted_parent = self.accept_parents(row)?;
         let latest = self.latest();
         let catalog = latest.catalog();
         let key = conflicts::flawed_row(&latest.stored, row)?
@@ -57,7 +58,7 @@ impl Transaction {
             )),
         };
         let Some(remedy) = remedy else {
-            return Ok(false);
+            return Ok(has_accepted_parent);
         };
         let tick = self.connection.0.take_tick();
         self.state

@@ -252,7 +252,8 @@ impl Transaction {
                 }
                 Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
             },
-        )
+        )?;
+        self.adopt_all_children(link)
     }
 }
 

@@ -1,0 +1,330 @@
+//! Telling when renumbering has put a child under another parent than it was written for.
+//!
+//! A tablet adds a visit to site 2. Meanwhile a depot shifts the sites' keys, so that 2 is another
+//! site. After the merge the foreign key holds, and the visit is under the wrong row.
+//!
+//! Recording each child's parent would show that, but would cost every row of every table. So it is
+//! recorded only under parents whose key was ever changed, which most tables never have:
+//!
+//! - A parent is *renumbered* once an UPDATE has changed its key, and then has a cell with hashes of
+//!   its [`FormerKeys`]. A row that is inserted with such a key is renumbered too, and has no first key.
+//! - A child *acknowledges* a renumbered parent with a cell that names the parent's row, and the writes
+//!   of its own foreign key for which that holds. Whoever writes the foreign key adds it, and so does
+//!   whoever gives the key to a parent, for the children that are there to see.
+//!
+//! A child without an acknowledgement was written under the row whose first key it has. If the key is
+//! now another row's, the child is listed as `foreign_key`.
+//!
+//! ```text
+//! former keys:          | the first key's hash: 4 | a later one's: 4 | ...
+//! an acknowledgement:   | parent's row id: 16 | for each column: 0, or 1 and the write's number: 16 |
+//! a parent's entries:   | 2: 4 | table's OID: 4 | hash: 4 | row id: 16 |
+//! ```
+//!
+//! In an acknowledgement, the 0 stands for the write that made it.
+
+use std::ops::Range;
+
+use serde::Serialize;
+use siding_store::{Cell, ColumnId, Derived, Direction, Document, RowId, RowKey};
+use siding_values::{NoSession, Result, Value};
+
+use crate::catalog::identity::{COLUMN_CELLS, hash_within};
+use crate::catalog::{Oid, Table};
+use crate::errors::from_store;
+use crate::keys::{self, Link, Span};
+use crate::layout::CellSource;
+use crate::snapshot::Snapshot;
+use crate::transaction::source_of_conversion;
+use crate::writes::RowVersion;
+
+/// What the entries of renumbered parents start with. No index has this OID.
+const PREFIX: [u8; 4] = 2_u32.to_be_bytes();
+
+const FORMER_KEY_CELLS: Range<u32> = COLUMN_CELLS.end..1 << 30;
+const ACKNOWLEDGEMENT_CELLS: Range<u32> = FORMER_KEY_CELLS.end..1 << 31;
+
+/// Stands for a key. If two collide, a row is taken for renumbered although it is not, which is safe.
+pub(crate) type KeyHash = u32;
+
+/// The first key of a row that was inserted with a key which another had given up. No key has this hash.
+pub(crate) const NO_KEY: KeyHash = 0;
+
+/// A row's first key, and the last ones that it has given up.
+#[derive(Default)]
+pub(crate) struct FormerKeys(Vec<KeyHash>);
+
+impl FormerKeys {
+    /// So that a key which changes all the time does not make its row grow.
+    const MAX: usize = 16;
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        let hashes = bytes.as_chunks().0.iter().take(Self::MAX);
+        Self(hashes.map(|it| KeyHash::from_be_bytes(*it)).collect())
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.extend(self.0.iter().flat_map(|it| it.to_be_bytes()));
+    }
+
+    pub fn push(&mut self, key: KeyHash) {
+        if self.0.contains(&key) {
+            return;
+        }
+        if self.0.len() == Self::MAX {
+            self.0.remove(1);
+        }
+        self.0.push(key);
+    }
+}
+
+fn cell_within(range: Range<u32>, content: &impl Serialize) -> ColumnId {
+    ColumnId(hash_within(content, range.start, range.end))
+}
+
+/// Columns of a table that a foreign key points to, or once did.
+pub(crate) struct ReferencedKey<'a> {
+    table: &'a Table,
+    /// In the order of the columns' OIDs, which outlast indexes and constraints.
+    pub positions: Vec<usize>,
+}
+
+impl<'a> ReferencedKey<'a> {
+    pub fn new(table: &'a Table, mut positions: Vec<usize>) -> Self {
+        positions.sort_by_key(|position| table.columns[*position].oid);
+        Self { table, positions }
+    }
+
+    fn columns(&self) -> Vec<Oid> {
+        let oid = |position: &usize| self.table.columns[*position].oid;
+        self.positions.iter().map(oid).collect()
+    }
+
+    /// The cell that holds a renumbered row's [`FormerKeys`].
+    pub fn cell(&self) -> ColumnId {
+        cell_within(FORMER_KEY_CELLS, &self.columns())
+    }
+
+    /// It is made from the text of the values, which most changes of type keep. `None` if one is NULL.
+    pub fn hash(&self, row: &[Value]) -> Option<KeyHash> {
+        let mut texts = Vec::new();
+        for &position in &self.positions {
+            if row[position].is_null() {
+                return None;
+            }
+            let data_type = &self.table.columns[position].data_type;
+            texts.push(row[position].to_text(data_type, &NoSession));
+        }
+        Some(hash_within(
+            &(self.columns(), texts),
+            NO_KEY + 1,
+            KeyHash::MAX,
+        ))
+    }
+}
+
+/// The former keys of a row, for each of which it has an entry.
+fn marks(document: &Document) -> Vec<KeyHash> {
+    let is_mark = |cell: &Cell| FORMER_KEY_CELLS.contains(&cell.column.0);
+    let mut hashes = Vec::new();
+    // Nearly no row has any, and this is the quicker way to find that out.
+    if document.cells().iter().any(is_mark) {
+        for cell in document.columns().filter(|cell| is_mark(cell)) {
+            hashes.extend(FormerKeys::decode(&cell.value).0);
+        }
+    }
+    hashes
+}
+
+/// Says how a row's entries change, and tells whether they do. Each side is given if it is visible.
+pub(crate) fn derive(
+    key: RowKey,
+    old: Option<&Document>,
+    new: Option<&Document>,
+    out: &mut Derived,
+) -> bool {
+    let old_marks = old.map(marks).unwrap_or_default();
+    let new_marks = new.map(marks).unwrap_or_default();
+    if old_marks == new_marks {
+        return false;
+    }
+    let entry = |hash: KeyHash| {
+        let mut entry = [PREFIX, key.table.0.to_be_bytes(), hash.to_be_bytes()].concat();
+        keys::push_row_id(&mut entry, key.row);
+        entry
+    };
+    for hash in old_marks.iter().filter(|it| !new_marks.contains(it)) {
+        out.delete(&entry(*hash));
+    }
+    for hash in new_marks.iter().filter(|it| !old_marks.contains(it)) {
+        out.put(&entry(*hash), &[]);
+    }
+    true
+}
+
+/// Whether any committed row of a table is renumbered, or has given up the key with this hash.
+pub(crate) fn has_entry(
+    stored: &siding_store::Snapshot,
+    table: Oid,
+    former_key: Option<KeyHash>,
+) -> Result<bool> {
+    let mut prefix = table.to_be_bytes().to_vec();
+    prefix.extend(former_key.iter().flat_map(|hash| hash.to_be_bytes()));
+    let span = Span::prefixed(&prefix);
+    let mut entries = stored.entry_reader(PREFIX);
+    entries.seek(&span.start, Some(&span.end), Direction::Forward);
+    Ok(entries.advance().map_err(from_store)?.is_some())
+}
+
+/// Whether a row acknowledges any parent.
+pub(crate) fn has_acknowledgement(document: &Document) -> bool {
+    let mut cells = document.cells().iter();
+    cells.any(|cell| ACKNOWLEDGEMENT_CELLS.contains(&cell.column.0))
+}
+
+/// Which write gave a cell its value.
+#[derive(Clone, Copy)]
+enum Write {
+    /// The transaction that is running.
+    Own,
+    /// Its time and author as one number, or 0 if there is no such cell.
+    Stored(u128),
+}
+
+impl Write {
+    fn of(row: &RowVersion, seen: &Document, cell: ColumnId) -> Self {
+        let source = source_of_conversion(row, cell);
+        if source.is_none() && row.change(cell).is_some() {
+            return Self::Own;
+        }
+        let version = seen.cell(source.unwrap_or(cell)).map(|cell| cell.version);
+        Self::Stored(version.map_or(0, |it| {
+            u128::from(it.time.micros) << 64 | u128::from(it.author.0)
+        }))
+    }
+
+    /// Converting a value counts on from its number, and is no new write.
+    fn is_same_as(self, other: Self) -> bool {
+        const CONVERSIONS_MAX: u128 = 1 << 16;
+        match (self, other) {
+            (Self::Own, Self::Own) => true,
+            (Self::Stored(left), Self::Stored(right)) => left.abs_diff(right) < CONVERSIONS_MAX,
+            _ => false,
+        }
+    }
+}
+
+/// How a child stands with the rows that have the key which it points to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Parentage {
+    /// No row has the key.
+    Orphan,
+    /// It was written under another row.
+    Wrong,
+    /// A renumbered row has its first key back.
+    Implied,
+    /// A row that was never renumbered has the key, or one that the child acknowledges.
+    Certain,
+}
+
+impl Link<'_> {
+    /// It outlasts the constraint, which a migration may drop and add again.
+    pub fn acknowledgement_cell(&self) -> ColumnId {
+        let oid = |position: &usize| self.child.columns[*position].oid;
+        let columns = Vec::from_iter(self.key.columns.iter().map(oid));
+        cell_within(ACKNOWLEDGEMENT_CELLS, &(columns, self.parent.oid))
+    }
+
+    /// What a child's cell holds to say that its foreign key, as it is now, means `parent`.
+    pub fn acknowledgement(&self, child: &RowVersion, parent: RowId) -> Result<Vec<u8>> {
+        let seen = child.seen()?;
+        let mut bytes = parent.0.to_be_bytes().to_vec();
+        for position in &self.key.columns {
+            match Write::of(child, &seen, self.child.columns[*position].storage.cell) {
+                Write::Own => bytes.push(0),
+                Write::Stored(number) => {
+                    bytes.push(1);
+                    bytes.extend(number.to_be_bytes());
+                }
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// The parent that a child acknowledges, unless another write of its foreign key has won since.
+    fn acknowledged_parent(&self, child: &RowVersion) -> Result<Option<RowId>> {
+        let cell = self.acknowledgement_cell();
+        let Some(bytes) = child.cell_value(cell)? else {
+            return Ok(None);
+        };
+        let Some((parent, mut rest)) = bytes.split_first_chunk() else {
+            return Ok(None);
+        };
+        let seen = child.seen()?;
+        for position in &self.key.columns {
+            let meant = match rest {
+                [0, later @ ..] => {
+                    rest = later;
+                    Write::of(child, &seen, cell)
+                }
+                [1, later @ ..] if let Some((number, later)) = later.split_first_chunk() => {
+                    rest = later;
+                    Write::Stored(u128::from_be_bytes(*number))
+                }
+                _ => return Ok(None),
+            };
+            let actual = Write::of(child, &seen, self.child.columns[*position].storage.cell);
+            if !meant.is_same_as(actual) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(RowId(u128::from_be_bytes(*parent))))
+    }
+
+    /// The columns of the parent that it points to.
+    pub fn referenced_key(&self) -> ReferencedKey<'_> {
+        ReferencedKey::new(self.parent, self.key.parent_columns.clone())
+    }
+}
+
+impl Snapshot {
+    /// Whether a row of the parent table is renumbered.
+    pub(crate) fn is_renumbered(&self, link: &Link, parent: RowId) -> Result<bool> {
+        let Some(version) = self.version(link.parent, parent)? else {
+            return Ok(false);
+        };
+        Ok(version.cell_value(link.referenced_key().cell())?.is_some())
+    }
+
+    /// The best that can be said for any of the rows that have `key`, which `child` points to.
+    pub(crate) fn parentage(&self, link: &Link, child: RowId, key: &[u8]) -> Result<Parentage> {
+        let mut best = Parentage::Orphan;
+        for parent in self.rows_with_key(link.parent, link.index.oid, key)? {
+            best = best.max(self.parentage_under(link, child, parent?)?);
+        }
+        Ok(best)
+    }
+
+    fn parentage_under(&self, link: &Link, child: RowId, parent: RowId) -> Result<Parentage> {
+        let referenced = link.referenced_key();
+        let Some(parent_row) = self.version(link.parent, parent)? else {
+            return Ok(Parentage::Orphan);
+        };
+        let Some(former_keys) = parent_row.cell_value(referenced.cell())? else {
+            return Ok(Parentage::Certain);
+        };
+        let child_row = self.version(link.child, child)?.unwrap_or_default();
+        match link.acknowledged_parent(&child_row)? {
+            Some(meant) if meant == parent => return Ok(Parentage::Certain),
+            Some(_) => return Ok(Parentage::Wrong),
+            None => {}
+        }
+        let values = self.row(link.parent, parent, &referenced.positions)?;
+        let key = values.and_then(|values| referenced.hash(&values));
+        if FormerKeys::decode(&former_keys).0.first() == key.as_ref() {
+            Ok(Parentage::Implied)
+        } else {
+            Ok(Parentage::Wrong)
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! Writing what `renumbering.rs` reads: the marks on a parent whose key changes, and the
+//! acknowledgements of its children.
+//!
+//! A transaction leaves every child that it can see acknowledging the parent that it has, unless the
+//! child was listed under that parent already. So only a merge lists a child.
+
+use foldhash::{HashMap, HashSet};
+use siding_store::RowId;
+use siding_values::{Result, Value};
+
+use super::rows::Change;
+use super::{Locked, Transaction};
+use crate::catalog::{Catalog, Oid, Table};
+use crate::keys::{Link, Reference};
+use crate::layout::CellSource;
+use crate::locks::{RowLock, Wait};
+use crate::renumbering::{self, FormerKeys, KeyHash, NO_KEY, Parentage, ReferencedKey};
+use crate::snapshot::Snapshot;
+use crate::writes::{RowVersion, push_change};
+
+/// What a transaction knows of renumbered rows. After a rollback to a savepoint it may say too much,
+/// which costs only look-ups and marks.
+#[derive(Default)]
+pub(super) struct Renumbered {
+    /// The tables that have any.
+    tables: HashSet<Oid>,
+    /// For other tables, the sequence of the last snapshot in which they had none.
+    none_at: HashMap<Oid, u64>,
+    /// The keys that the transaction has itself given up.
+    former_keys: HashSet<(Oid, KeyHash)>,
+    /// The children that it has left listed, each with the wrong parent that it is under.
+    left_listed: HashSet<(RowId, RowId)>,
+}
+
+impl Transaction {
+    /// Whether any row of a table is renumbered. If none is, nothing else here has work to do.
+    pub(super) fn has_renumbered_rows(&self, table: Oid) -> Result<bool> {
+        let stored = self.database().store().snapshot();
+        let known = &mut self.state.lock().renumbered;
+        if known.tables.contains(&table) {
+            return Ok(true);
+        }
+        if known.none_at.get(&table) == Some(&stored.sequence()) {
+            return Ok(false);
+        }
+        let has_any = renumbering::has_entry(&stored, table, None)?;
+        if has_any {
+            known.tables.insert(table);
+        } else {
+            known.none_at.insert(table, stored.sequence());
+        }
+        Ok(has_any)
+    }
+
+    /// The version of an inserted or updated row, with the marks that its new key calls for.
+    pub(super) fn with_marks(
+        &self,
+        catalog: &Catalog,
+        change: Change,
+        version: RowVersion,
+    ) -> Result<RowVersion> {
+        let (table, Some(new)) = (change.table, change.new) else {
+            return Ok(version);
+        };
+        let mut keys = catalog.objects.keys_ever_referenced(table.oid).peekable();
+        if keys.peek().is_none() || table.is_temporary() {
+            return Ok(version);
+        }
+        if change.old.is_none() && !self.has_renumbered_rows(table.oid)? {
+            return Ok(version);
+        }
+        let mut changes = Vec::new();
+        for columns in keys {
+            let positions = columns.iter().map(|column| table.position_of(*column));
+            let Some(positions) = positions.collect::<Option<Vec<_>>>() else {
+                continue;
+            };
+            if !change.touches(&positions) {
+                continue;
+            }
+            let key = ReferencedKey::new(table, positions);
+            let former = match change.old.and_then(|old| key.hash(old)) {
+                Some(former) => former,
+                None if self.was_given_up(table, key.hash(new))? => NO_KEY,
+                None => continue,
+            };
+            let stored = version.cell_value(key.cell())?.unwrap_or_default();
+            let mut former_keys = FormerKeys::decode(&stored);
+            former_keys.push(former);
+            push_change(&mut changes, key.cell(), |out| former_keys.encode(out));
+            let known = &mut self.state.lock().renumbered;
+            known.tables.insert(table.oid);
+            known.former_keys.insert((table.oid, former));
+        }
+        if changes.is_empty() {
+            return Ok(version);
+        }
+        Ok(version.changed(&mut changes))
+    }
+
+    /// Whether a row has given up the key with this hash.
+    fn was_given_up(&self, table: &Table, hash: Option<KeyHash>) -> Result<bool> {
+        let Some(hash) = hash else {
+            return Ok(false);
+        };
+        let state = self.state.lock();
+        if state.renumbered.former_keys.contains(&(table.oid, hash)) {
+            return Ok(true);
+        }
+        renumbering::has_entry(&self.database().store().snapshot(), table.oid, Some(hash))
+    }
+
+    /// After a row has taken or left these values: has their children acknowledge the row that has them.
+    pub(super) fn adopt_children(&self, link: Link, referenced: &[Value]) -> Result<()> {
+        let latest = self.latest();
+        let Some(parent) = latest.parent(&link, &link.key_of(referenced))? else {
+            return Ok(());
+        };
+        if latest.is_renumbered(&link, parent)? {
+            for child in latest.children(link, referenced)? {
+                self.acknowledge_parent(link, child?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has each child acknowledge its parent, when a foreign key is validated.
+    pub(super) fn adopt_all_children(&self, link: Link) -> Result<()> {
+        if self.has_renumbered_rows(link.parent.oid)? {
+            let mut children = self.latest().scan(link.child, &[])?;
+            while let Some(child) = children.next(&mut [])? {
+                self.acknowledge_parent(link, child)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has a child acknowledge its parent, if that is renumbered.
+    pub(super) fn acknowledge_parent(&self, link: Link, child: RowId) -> Result<()> {
+        if !self.has_renumbered_rows(link.parent.oid)? {
+            return Ok(());
+        }
+        let latest = self.latest();
+        let Some((parent, Parentage::Wrong | Parentage::Implied)) =
+            parent_of(&latest, link, child)?
+        else {
+            return Ok(());
+        };
+        if !self.stays_listed(&latest, link, child, parent)? {
+            return self.write_acknowledgement(link, child);
+        }
+        let mut state = self.state.lock();
+        state.keeps_notes = true;
+        state.renumbered.left_listed.insert((child, parent));
+        Ok(())
+    }
+
+    /// Whether a child was listed, and has come to be under `parent` only by more renumbering.
+    fn stays_listed(
+        &self,
+        latest: &Snapshot,
+        link: Link,
+        child: RowId,
+        parent: RowId,
+    ) -> Result<bool> {
+        if self
+            .state
+            .lock()
+            .renumbered
+            .left_listed
+            .contains(&(child, parent))
+        {
+            return Ok(true);
+        }
+        let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
+        let Some(earlier) = committed.catalog().link_by_oid(link.constraint.oid) else {
+            return Ok(false);
+        };
+        // A cascade from the wrong parent does not make it the right one.
+        if let Some(found) = parent_of(&committed, earlier, child)? {
+            return Ok(found == (parent, Parentage::Wrong));
+        }
+        // Nor is an orphan of one renumbering repaired by the next. It is if its key is changed, or if a
+        // row is inserted for it.
+        let key = key_of(latest, link, child)?.unwrap_or_default();
+        if key_of(&committed, earlier, child)?.as_ref() != Some(&key)
+            || committed.version(earlier.parent, parent)?.is_none()
+            || latest.parentage(&link, child, &key)? != Parentage::Wrong
+        {
+            return Ok(false);
+        }
+        let referenced = link.referenced_key();
+        let values = latest.row(link.parent, parent, &referenced.positions)?;
+        match values.and_then(|values| referenced.hash(&values)) {
+            Some(hash) => renumbering::has_entry(&latest.stored, link.parent.oid, Some(hash)),
+            None => Ok(false),
+        }
+    }
+
+    /// For `siding.dismiss`: accepts the parents that renumbering has put a row under. False if there are
+    /// none.
+    pub(super) fn accept_parents(&self, row: RowId) -> Result<bool> {
+        let catalog = self.catalog();
+        let constraints = catalog.tables().flat_map(|table| &table.constraints);
+        let mut has_accepted = false;
+        for link in constraints.filter_map(|constraint| catalog.link(constraint)) {
+            if self.has_renumbered_rows(link.parent.oid)?
+                && let Some((_, Parentage::Wrong)) = parent_of(&self.latest(), link, row)?
+            {
+                self.write_acknowledgement(link, row)?;
+                has_accepted = true;
+            }
+        }
+        Ok(has_accepted)
+    }
+
+    fn write_acknowledgement(&self, link: Link, child: RowId) -> Result<()> {
+        let mode = RowLock::NoKeyUpdate;
+        let (Locked::Same(row) | Locked::Changed(row)) =
+            self.lock_row(&self.latest(), link.child, child, mode, Wait::Block)?
+        else {
+            return Ok(());
+        };
+        // The row may have changed during the wait.
+        if let Some((parent, _)) = parent_of(&self.latest(), link, child)? {
+            let value = link.acknowledgement(&row.version, parent)?;
+            let mut changes = Vec::new();
+            push_change(&mut changes, link.acknowledgement_cell(), |out| {
+                out.extend(value)
+            });
+            self.log(link.child, child, row.version.changed(&mut changes), false)?;
+        }
+        Ok(())
+    }
+}
+
+/// The key in the parent's index that a child points to, if the child exists and points to any.
+fn key_of(snapshot: &Snapshot, link: Link, child: RowId) -> Result<Option<Vec<u8>>> {
+    let Some(values) = snapshot.row(link.child, child, &link.key.columns)? else {
+        return Ok(None);
+    };
+    let mut key = Vec::new();
+    Ok((link.parent_key(&values, &mut key) == Reference::Key).then_some(key))
+}
+
+/// The first row that has the key which a child points to, and how the child stands with all that do.
+fn parent_of(snapshot: &Snapshot, link: Link, child: RowId) -> Result<Option<(RowId, Parentage)>> {
+    let Some(key) = key_of(snapshot, link, child)? else {
+        return Ok(None);
+    };
+    let Some(parent) = snapshot.parent(&link, &key)? else {
+        return Ok(None);
+    };
+    Ok(Some((parent, snapshot.parentage(&link, child, &key)?)))
+}
