@@ -127,7 +127,9 @@ impl Run {
                     .map(|conflict| conflict.tag)
                     .choose(random)?;
                 let (id, _) = self.row_ids.iter().find(|(_, known)| **known == tag)?;
-                (format!("SELECT siding.dismiss('{id}')"), state.dismiss(tag))
+                let mut events = state.dismiss(tag);
+                events.extend(state.accept_parents(tag, |tag| row_id(&self.row_ids, tag)));
+                (format!("SELECT siding.dismiss('{id}')"), events)
             }
             _ => state.toggle(*Rule::ALL.choose(random)?)?,
         })
@@ -154,6 +156,10 @@ impl Run {
             let answer = self.sessions[node].rows(&sql);
             self.row_ids
                 .extend(sql.starts_with("INSERT").then(|| (answer.concat(), first)));
+            self.follow_keys(node, first, |after, before, _| after.renumberings(before));
+            self.follow_keys(node, first, |after, before, row_ids| {
+                after.acknowledgements(before, |tag| row_id(row_ids, tag))
+            });
         } else {
             let error = self.sessions[node]
                 .send(&sql)
@@ -167,6 +173,21 @@ impl Run {
             );
             self.events.truncate(first);
             self.known[node].retain(|event| *event < first);
+        }
+    }
+
+    /// Adds the events that follow from a statement, whose own start at `first`.
+    fn follow_keys(
+        &mut self,
+        node: usize,
+        first: usize,
+        consequences: impl Fn(&State, &State, &BTreeMap<String, usize>) -> Vec<Event>,
+    ) {
+        let earlier = self.known[node].range(..first).copied().collect();
+        let before = State::new(&self.events, &earlier);
+        for event in consequences(&self.state(node), &before, &self.row_ids) {
+            self.known[node].insert(self.events.len());
+            self.events.push(event);
         }
     }
 
@@ -246,6 +267,11 @@ impl Run {
             .collect();
         assert_eq!(listed, Vec::from_iter(expected), "on {}", NODES[node]);
     }
+}
+
+fn row_id(row_ids: &BTreeMap<String, usize>, tag: usize) -> String {
+    let (id, _) = row_ids.iter().find(|(_, known)| **known == tag).unwrap();
+    id.clone()
 }
 
 impl Drop for Run {

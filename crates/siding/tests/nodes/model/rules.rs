@@ -78,6 +78,21 @@ pub enum Event {
     Seen {
         write: usize,
     },
+    /// An update changed a row's key, or the row was inserted with a key that another had lost so.
+    Renumber {
+        tag: usize,
+        /// `None` after such an insert.
+        first_key: Option<i32>,
+        /// A bit for each key that the row has lost, as far as the node knew.
+        lost: u32,
+    },
+    /// A node saw that the write of a foreign key at this place led to `parent`.
+    Acknowledge {
+        child: usize,
+        column: &'static str,
+        write: usize,
+        parent: usize,
+    },
     Add(Rule),
     Drop(Rule),
 }
@@ -270,6 +285,148 @@ impl<'a> State<'a> {
         Some((sql, events))
     }
 
+    /// The first key and the lost keys of a row that was renumbered.
+    fn former_keys(&self, row: usize) -> Option<(Option<i32>, u32)> {
+        self.0.iter().rev().find_map(|(_, event)| match **event {
+            Event::Renumber {
+                tag,
+                first_key,
+                lost,
+            } if tag == row => Some((first_key, lost)),
+            _ => None,
+        })
+    }
+
+    fn first_key(&self, row: usize) -> Option<Option<i32>> {
+        self.former_keys(row).map(|(first_key, _)| first_key)
+    }
+
+    /// A bit for each key that a row of the table has lost.
+    fn lost_keys(&self, table: Table) -> u32 {
+        let former_keys = self.rows(table).filter_map(|tag| self.former_keys(tag));
+        former_keys.fold(0, |all, (_, lost)| all | lost)
+    }
+
+    /// Whether an update has given a row the key of a child that an earlier one had orphaned.
+    fn has_taken_orphan(&self, before: &State, child: usize, key: &ForeignKey) -> bool {
+        let &(_, column, table, _) = key;
+        let is_old = |parent: &usize| before.rows(table).any(|row| row == *parent);
+        before.parents(child, key).is_empty()
+            && before.latest(child, column) == self.latest(child, column)
+            && self.has_wrong_parent(child, key)
+            && self.parents(child, key).iter().all(is_old)
+            && self
+                .value(child, column)
+                .is_some_and(|lost| before.lost_keys(table) & 1 << lost != 0)
+    }
+
+    /// What a statement that turned `before` into this state did to keys.
+    pub fn renumberings(&self, before: &State) -> Vec<Event> {
+        let bit = |key: Option<i32>| key.map_or(0, |key| 1 << key);
+        let mut events = Vec::new();
+        for table in [Table::Parents, Table::Children] {
+            let lost_by_any = before.lost_keys(table);
+            for tag in self.rows(table) {
+                let key = self.value(tag, "id");
+                let from = before.latest(tag, "id").and_then(|(_, value)| value);
+                if from != key && (from.is_some() || lost_by_any & bit(key) != 0) {
+                    let (first_key, lost) = before.former_keys(tag).unwrap_or((from, 0));
+                    events.push(Event::Renumber {
+                        tag,
+                        first_key,
+                        lost: lost | bit(from),
+                    });
+                }
+            }
+        }
+        events
+    }
+
+    /// The rows that have the key which a child points to.
+    fn parents(&self, child: usize, &(_, column, table, _): &ForeignKey) -> Vec<usize> {
+        let key = self.latest(child, column).and_then(|(_, value)| value);
+        let has_key = |row: &usize| key.is_some() && self.value(*row, "id") == key;
+        self.rows(table).filter(has_key).collect()
+    }
+
+    /// The row that a child's foreign key is known to mean.
+    fn acknowledged(&self, tag: usize, name: &str) -> Option<usize> {
+        let (write, parent) = self.0.iter().rev().find_map(|(_, event)| match **event {
+            Event::Acknowledge {
+                child,
+                column,
+                write,
+                parent,
+            } if (child, column) == (tag, name) => Some((write, parent)),
+            _ => None,
+        })?;
+        (self.latest(tag, name)?.0 == write).then_some(parent)
+    }
+
+    /// Whether renumbering has given a child's key to other rows than the one that it was written under.
+    fn has_wrong_parent(&self, child: usize, key: &ForeignKey) -> bool {
+        let is_other =
+            |parent: &usize| match (self.first_key(*parent), self.acknowledged(child, key.1)) {
+                (None, _) => false,
+                (Some(_), Some(meant)) => meant != *parent,
+                (Some(first_key), None) => first_key != self.value(*parent, "id"),
+            };
+        let parents = self.parents(child, key);
+        !parents.is_empty() && parents.iter().all(is_other)
+    }
+
+    /// The children that a statement has given a renumbered parent. Of several parents, they take the
+    /// one that is first by `row_id`.
+    pub fn acknowledgements(&self, before: &State, row_id: impl Fn(usize) -> String) -> Vec<Event> {
+        let mut events = Vec::new();
+        for key @ &(table, column, ..) in &FOREIGN_KEYS {
+            let first = |parents: &[usize]| parents.iter().copied().min_by_key(|tag| row_id(*tag));
+            for child in self.rows(table) {
+                let (parents, earlier) = (self.parents(child, key), before.parents(child, key));
+                let is_touched = parents != earlier
+                    || self.latest(child, column) != before.latest(child, column);
+                let is_certain = parents.iter().any(|parent| {
+                    self.first_key(*parent).is_none()
+                        || self.acknowledged(child, column) == Some(*parent)
+                });
+                let was_listed_so =
+                    before.has_wrong_parent(child, key) && first(&parents) == first(&earlier);
+                let stays_listed = was_listed_so || self.has_taken_orphan(before, child, key);
+                if is_touched && !is_certain && !stays_listed {
+                    events.extend(
+                        first(&parents).map(|parent| self.acknowledge(child, column, parent)),
+                    );
+                }
+            }
+        }
+        events
+    }
+
+    /// What dismissing a row does to the parents that it is listed under.
+    pub fn accept_parents(&self, child: usize, row_id: impl Fn(usize) -> String) -> Vec<Event> {
+        let mut events = Vec::new();
+        for key @ &(table, column, ..) in &FOREIGN_KEYS {
+            if self.rows(table).any(|row| row == child) && self.has_wrong_parent(child, key) {
+                let first = self
+                    .parents(child, key)
+                    .into_iter()
+                    .min_by_key(|tag| row_id(*tag));
+                events.extend(first.map(|parent| self.acknowledge(child, column, parent)));
+            }
+        }
+        events
+    }
+
+    fn acknowledge(&self, child: usize, column: &'static str, parent: usize) -> Event {
+        let (write, _) = self.latest(child, column).expect("it points to a parent");
+        Event::Acknowledge {
+            child,
+            column,
+            write,
+            parent,
+        }
+    }
+
     /// Rule 4. By rule 5, a statement fails if it would add to these.
     pub fn violations(&self) -> BTreeSet<Conflict> {
         let mut found = BTreeSet::new();
@@ -344,9 +501,22 @@ impl<'a> State<'a> {
         found
     }
 
-    /// With rule 3 and late writes to dropped columns.
+    /// With rule 3, late writes to dropped columns, and children under the wrong parent.
     pub fn conflicts(&self) -> BTreeSet<Conflict> {
         let mut found = self.violations();
+        for key @ &(table, _, _, constraint) in &FOREIGN_KEYS {
+            for tag in self
+                .rows(table)
+                .filter(|tag| self.has_wrong_parent(*tag, key))
+            {
+                found.insert(Conflict {
+                    tag,
+                    kind: "foreign_key",
+                    constraint,
+                    key: None,
+                });
+            }
+        }
         for tag in self
             .inserted(Table::Parents)
             .chain(self.inserted(Table::Children))
@@ -366,5 +536,14 @@ impl<'a> State<'a> {
         found
     }
 }
+
+/// The child's table and column, the parent's table, and the constraint's name.
+type ForeignKey = (Table, &'static str, Table, &'static str);
+
+const FOREIGN_KEYS: [ForeignKey; 3] = [
+    (Table::Children, "a", Table::Parents, "parent"),
+    (Table::Parents, "up", Table::Parents, "up"),
+    (Table::Children, "up", Table::Children, "up"),
+];
 
 const EVERY_COLUMN: [&str; 7] = ["id", "a", "b", "up", "x", "y", "z"];
