@@ -9,6 +9,7 @@ use siding_lab::bench::{
 use siding_lab::compare;
 use siding_lab::faults;
 use siding_lab::harrowgate::{Dataset, Target};
+use siding_lab::migrations;
 use siding_lab::plots;
 use siding_lab::regress;
 
@@ -73,6 +74,9 @@ enum Command {
     Reads(Scenario<bench::ReadsOptions>),
     /// Run random queries and writes on a node and on PostgreSQL 15, and fail if any answer differs.
     Compare(compare::Options),
+    /// Run random migrations while tablets write offline, and fail if a value ends unlike PostgreSQL's
+    /// without good reason.
+    Migrations(migrations::Options),
     /// Hurt a fleet while clients use it, and fail if what they saw breaks a promise.
     Faults(faults::Options),
     /// Check the record that a fault run left behind.
@@ -127,6 +131,11 @@ fn main() -> Result<()> {
                 tally.differences.is_empty(),
                 "some answers differ from PostgreSQL's"
             );
+        }
+        Command::Migrations(options) => {
+            let tally = migrations::run(&options)?;
+            print!("{tally}");
+            anyhow::ensure!(tally.failures.is_empty(), "some late writes ended wrongly");
         }
         Command::Faults(options) => {
             let mut failed = Vec::new();

@@ -29,6 +29,7 @@ mod panics;
 mod planning;
 mod protocol;
 mod publishing;
+mod random_migrations;
 mod random_sql;
 mod raw_client;
 mod runaways;

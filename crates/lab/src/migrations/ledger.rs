@@ -1,0 +1,171 @@
+//! Which writes were late for which step, and so what the nodes may and must list in the end.
+//!
+//! By default a cell must equal PostgreSQL's, and its row must not be listed. Only a reason that is
+//! recorded here allows anything else.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::nodes::Name;
+use super::schema::Effect;
+
+/// A row of `items`, and the place of one of its columns.
+pub type Cell = (i32, usize);
+
+/// A tablet's write.
+pub struct Write {
+    pub region: i32,
+    /// The nodes that have received it, of those that run migrations.
+    pub known_to: BTreeSet<Name>,
+}
+
+/// A tablet's last write of a cell.
+pub struct CellWrite {
+    pub write: Write,
+    pub is_null: bool,
+    /// PostgreSQL's table with a copy of the value.
+    pub copy: String,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub inserts: BTreeMap<i32, Write>,
+    pub cells: BTreeMap<Cell, CellWrite>,
+    pub visits: BTreeMap<i32, Write>,
+    /// The cells that may differ from PostgreSQL's, provided that their rows are listed.
+    pub excused: BTreeSet<Cell>,
+    /// Those of them that PostgreSQL cannot hold either, or that are gone. Their rows must be listed.
+    pub lost: BTreeSet<Cell>,
+    /// Those of them whose listing must show what the tablet wrote.
+    pub late: BTreeSet<Cell>,
+    /// The lost cells that were only too large a number for their type.
+    too_large: BTreeSet<Cell>,
+    /// Those of them whose type has changed again. If it is large enough, the value shows once more.
+    pub may_come_back: BTreeSet<Cell>,
+    /// The rows that need not be listed, because a step has taken away the reason for it.
+    pub forgiven: BTreeSet<i32>,
+    /// As `excused` and `forgiven`, for visits.
+    pub excused_visits: BTreeSet<i32>,
+    pub forgiven_visits: BTreeSet<i32>,
+}
+
+impl Write {
+    pub fn new(region: i32) -> Self {
+        Self {
+            region,
+            known_to: BTreeSet::new(),
+        }
+    }
+
+    fn is_late_for_any(&self, runners: &[Name]) -> bool {
+        runners.iter().any(|node| !self.known_to.contains(node))
+    }
+
+    fn is_late_for_all(&self, runners: &[Name]) -> bool {
+        runners.iter().all(|node| !self.known_to.contains(node))
+    }
+}
+
+impl Ledger {
+    pub fn writes(&mut self) -> impl Iterator<Item = &mut Write> {
+        let cells = self.cells.values_mut().map(|cell| &mut cell.write);
+        cells
+            .chain(self.inserts.values_mut())
+            .chain(self.visits.values_mut())
+    }
+
+    pub fn is_excused(&self, row: i32) -> bool {
+        self.excused.iter().any(|(excused, _)| *excused == row)
+    }
+
+    /// PostgreSQL could not take this cell through a step.
+    pub fn lose(&mut self, cell: Cell, is_too_large: bool) {
+        self.too_large.extend(is_too_large.then_some(cell));
+        self.excused.insert(cell);
+        self.lost.insert(cell);
+        self.late.extend(self.is_undelivered(cell).then_some(cell));
+    }
+
+    /// To be called before a column is converted.
+    pub fn widen(&mut self, column: usize) {
+        let cells = self.too_large.iter().filter(|(_, it)| *it == column);
+        self.may_come_back.extend(cells);
+    }
+
+    fn is_undelivered(&self, cell: Cell) -> bool {
+        self.cells
+            .get(&cell)
+            .is_some_and(|it| it.write.known_to.is_empty())
+    }
+
+    /// Notes a step that `runners` have run. They hold none of the rows in `unheld`.
+    pub fn note(&mut self, effect: Effect, runners: &[Name], unheld: &[i32]) {
+        match effect {
+            Effect::Convert {
+                column,
+                input,
+                is_repeatable,
+            } => {
+                if let Some(input) = input {
+                    let tainted = self.excused.iter().filter(|(_, it)| *it == input);
+                    let tainted = Vec::from_iter(tainted.map(|(row, _)| (*row, column)));
+                    self.excused.extend(tainted);
+                }
+                if !is_repeatable {
+                    self.note_rewrite(column, input, runners);
+                }
+            }
+            Effect::Drop(column) => {
+                self.note_drop(column, runners);
+                self.excused.extend(unheld.iter().map(|row| (*row, column)));
+            }
+            Effect::None | Effect::Renumber { .. } | Effect::ConvertKeys => {}
+        }
+    }
+
+    fn note_rewrite(&mut self, column: usize, input: Option<usize>, runners: &[Name]) {
+        for (row, insert) in &self.inserts {
+            if insert.is_late_for_any(runners) {
+                self.excused.insert((*row, column));
+            }
+        }
+        for (&(row, written), cell) in &self.cells {
+            if cell.write.is_late_for_any(runners) && (written == column || Some(written) == input)
+            {
+                self.excused.insert((row, column));
+                if written == column && cell.write.is_late_for_all(runners) {
+                    self.late.insert((row, column));
+                }
+            }
+        }
+    }
+
+    fn note_drop(&mut self, column: usize, runners: &[Name]) {
+        // Whoever drops a column drops what was listed for it.
+        for &(row, _) in self.excused.iter().filter(|(_, it)| *it == column) {
+            self.forgiven.insert(row);
+        }
+        self.lost.retain(|(_, it)| *it != column);
+        for (&cell, written) in self.cells.iter().filter(|((_, it), _)| *it == column) {
+            if written.write.is_late_for_any(runners) {
+                self.excused.insert(cell);
+            }
+            if written.write.is_late_for_all(runners) && !written.is_null {
+                self.lost.insert(cell);
+                self.late.insert(cell);
+            }
+        }
+    }
+
+    /// Notes a step that has changed the keys of these visits in PostgreSQL.
+    pub fn note_renumbering(&mut self, moved: &[i32], inserts: bool, runners: &[Name]) {
+        for (visit, write) in &self.visits {
+            if write.is_late_for_any(runners) && moved.contains(visit) {
+                self.excused_visits.insert(*visit);
+            }
+            // A new row with an orphan's key is taken for its repair.
+            if inserts && !write.is_late_for_all(runners) && self.excused_visits.contains(visit) {
+                self.forgiven_visits.insert(*visit);
+            }
+        }
+    }
+}
