@@ -8,7 +8,7 @@
 //!
 //! - A parent is *renumbered* once an UPDATE has changed its key, and then has a cell with hashes of
 //!   its [`FormerKeys`]. A row that is inserted with such a key is renumbered too, and has no first key.
-//! - A child *acknowledges* a renumbered parent with a cell that names the parent's row, and the writes
+//! - A child *acknowledges* a renumbered parent with a cell that names the parent, and the writes
 //!   of its own foreign key for which that holds. Whoever writes the foreign key adds it, and so does
 //!   whoever gives the key to a parent, for the children that are there to see.
 //!
@@ -16,8 +16,8 @@
 //! now another row's, the child is listed as `foreign_key`.
 //!
 //! ```text
-//! former keys:          | the first key's hash: 4 | a later one's: 4 | ...
-//! an acknowledgement:   | parent's row id: 16 | for each column: 0, or 1 and the write's number: 16 |
+//! former keys:          | the row's alias: 8 | the first key's hash: 4 | a later one's: 4 | ...
+//! an acknowledgement:   | parent's alias: 8 | for each column: 0, or 1 and the write's number: 16 |
 //! a parent's entries:   | 2: 4 | table's OID: 4 | hash: 4 | row id: 16 |
 //! ```
 //!
@@ -29,8 +29,9 @@ use serde::Serialize;
 use siding_store::{Cell, ColumnId, Derived, Direction, Document, RowId, RowKey};
 use siding_values::{NoSession, Result, Value};
 
-use crate::catalog::identity::{COLUMN_CELLS, hash_within};
+use crate::catalog::identity::{COLUMN_CELLS, hash_within, stable_hash};
 use crate::catalog::{Oid, Table};
+use crate::conflicts::upkeep::FILLED_AT;
 use crate::errors::from_store;
 use crate::keys::{self, Link, Span};
 use crate::layout::CellSource;
@@ -50,31 +51,49 @@ pub(crate) type KeyHash = u32;
 /// The first key of a row that was inserted with a key which another had given up. No key has this hash.
 pub(crate) const NO_KEY: KeyHash = 0;
 
+/// What children call a renumbered parent. Its row id will not do, since a commit may still change that.
+type Alias = [u8; 8];
+
 /// A row's first key, and the last ones that it has given up.
-#[derive(Default)]
-pub(crate) struct FormerKeys(Vec<KeyHash>);
+pub(crate) struct FormerKeys {
+    alias: Alias,
+    hashes: Vec<KeyHash>,
+}
 
 impl FormerKeys {
     /// So that a key which changes all the time does not make its row grow.
     const MAX: usize = 16;
 
-    pub fn decode(bytes: &[u8]) -> Self {
-        let hashes = bytes.as_chunks().0.iter().take(Self::MAX);
-        Self(hashes.map(|it| KeyHash::from_be_bytes(*it)).collect())
+    /// Two nodes that renumber a row at once give it the same alias.
+    pub fn new(row: RowId) -> Self {
+        Self {
+            alias: (stable_hash(&row.0) as u64).to_be_bytes(),
+            hashes: Vec::new(),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (alias, rest) = bytes.split_first_chunk()?;
+        let hashes = rest.as_chunks().0.iter().take(Self::MAX);
+        Some(Self {
+            alias: *alias,
+            hashes: hashes.map(|it| KeyHash::from_be_bytes(*it)).collect(),
+        })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.extend(self.0.iter().flat_map(|it| it.to_be_bytes()));
+        out.extend(self.alias);
+        out.extend(self.hashes.iter().flat_map(|it| it.to_be_bytes()));
     }
 
     pub fn push(&mut self, key: KeyHash) {
-        if self.0.contains(&key) {
+        if self.hashes.contains(&key) {
             return;
         }
-        if self.0.len() == Self::MAX {
-            self.0.remove(1);
+        if self.hashes.len() == Self::MAX {
+            self.hashes.remove(1);
         }
-        self.0.push(key);
+        self.hashes.push(key);
     }
 }
 
@@ -130,7 +149,11 @@ fn marks(document: &Document) -> Vec<KeyHash> {
     // Nearly no row has any, and this is the quicker way to find that out.
     if document.cells().iter().any(is_mark) {
         for cell in document.columns().filter(|cell| is_mark(cell)) {
-            hashes.extend(FormerKeys::decode(&cell.value).0);
+            hashes.extend(
+                FormerKeys::decode(&cell.value)
+                    .into_iter()
+                    .flat_map(|it| it.hashes),
+            );
         }
     }
     hashes
@@ -187,17 +210,18 @@ pub(crate) fn has_acknowledgement(document: &Document) -> bool {
 enum Write {
     /// The transaction that is running.
     Own,
-    /// Its time and author as one number, or 0 if there is no such cell.
+    /// Its time and author as one number, or 0 if the value is the column's default.
     Stored(u128),
 }
 
 impl Write {
     fn of(row: &RowVersion, seen: &Document, cell: ColumnId) -> Self {
-        let source = source_of_conversion(row, cell);
+        let source = source_of_conversion(row, cell).filter(|_| !seen.is_empty());
         if source.is_none() && row.change(cell).is_some() {
             return Self::Own;
         }
         let version = seen.cell(source.unwrap_or(cell)).map(|cell| cell.version);
+        let version = version.filter(|it| it.time != FILLED_AT);
         Self::Stored(version.map_or(0, |it| {
             u128::from(it.time.micros) << 64 | u128::from(it.author.0)
         }))
@@ -236,9 +260,9 @@ impl Link<'_> {
     }
 
     /// What a child's cell holds to say that its foreign key, as it is now, means `parent`.
-    pub fn acknowledgement(&self, child: &RowVersion, parent: RowId) -> Result<Vec<u8>> {
+    pub fn acknowledgement(&self, child: &RowVersion, parent: &FormerKeys) -> Result<Vec<u8>> {
         let seen = child.seen()?;
-        let mut bytes = parent.0.to_be_bytes().to_vec();
+        let mut bytes = parent.alias.to_vec();
         for position in &self.key.columns {
             match Write::of(child, &seen, self.child.columns[*position].storage.cell) {
                 Write::Own => bytes.push(0),
@@ -252,7 +276,7 @@ impl Link<'_> {
     }
 
     /// The parent that a child acknowledges, unless another write of its foreign key has won since.
-    fn acknowledged_parent(&self, child: &RowVersion) -> Result<Option<RowId>> {
+    fn acknowledged_parent(&self, child: &RowVersion) -> Result<Option<Alias>> {
         let cell = self.acknowledgement_cell();
         let Some(bytes) = child.cell_value(cell)? else {
             return Ok(None);
@@ -278,7 +302,7 @@ impl Link<'_> {
                 return Ok(None);
             }
         }
-        Ok(Some(RowId(u128::from_be_bytes(*parent))))
+        Ok(Some(*parent))
     }
 
     /// The columns of the parent that it points to.
@@ -288,12 +312,13 @@ impl Link<'_> {
 }
 
 impl Snapshot {
-    /// Whether a row of the parent table is renumbered.
-    pub(crate) fn is_renumbered(&self, link: &Link, parent: RowId) -> Result<bool> {
+    /// `None` unless this row of the parent table is renumbered.
+    pub(crate) fn former_keys(&self, link: &Link, parent: RowId) -> Result<Option<FormerKeys>> {
         let Some(version) = self.version(link.parent, parent)? else {
-            return Ok(false);
+            return Ok(None);
         };
-        Ok(version.cell_value(link.referenced_key().cell())?.is_some())
+        let bytes = version.cell_value(link.referenced_key().cell())?;
+        Ok(bytes.and_then(|bytes| FormerKeys::decode(&bytes)))
     }
 
     /// The best that can be said for any of the rows that have `key`, which `child` points to.
@@ -306,22 +331,19 @@ impl Snapshot {
     }
 
     fn parentage_under(&self, link: &Link, child: RowId, parent: RowId) -> Result<Parentage> {
-        let referenced = link.referenced_key();
-        let Some(parent_row) = self.version(link.parent, parent)? else {
-            return Ok(Parentage::Orphan);
-        };
-        let Some(former_keys) = parent_row.cell_value(referenced.cell())? else {
+        let Some(former_keys) = self.former_keys(link, parent)? else {
             return Ok(Parentage::Certain);
         };
         let child_row = self.version(link.child, child)?.unwrap_or_default();
         match link.acknowledged_parent(&child_row)? {
-            Some(meant) if meant == parent => return Ok(Parentage::Certain),
+            Some(meant) if meant == former_keys.alias => return Ok(Parentage::Certain),
             Some(_) => return Ok(Parentage::Wrong),
             None => {}
         }
+        let referenced = link.referenced_key();
         let values = self.row(link.parent, parent, &referenced.positions)?;
         let key = values.and_then(|values| referenced.hash(&values));
-        if FormerKeys::decode(&former_keys).0.first() == key.as_ref() {
+        if former_keys.hashes.first() == key.as_ref() {
             Ok(Parentage::Implied)
         } else {
             Ok(Parentage::Wrong)

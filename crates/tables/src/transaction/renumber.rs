@@ -85,7 +85,8 @@ impl Transaction {
                 None => continue,
             };
             let stored = version.cell_value(key.cell())?.unwrap_or_default();
-            let mut former_keys = FormerKeys::decode(&stored);
+            let mut former_keys =
+                FormerKeys::decode(&stored).unwrap_or_else(|| FormerKeys::new(change.row));
             former_keys.push(former);
             push_change(&mut changes, key.cell(), |out| former_keys.encode(out));
             let known = &mut self.state.lock().renumbered;
@@ -116,7 +117,7 @@ impl Transaction {
         let Some(parent) = latest.parent(&link, &link.key_of(referenced))? else {
             return Ok(());
         };
-        if latest.is_renumbered(&link, parent)? {
+        if latest.former_keys(&link, parent)?.is_some() {
             for child in latest.children(link, referenced)? {
                 self.acknowledge_parent(link, child?)?;
             }
@@ -222,8 +223,11 @@ impl Transaction {
             return Ok(());
         };
         // The row may have changed during the wait.
-        if let Some((parent, _)) = parent_of(&self.latest(), link, child)? {
-            let value = link.acknowledgement(&row.version, parent)?;
+        let latest = self.latest();
+        if let Some((parent, _)) = parent_of(&latest, link, child)?
+            && let Some(parent) = latest.former_keys(&link, parent)?
+        {
+            let value = link.acknowledgement(&row.version, &parent)?;
             let mut changes = Vec::new();
             push_change(&mut changes, link.acknowledgement_cell(), |out| {
                 out.extend(value)

@@ -37,6 +37,14 @@ INSERT INTO visits VALUES (6, 7);
 TABLE listed;
 --> nothing
 
+-- A new parent takes a key that was given up, and changes its scope before the commit.
+INSERT INTO sites VALUES (4, 3, 3, 'Elm'); INSERT INTO visits VALUES (7, 3); UPDATE sites SET region = 4 WHERE id = 4;
+-- @sync
+-- @depot2
+TABLE listed;
+--> nothing
+-- @depot
+
 -- Without a cascade, and with a new row that takes the key. A parent that ends with its old key is the same parent.
 CREATE TABLE steps (id int PRIMARY KEY, name text);
 CREATE TABLE checks (id int PRIMARY KEY, step int CONSTRAINT of_step REFERENCES steps DEFERRABLE INITIALLY DEFERRED);
