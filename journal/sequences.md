@@ -91,6 +91,8 @@ just then, so "the next value is 40,000,001" and "no two nodes take one value" c
 **Wrong guesses.** We let the founder alone answer at once, to spare the depots' small banks. A test showed that a tablet with no slot then had
 nothing for some seconds after enrolling at a depot that was apart, so such a tablet names its inviter. And a request that was said again with a
 larger amount counted as answered by the loan for the smaller one, which had waited in the link: 81 values came where 290 were wanted.
+The file by which a copy is known was at first made once and judged by its time of change. `chmod -R` then looked like a copy, and a restore that
+skips unchanged files, as `rsync` does, did not. Each start now makes a new one, which is judged by its time of birth.
 
 The model in `sequences/tests.rs` has six nodes take, borrow, set and restore at random. It was written after the code, found nothing, and has no clones
 and no second restore before catching up; the tests on real nodes found the mistakes above.

@@ -3,11 +3,15 @@
 //! A directory that was restored or cloned does not know what its original handed out after the
 //! copy was made, and the only node that does know may be offline for a week. So a copy must choose
 //! slots and serial values that its original is not about to choose. Its contents cannot show that
-//! it is a copy, but the file system does: no copy keeps a file's inode and its time of change.
+//! it is a copy, but the file system does: no copy keeps a file's inode and its time of birth.
+//! Each start makes a new file to go by, since a tool such as `rsync` would leave an old one alone.
 //!
 //! A snapshot of a whole disk keeps both. Against that there is only chance, and repair afterwards.
 
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,8 +21,8 @@ use crate::Result;
 use crate::certificate::encode;
 use crate::layout::decode;
 
-/// An empty file in the data directory, which is never changed.
-const FILE: &str = "ORIGINAL";
+/// How the name of the empty file starts.
+const FILE_PREFIX: &str = "ORIGINAL-";
 const KEY: &[u8] = b"members/lineage";
 
 /// Held from reading the record to writing it, so that one copy is counted once.
@@ -37,32 +41,80 @@ pub struct Lineage {
     pub(crate) offset: f64,
 }
 
-/// What no copy has in common with its original.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Identity {
-    inode: u64,
-    changed_at: (i64, i64),
+/// What is kept in the store.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    lineage: Lineage,
+    file: String,
+    identity: Identity,
     replacement: u64,
 }
 
+/// What no copy of a file has in common with it.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Identity {
+    inode: u64,
+    /// Where the file system keeps no time of birth, the time of change, which `chown` moves too.
+    born_at: (i64, i64),
+}
+
 impl Lineage {
-    /// Looks whether the directory has been copied since the last call, and records it if so. It
-    /// must be called at each start, or a copy would have nothing to differ from.
+    /// Looks whether the directory has been copied since the last call, and records it if so.
     pub fn of(store: &Store) -> Result<Self> {
         let _updating = UPDATING.lock();
+        let (lineage, is_recorded) = Self::find(store)?;
+        if !is_recorded {
+            lineage.record(store)?;
+        }
+        Ok(lineage)
+    }
+
+    /// Must be called at each start, so that any earlier copy has something to differ from.
+    pub fn renew(store: &Store) -> Result<()> {
+        let _updating = UPDATING.lock();
+        let (lineage, _) = Self::find(store)?;
+        lineage.record(store)
+    }
+
+    /// Also tells whether that is what the store has.
+    fn find(store: &Store) -> Result<(Self, bool)> {
         let snapshot = store.snapshot();
-        let identity = Identity::of(store, snapshot.replacement()?)?;
-        let recorded = snapshot.local(KEY)?;
-        let lineage = match recorded.and_then(|bytes| decode::<(Identity, Self)>(&bytes)) {
-            Some((known, lineage)) if known == identity => return Ok(lineage),
-            Some((_, original)) => original.copied(),
-            None if identity.replacement != 0 => Self::first().copied(),
-            None => Self::first(),
+        let replacement = snapshot.replacement()?;
+        let Some(record) = snapshot
+            .local(KEY)?
+            .and_then(|bytes| decode::<Record>(&bytes))
+        else {
+            let lineage = match replacement {
+                0 => Self::first(),
+                _ => Self::first().copied(),
+            };
+            return Ok((lineage, false));
+        };
+        let identity = Identity::of(&store.folder().join(&record.file)).ok();
+        if identity == Some(record.identity) && replacement == record.replacement {
+            return Ok((record.lineage, true));
+        }
+        Ok((record.lineage.copied(), false))
+    }
+
+    /// The old file goes last, so that a crash in between does not look like a copy.
+    fn record(self, store: &Store) -> Result<()> {
+        let file = format!("{FILE_PREFIX}{:016x}", rand::random::<u64>());
+        store.keep_spare(&file, &[])?;
+        let snapshot = store.snapshot();
+        let identity = Identity::of(&store.folder().join(&file));
+        let record = Record {
+            lineage: self,
+            identity: identity.map_err(siding_store::Error::from)?,
+            replacement: snapshot.replacement()?,
+            file,
         };
         let mut draft = store.draft(&snapshot);
-        draft.put_local(KEY, &encode(&(identity, lineage)));
+        draft.put_local(KEY, &encode(&record));
         store.commit(draft)?;
-        Ok(lineage)
+        // A file that is left over does no harm, and goes at the next start.
+        _ = remove_other_files(store.folder(), &record.file);
+        Ok(())
     }
 
     /// That of a directory that was never copied.
@@ -86,16 +138,28 @@ impl Lineage {
 }
 
 impl Identity {
-    fn of(store: &Store, replacement: u64) -> Result<Self> {
-        let path = store.folder().join(FILE);
-        if !path.exists() {
-            store.keep_spare(FILE, &[])?;
-        }
-        let file = path.metadata().map_err(siding_store::Error::from)?;
+    fn of(path: &Path) -> io::Result<Self> {
+        let file = path.metadata()?;
+        let born = file
+            .created()
+            .ok()
+            .and_then(|at| at.duration_since(UNIX_EPOCH).ok());
         Ok(Self {
             inode: file.ino(),
-            changed_at: (file.ctime(), file.ctime_nsec()),
-            replacement,
+            born_at: match born {
+                Some(born) => (born.as_secs() as i64, born.subsec_nanos().into()),
+                None => (file.ctime(), file.ctime_nsec()),
+            },
         })
     }
+}
+
+fn remove_other_files(folder: &Path, kept: &str) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        if name != kept && name.to_string_lossy().starts_with(FILE_PREFIX) {
+            fs::remove_file(folder.join(name))?;
+        }
+    }
+    Ok(())
 }

@@ -85,10 +85,10 @@ impl Node {
         let membership = Membership::new(store.clone());
         enrol(&membership, &store, &config)?;
         let standing = Standing::load(&store)?;
-        match Lineage::of(&store) {
-            // Nothing that depends on it can be handed out until it has been recorded.
+        match Lineage::renew(&store) {
+            // If this is a copy, no slot or serial value is handed out until that can be recorded.
             Err(siding_members::Error::Store(error)) if error.is_bad_disk() => {}
-            recorded => _ = recorded?,
+            recorded => recorded?,
         }
         let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
         let mut peers = Peers::new(store.node(), sightings::load(&store));

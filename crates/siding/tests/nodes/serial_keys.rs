@@ -312,6 +312,34 @@ fn a_restored_depot_enrols_a_tablet_before_it_hears_of_one_enrolled_since_the_ba
 }
 
 #[test]
+fn a_folder_that_is_put_back_file_by_file_is_a_copy_and_one_that_changes_its_mode_is_not() {
+    let fleet = fleet();
+    let mut depot = found(&fleet, "CREATE TABLE t (id serial)");
+    let (_tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    link.cut();
+    let next = "INSERT INTO t DEFAULT VALUES RETURNING id";
+    while_stopped(&mut depot, |data, backup| {
+        succeeds(Command::new("chmod").args(["-R", "go-rwx"]).arg(data));
+        copy(data, backup);
+    });
+    depot.expect(next, &["1"]);
+
+    // As `rsync` does, this leaves alone each file that has not changed.
+    while_stopped(&mut depot, |data, backup| {
+        std::fs::remove_dir_all(data.join("rows")).unwrap();
+        for entry in std::fs::read_dir(backup).unwrap() {
+            let original = entry.unwrap().path();
+            let restored = data.join(original.file_name().unwrap());
+            let bytes = std::fs::read(&original).ok();
+            if bytes.is_none() || bytes != std::fs::read(restored).ok() {
+                succeeds(Command::new("cp").arg("-a").args([&original, data]));
+            }
+        }
+    });
+    assert!(depot.number(next) > 1);
+}
+
+#[test]
 fn two_tablets_that_were_given_one_slot_part_once_a_depot_has_heard_of_both() {
     let fleet = fleet();
     let mut depot = found(&fleet, SCOPED);
