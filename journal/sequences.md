@@ -94,5 +94,9 @@ larger amount counted as answered by the loan for the smaller one, which had wai
 The file by which a copy is known was at first made once and judged by its time of change. `chmod -R` then looked like a copy, and a restore that
 skips unchanged files, as `rsync` does, did not. Each start now makes a new one, which is judged by its time of birth.
 
+**Cost.** On a busy machine, two runs each, in CPU seconds before and after: 3M `nextval` on a lone node 1.5 and 1.7-1.9; on a tablet 1.8-2.0 and 2.0-2.4;
+10,000 one-row commits over 500 scopes on a depot 3.5-3.9 and 3.3-4.0; a tablet's enrolment with 60 sequences and 3,040 invites 0.53 and 0.59.
+The widened fault run reports `SerialKeys` 95 times in 60 s on the first design.
+
 The model in `sequences/tests.rs` has six nodes take, borrow, set and restore at random. It was written after the code, found nothing, and has no clones
 and no second restore before catching up; the tests on real nodes found the mistakes above.

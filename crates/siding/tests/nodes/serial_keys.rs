@@ -579,7 +579,7 @@ fn a_sequence_that_is_redefined_repeats_none_of_the_values_that_it_has_handed_ou
 }
 
 #[test]
-fn a_dump_of_a_depot_that_is_not_the_founder_counts_on_past_the_founders_keys() {
+fn a_dump_of_one_depot_counts_on_past_the_keys_of_another() {
     let fleet = fleet();
     let founder = found(&fleet, "CREATE TABLE t (a serial PRIMARY KEY, n int)");
     let (depot, _link) = enrol(&fleet, "depot2", &founder, &[]);
@@ -589,6 +589,32 @@ fn a_dump_of_a_depot_that_is_not_the_founder_counts_on_past_the_founders_keys() 
     session(&depot).expect(dumped, &["t|t"]);
     session(&depot).run(INSERT);
     session(&depot).expect(dumped, &["t|t"]);
+
+    depot.run("INSERT INTO t VALUES (50000); SELECT setval('t_a_seq', 50000)");
+    depot.wait_for_sync().unwrap();
+    for node in [&founder, &depot] {
+        session(node).expect("SELECT last_value, is_called FROM t_a_seq", &["50000|t"]);
+    }
+}
+
+#[test]
+fn two_depots_that_load_keys_and_call_setval_apart_are_both_obeyed_and_share_no_value() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (id serial)");
+    let depots = ["second", "third"].map(|name| enrol(&fleet, name, &founder, &[]));
+    for ((depot, link), first) in depots.iter().zip([2001, 1001]) {
+        link.cut();
+        depot.run(&format!(
+            "INSERT INTO t SELECT generate_series({first}, {first} + 999); SELECT setval('t_id_seq', max(id)) FROM t"
+        ));
+        insert_patiently(depot, 100);
+    }
+    sync_all(&[&depots[0], &depots[1]]);
+    founder.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["3001"]);
+    founder.expect("SELECT count(*), count(DISTINCT id) FROM t", &["2201|2201"]);
+
+    founder.run("TRUNCATE t RESTART IDENTITY");
+    founder.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["1"]);
 }
 
 #[test]

@@ -286,7 +286,9 @@ impl Running {
         let is_in_lane = layout.address_at(layout.rank(own.last)).is_some();
         let is_own_best = match self.terms.is_founder() {
             _ if subject.sequence.cycle => true,
-            true if own == self.count.plain.position => true,
+            true if own == self.count.plain.position => {
+                own.next_rank(layout) >= self.terms.plain_floor
+            }
             _ => is_in_lane && (layout.is_wide() || !holds_everything(&snapshot)),
         };
         if is_own_best {
