@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use siding_store::{Publication, WriterId};
+use siding_store::{Location, Publication, RowKey, WriterId};
 
-use crate::fleet::{Fleet, Tuning, VALUE, holdings, scope};
+use crate::fleet::{Fleet, TABLE, Tuning, VALUE, holdings, scope};
 use crate::membership::release;
 
 #[test]
@@ -46,11 +46,20 @@ fn a_held_batch_is_published_although_later_ones_keep_waiting() {
 #[test]
 fn a_peer_that_writes_on_while_it_is_held_back_loses_nothing() {
     let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "all"]);
-    fleet.insert(0, "ab", 1);
+    let half = fleet.insert(0, "ab", 1)[0];
     fleet.sync(1, 0);
     fleet.connect(1, 2);
     for _ in 0..500 {
-        fleet.insert(1, "a", 1);
+        // Each row is a child of the half, or it would not be held back.
+        let store = fleet.store(1);
+        let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope('a')));
+        let location = Location {
+            scope: scope('a'),
+            parent: Some(half),
+        };
+        let mut draft = store.draft(&store.snapshot());
+        draft.insert(key, location, [(VALUE, b"child")]).unwrap();
+        store.commit(draft).unwrap();
         fleet.pass(Duration::from_secs(3));
         fleet.settle();
     }
