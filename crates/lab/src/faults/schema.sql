@@ -16,6 +16,8 @@ CREATE TABLE tickets (number smallserial, region int NOT NULL);
 CREATE SEQUENCE vouchers AS int INCREMENT 4096;
 -- Transactions of two rows, one of which is lost on purpose.
 CREATE TABLE halves (region int NOT NULL, other int NOT NULL);
+-- What a tablet inserts while it is held back for such a half.
+CREATE TABLE unrelated (region int NOT NULL);
 
 CREATE INDEX ON cells (a);
 CREATE INDEX ON cells (b, a);
@@ -30,3 +32,4 @@ SELECT siding.set_scope_column('visits', 'region');
 SELECT siding.set_scope_column('loads', 'region');
 SELECT siding.set_scope_column('tickets', 'region');
 SELECT siding.set_scope_column('halves', 'region');
+SELECT siding.set_scope_column('unrelated', 'region');

@@ -79,7 +79,8 @@ pub enum Fault {
     Rescope,
     /// The tablets of one scope are cut off, commit a large load each, and return together.
     CrewReturns,
-    /// A tablet is lost when only its mate has half of a transaction. That is released at the end of the run.
+    /// A tablet is lost when only its mate has half of a transaction. The mate's unrelated work
+    /// must still reach a depot. The half is released at the end of the run.
     LostHalf,
     /// A tablet returns with a backlog and a full disk, perhaps started on it. It must deliver, and say why it takes nothing.
     FullWithBacklog,
@@ -100,7 +101,7 @@ pub fn cause(
         let mut pack = pack.lock();
         if pack.is_empty() {
             // The rule of the latest write can be checked closely only until the first step of a clock, and a lost half
-            // keeps a tablet's work from the depots for the rest of the run.
+            // keeps much of a tablet's work from the depots for the rest of the run.
             let is_due = |fault: &&Fault| match fault {
                 Fault::ClockStep => started.elapsed() > duration / 3,
                 Fault::LostHalf => started.elapsed() > duration / 2,

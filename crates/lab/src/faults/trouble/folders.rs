@@ -11,7 +11,7 @@ use siding_fleet::wait_until;
 
 use super::Victim;
 use crate::faults::hardware::files;
-use crate::faults::machines::{LOSABLE_DEPOT, Route};
+use crate::faults::machines::{DEPOTS, LOSABLE_DEPOT, Route};
 use crate::faults::record::{Event, Micros};
 
 impl Victim<'_> {
@@ -109,7 +109,24 @@ impl Victim<'_> {
         self.discard_folder(0)?;
         routes.iter().for_each(|route| route.unbar());
         self.machine.node.reconfigure(|node| node.join(invite));
-        self.machine.node.respawn().map(|()| is_carried)
+        self.machine.node.respawn()?;
+        if is_carried {
+            self.insist("has a mate whose unrelated work reaches a depot", || {
+                self.delivers_unrelated_work(mate)
+            });
+        }
+        Ok(is_carried)
+    }
+
+    /// Nothing is released until the faults have ended, so the tablet stays held back meanwhile. It
+    /// inserts a row at each try, since another fault may take one with its folder.
+    fn delivers_unrelated_work(&self, tablet: usize) -> bool {
+        let region = self.fleet.members[tablet].regions[0];
+        self.clients
+            .run(tablet, &format!("INSERT INTO unrelated VALUES ({region})"));
+        std::thread::sleep(Duration::from_millis(200));
+        let has_arrived = "SELECT count(*) > 0 FROM unrelated";
+        (0..DEPOTS).any(|depot| self.clients.confirms(depot, has_arrived))
     }
 
     fn join_again(&mut self, seed: Option<&Path>) -> Result<bool> {
