@@ -25,6 +25,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 ## Sync
 
 - [One rule for publishing, and one way to recover](sync-rounds.md)
+- [Work that passes a held batch, and what a transaction comes with](overtaking.md)
 - [The transfer format](transfer-format.md)
 - [The transport: filling a poor link](transport.md)
 - [A mesh that does not drown](mesh.md)

@@ -17,6 +17,7 @@ A run is 500 events, and has only some kinds of trouble, since a bug that needs 
 | checked | when |
 | --- | --- |
 | No node shows part of a transaction, or a write that was not committed | after every change on any node |
+| No node shows a transaction without [the writes that it must come with](overtaking.md#what-a-transaction-comes-with) | the same |
 | Enough peers have each committed strict transaction, as a copy or for good | after every event |
 | An acknowledged one is shown on enough peers; no client waits past its time-out | at each answer and each poll |
 | A settled copy is whole, and comes after all that it saw | at each settling |

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use siding_members::Scopes;
+use siding_members::{Member, Scopes};
 use siding_store::ScopeId;
 
 use crate::Result;
@@ -45,6 +45,23 @@ pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
     }
 }
 
+/// A scope's name. One that no member is limited to is known only by its id.
+pub(crate) fn scope_name(scope: ScopeId, members: &[Member]) -> String {
+    for member in members {
+        if let Scopes::Only(names) = &member.scopes
+            && member.holdings.contains(scope)
+            && let Some(name) = names.iter().find(|name| ScopeId::named(name) == scope)
+        {
+            return name.clone();
+        }
+    }
+    match scope {
+        ScopeId::GLOBAL => "#global".to_owned(),
+        ScopeId::DEPOTS => "#depots".to_owned(),
+        _ => format!("#{:016x}", scope.0),
+    }
+}
+
 impl Node {
     pub fn collections(&self) -> Result<Vec<Collection>> {
         let collections = self.replica.collections()?;
@@ -53,13 +70,7 @@ impl Node {
         } else {
             self.membership.roster().members()?
         };
-        let (mut node_names, mut scope_names) = (HashMap::new(), HashMap::new());
-        for member in &members {
-            node_names.insert(member.node, &member.name);
-            if let Scopes::Only(names) = &member.scopes {
-                scope_names.extend(names.iter().map(|name| (ScopeId::named(name), name)));
-            }
-        }
+        let node_names: HashMap<_, _> = members.iter().map(|it| (it.node, &it.name)).collect();
         let mut rows = Vec::new();
         for siding_sync::Collection {
             scope,
@@ -68,11 +79,7 @@ impl Node {
             since,
         } in collections
         {
-            let name = match scope_names.get(&scope) {
-                Some(name) => (*name).clone(),
-                None if scope == ScopeId::DEPOTS => "#depots".to_owned(),
-                None => format!("#{:016x}", scope.0),
-            };
+            let name = scope_name(scope, &members);
             let (scope, since) = (
                 (scope != ScopeId::GLOBAL).then_some(name),
                 SystemTime::UNIX_EPOCH + Duration::from_micros(since),

@@ -1,11 +1,15 @@
 //! The rows of `siding.peers`.
 
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use siding_store::NodeId;
+use siding_members::Member;
+use siding_store::{NodeId, ScopeId};
 
+use crate::collection::scope_name;
 use crate::connection::Connection;
 use crate::error::Trouble;
 use crate::greeting::Rejection;
@@ -45,9 +49,6 @@ pub struct PeerReport {
     pub clock_skew_micros: Option<i64>,
 }
 
-const HOLDING: &str = "a batch from this peer is held back until the rest of a transaction arrives from another node; \
-                       if that is lost for good, see siding.release";
-const HELD: &str = "this peer holds a batch of ours back until the rest of a transaction arrives from another node";
 const NO_ROOM: &str =
     "this node has no room for what this peer sends, and will fetch it once it has";
 const PEER_HAS_NO_ROOM: &str = "this peer has no room for what this node sends, and will fetch it once it has: \
@@ -56,6 +57,17 @@ const STRANDED: &str = "this node holds scopes in which its right to write has l
                         to let it, call siding.set_scopes for it again on a depot";
 const SHARED_NAME: &str = "another node that is in use has this peer's name; revoke one by its key in siding.nodes, \
                            and start it with another --name and a new invite";
+
+/// The first few of `names`, and how many more there are.
+fn list_names(names: &BTreeSet<String>) -> String {
+    const SHOWN: usize = 5;
+    let shown = Vec::from_iter(names.iter().take(SHOWN).cloned()).join(", ");
+    if names.len() > SHOWN {
+        format!("{shown} and {} more", names.len() - SHOWN)
+    } else {
+        shown
+    }
+}
 
 /// How late the last packets of a peer's ended run may arrive, after its next run has connected.
 const STRAGGLER_DELAY: Duration = Duration::from_secs(3);
@@ -85,6 +97,39 @@ impl Node {
         writable.union(self.store.snapshot().holdings()) != *writable
     }
 
+    /// Says what `receiver` waits for before it shows a batch of `sender`'s, and what to do.
+    fn explain_hold(
+        &self,
+        (sender, receiver): (NodeId, NodeId),
+        awaited: &[ScopeId],
+        members: &[Member],
+    ) -> String {
+        let (mut scopes, mut holders) = (BTreeSet::new(), BTreeSet::new());
+        for scope in awaited {
+            scopes.insert(scope_name(*scope, members));
+            for member in members {
+                let is_other = ![sender, receiver].contains(&member.node);
+                if is_other && member.shut_out.is_none() && member.holdings.contains(*scope) {
+                    holders.insert(member.name.clone());
+                }
+            }
+        }
+
+        let mut text = "until the rest of a transaction arrives".to_owned();
+        if !scopes.is_empty() {
+            text += &format!(", which is in scope {}", list_names(&scopes));
+        }
+        text += "; work that does not depend on it is delivered meanwhile; ";
+        if !holders.is_empty() {
+            text += &format!("connect a node that has it ({}), or ", list_names(&holders));
+        }
+        let name = self.authority.member(sender).map(|it| it.name.clone());
+        let name = name
+            .unwrap_or_else(|| sender.to_string())
+            .replace('\'', "''");
+        text + &format!("if it is lost for good, run SELECT siding.release('{name}') on a depot")
+    }
+
     /// The configured peers in their order, then all others that have called.
     pub fn reports(&self) -> Vec<PeerReport> {
         let mut rows = Vec::new();
@@ -107,8 +152,12 @@ impl Node {
                 }
             }
         }
+        // They are read only if a batch is held back.
+        let members = OnceCell::new();
         rows.into_iter()
-            .map(|(node, address, peer, trouble)| self.report(node, address, &peer, trouble))
+            .map(|(node, address, peer, trouble)| {
+                self.report(node, address, &peer, trouble, &members)
+            })
             .collect()
     }
 
@@ -118,6 +167,7 @@ impl Node {
         address: String,
         peer: &Peer,
         dialling: Option<Trouble>,
+        members: &OnceCell<Vec<Member>>,
     ) -> PeerReport {
         let live = peer
             .connections
@@ -137,7 +187,8 @@ impl Node {
         let synced_now = live
             .filter(|_| status.in_sync)
             .map(|connection| connection.last_heard());
-        let held_back = node.is_some_and(|node| !self.replica.awaited(&node).is_empty());
+        let awaited = node.map_or_else(Vec::new, |node| self.replica.awaited_scopes(&node));
+        let held_back = !awaited.is_empty();
         // A failure says more than the silence that follows it.
         let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
         let absence = dialling
@@ -150,10 +201,19 @@ impl Node {
         };
         let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(_))));
         let shares_name = node.is_some_and(|node| self.has_live_namesake(node));
-        let waiting = held_back
-            .then_some(HOLDING)
-            .or(status.peer_holds_back.then_some(HELD));
-        let waiting = waiting.or_else(|| self.has_stranded_scopes().then_some(STRANDED));
+        let members =
+            || members.get_or_init(|| self.membership.roster().members().unwrap_or_default());
+        let waiting = match node {
+            Some(node) if held_back => Some(format!(
+                "a batch from this peer is held back {}",
+                self.explain_hold((node, self.id), &awaited, members())
+            )),
+            Some(node) if status.peer_holds_back => Some(format!(
+                "this peer holds a batch of ours back {}",
+                self.explain_hold((self.id, node), &status.peer_awaits, members())
+            )),
+            _ => self.has_stranded_scopes().then(|| STRANDED.to_owned()),
+        };
         let shortage = live.and_then(|connection| self.replica.shortage(&connection.peer));
         let shortage = match shortage {
             Some(error) => Some(format!("{NO_ROOM}: {error}")),
@@ -179,7 +239,7 @@ impl Node {
             rows_sent: totals.rows_sent,
             rows_received: totals.rows_received,
             last_error: shortage
-                .or(waiting.map(str::to_owned))
+                .or(waiting)
                 .or(trouble.map(|trouble| trouble.to_string()))
                 .or(shares_name.then(|| SHARED_NAME.to_owned())),
             sending,

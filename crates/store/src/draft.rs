@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::changes::{Changes, value_bytes};
 use crate::keys::{self, Sink};
+use crate::outbox::Footprint;
 use crate::placer::NARROW_SCOPES_MAX;
 use crate::provenance::{Mover, unsigned_link};
 use crate::round::stored_children;
@@ -69,6 +70,8 @@ pub struct Draft {
     pub waited: Duration,
     /// The newest snapshot, if rows were collected while the transaction ran.
     thinned: Option<Snapshot>,
+    /// `None` on a node that holds everything, and once the transaction cannot have one.
+    pub(crate) footprint: Option<Footprint>,
 }
 
 impl Draft {
@@ -77,7 +80,9 @@ impl Draft {
         let thinned =
             Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
+        let is_depot = *shared.snapshot().holdings() == Holdings::Everything;
         Self {
+            footprint: (!is_depot).then(Footprint::default),
             began: Clock::round((shared.options.clock)()),
             shared,
             changes,
@@ -127,6 +132,9 @@ impl Draft {
                 ColumnId::LOCATION
             };
             cells.push(self.cell(seen, location.scope, column, location.encode()));
+            if let Some(parent) = location.parent {
+                self.refer_to(parent);
+            }
         }
         for (column, value) in values {
             assert!(column.is_user(), "the other columns are the store's own");
@@ -174,6 +182,9 @@ impl Draft {
                 .filter(|cell| !cell.erased)
                 .map(|cell| cell.erasure(scope, keep)),
         );
+        for cell in seen.columns() {
+            self.note_replaced(cell);
+        }
         self.add(key, Document::from_cells(cells))
     }
 
@@ -186,12 +197,46 @@ impl Draft {
             .iter_mut()
             .for_each(|cell| cell.place = Place::PENDING);
         self.keep_notes();
+        // These cells may have been made from the ones that they replace.
+        if self.footprint.is_some() {
+            let stored = self.shared.snapshot().document(key)?;
+            for cell in change.cells() {
+                if let Some(replaced) = stored.cell(cell.column) {
+                    self.note_replaced(replaced);
+                }
+            }
+        }
         self.add(key, change)
     }
 
     /// The scopes that have been written in so far.
     pub fn scopes(&self) -> &BTreeSet<ScopeId> {
         &self.scopes
+    }
+
+    /// Says that a row of the transaction refers to the row `parent`, so that no peer shows the
+    /// transaction without that row.
+    pub fn refer_to(&mut self, parent: RowKey) {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_parent(parent);
+        }
+    }
+
+    fn note_replaced(&mut self, cell: &Cell) {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_replaced(cell);
+        }
+    }
+
+    fn note_written(&mut self, key: RowKey) {
+        let Some(footprint) = &mut self.footprint else {
+            return;
+        };
+        footprint.note_written(key);
+        // The schema and the membership travel only in whole snapshots.
+        if key.table.is_catalog() || footprint.is_too_large() {
+            self.footprint = None;
+        }
     }
 
     pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
@@ -265,6 +310,7 @@ impl Draft {
             let (floors, micros) = replaced.version.time.to_beat(self.began);
             version.time.floors = floors;
             self.replaces = self.replaces.max(micros);
+            self.note_replaced(replaced);
         }
         Cell {
             scope,
@@ -286,6 +332,7 @@ impl Draft {
         }
         self.scopes
             .extend(change.fragments().map(|fragment| fragment[0].scope));
+        self.note_written(key);
         if key.table.is_catalog() {
             self.unsigned.push((key, change));
             return Ok(());

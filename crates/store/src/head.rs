@@ -68,7 +68,8 @@ pub struct Head {
 }
 
 impl Head {
-    pub(crate) fn new(origin: Origin) -> Self {
+    /// The head of a writer that has written nothing.
+    pub fn new(origin: Origin) -> Self {
         Self {
             position: 0,
             needs: Vec::new(),
@@ -77,6 +78,11 @@ impl Head {
             origin,
             signature: None,
         }
+    }
+
+    /// Adds to the head's needs.
+    pub fn require(&mut self, need: Need) {
+        require(&mut self.needs, need);
     }
 
     /// Merges another head of the same scope and writer in, and tells whether that changed anything.

@@ -169,6 +169,11 @@ impl ColumnId {
         (Self::FIRST_USER..Self::FIRST_LINK).contains(&self)
     }
 
+    /// Whether an insert, an update or a delete writes this column, as opposed to a move.
+    pub fn is_plain(self) -> bool {
+        self.is_user() || self == Self::LOCATION || self == Self::DELETED
+    }
+
     /// Whether its value is a [`Location`](crate::Location).
     pub fn is_location(self) -> bool {
         self == Self::LOCATION || self == Self::RELOCATION

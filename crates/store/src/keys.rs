@@ -11,6 +11,7 @@
 //! l | whatever the caller says          the same       local data, which is not replicated
 //! m | name                              setting        the store's own
 //! n | number                            notes
+//! o | sequence | index                  footprint      the rows of a tablet's recent transactions
 //! s | set | scope | level | start       summary        added up by RocksDB's merge operator
 //! t | table                             summary        the same; counts the table's visible rows
 //! w | table | row                       -              rows that have lived in another scope
@@ -30,6 +31,7 @@ pub(crate) const ITEM: u8 = b'i';
 pub(crate) const LOCAL: u8 = b'l';
 pub(crate) const SETTING: u8 = b'm';
 pub(crate) const NOTE: u8 = b'n';
+pub(crate) const OUTBOX: u8 = b'o';
 pub(crate) const SUMMARY: u8 = b's';
 pub(crate) const TABLE_SIZE: u8 = b't';
 pub(crate) const WANDERER: u8 = b'w';
@@ -62,9 +64,9 @@ pub(crate) fn filtered_part(key: &[u8]) -> &[u8] {
     }
 }
 
-/// Items and children are only ever scanned, so filters would be wasted on them.
+/// Items, children and footprints are only ever scanned, so filters would be wasted on them.
 pub(crate) fn is_filtered(key: &[u8]) -> bool {
-    !matches!(key.first(), Some(&(ITEM | CHILD)))
+    !matches!(key.first(), Some(&(ITEM | CHILD | OUTBOX)))
 }
 
 /// A key of `N` bytes: `space`, then `parts`.

@@ -17,10 +17,11 @@ use crate::draft::ROW_BYTES_MAX;
 use crate::head::require;
 use crate::keys::Sink;
 use crate::location::Sources;
+use crate::outbox;
 use crate::rewrite::Rewriter;
 use crate::{
-    Document, Head, Heads, Holdings, Horizon, Need, Origin, Place, Position, Result, ScopeId,
-    Snapshot, WriterId,
+    Document, Head, Heads, Holdings, Horizon, Need, Origin, Place, Places, Position, Result,
+    ScopeId, Snapshot, WriterId,
 };
 
 /// A head is sent with every batch of its lane. Once it names this many places that were copied from, the next merge is
@@ -37,6 +38,8 @@ pub(crate) struct Placer {
     snapshot: Snapshot,
     heads: Heads,
     horizons: BTreeMap<(ScopeId, WriterId), Horizon>,
+    /// The stored footprints of the transactions that have ended.
+    footprints: Vec<Vec<u8>>,
     open: Transaction,
 }
 
@@ -45,6 +48,7 @@ struct Transaction {
     is_merge: bool,
     /// For a local transaction, the earlier ones that are still at the gate.
     undecided: Option<Vec<u64>>,
+    footprint: Option<Vec<u8>>,
     /// Its scopes, and the first position that it has taken in each.
     touched: BTreeMap<ScopeId, Option<Position>>,
     /// For each scope that cells were forwarded to or from, the places that its rows' were copied from.
@@ -59,6 +63,7 @@ impl Placer {
             snapshot,
             heads: Heads::new(),
             horizons: BTreeMap::new(),
+            footprints: Vec::new(),
             open: Transaction::default(),
         }
     }
@@ -70,6 +75,11 @@ impl Placer {
     /// Has the heads of the open transaction name the earlier ones that it passes over.
     pub(crate) fn pass_over(&mut self, undecided: Vec<u64>) {
         self.open.undecided = Some(undecided);
+    }
+
+    /// Has this encoded footprint stored with the places that the open transaction takes.
+    pub(crate) fn leave_footprint(&mut self, footprint: Option<Vec<u8>>) {
+        self.open.footprint = footprint;
     }
 
     /// Places the cells of `document` that have no place. `sources` says where any of them were copied from.
@@ -151,6 +161,7 @@ impl Placer {
         let Transaction {
             is_merge,
             undecided,
+            footprint,
             mut touched,
             forwarded,
         } = std::mem::take(&mut self.open);
@@ -166,7 +177,9 @@ impl Placer {
         for scope in involved.chain(has_hub.then_some(&ScopeId::GLOBAL)) {
             touched.entry(*scope).or_default();
         }
-        let mut reach = Vec::new();
+        // A footprint does not know of the cells that forwarding has written.
+        let footprint = footprint.filter(|_| forwarded.is_empty());
+        let (mut reach, mut taken) = (Vec::new(), Places::default());
         for (scope, first) in touched {
             let position = if first.is_some() {
                 self.own_head(scope)?.position
@@ -176,11 +189,18 @@ impl Placer {
             if let Some(undecided) = &undecided {
                 self.own_head(scope)?.undecided.clone_from(undecided);
             }
+            if footprint.is_some() {
+                let before = first.unwrap_or(position) - 1;
+                taken.insert_range((scope, self.writer), before, position);
+            }
             reach.push(Need {
                 scope,
                 writer: self.writer,
                 position,
             });
+        }
+        if let Some(footprint) = footprint.filter(|_| !taken.is_empty()) {
+            self.footprints.push(outbox::value(&taken, &footprint));
         }
 
         let inherited = self.inherited_needs(&copied_from, now, holdings)?;
@@ -277,6 +297,10 @@ impl Placer {
             self.open.touched.is_empty(),
             "the last transaction has ended"
         );
+        for (index, footprint) in (0..).zip(&self.footprints) {
+            out.sink
+                .put(&outbox::key(now.sequence() + 1, index), footprint);
+        }
         let mut changed = Vec::new();
         for lane @ (scope, writer) in
             BTreeSet::from_iter(self.heads.keys().chain(self.horizons.keys()).copied())

@@ -19,6 +19,7 @@ use crate::engine::{Engine, Writes};
 use crate::folder::Folder;
 use crate::group::Queue;
 use crate::keys::{self, Sink};
+use crate::outbox;
 use crate::parallel::share_out;
 use crate::placer::Placer;
 use crate::publish::{Publisher, Written};
@@ -78,6 +79,8 @@ enum Source {
         checked_at: Option<u64>,
         is_clients: bool,
         ticket: Ticket,
+        /// Encoded.
+        footprint: Option<Vec<u8>>,
     },
     Peer {
         heads: Heads,
@@ -124,8 +127,11 @@ impl Terms {
 
     pub(crate) fn begin(&self, placer: &mut Placer) {
         match &self.source {
-            Source::Local { ticket, .. } => {
+            Source::Local {
+                ticket, footprint, ..
+            } => {
                 placer.pass_over(ticket.commit());
+                placer.leave_footprint(footprint.clone());
                 for scope in &self.scopes {
                     placer.touch(*scope);
                 }
@@ -174,6 +180,8 @@ pub(crate) struct Shared {
     /// How many rows the medium commits of this run have written.
     pub(crate) medium_rows_written: AtomicUsize,
     pub(crate) note_numbers: AtomicU64,
+    /// Since the footprints were last trimmed.
+    pub(crate) outbox_bytes_added: AtomicU64,
     pub(crate) tally: Mutex<Tally>,
     rush: Rush,
     current: RwLock<Snapshot>,
@@ -237,7 +245,7 @@ pub struct Store {
     pub(crate) shared: Arc<Shared>,
     queue: Queue,
     clock: Mutex<Clock>,
-    undecided: Undecided,
+    pub(crate) undecided: Undecided,
     row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
     sequel: OnceLock<Sequel>,
@@ -291,6 +299,7 @@ impl Store {
             medium_turn: Mutex::default(),
             medium_rows_written: AtomicUsize::new(0),
             note_numbers: AtomicU64::new(next_note),
+            outbox_bytes_added: AtomicU64::new(outbox::TRIM_EVERY_BYTES),
             recent: Mutex::new(recent),
             listeners: RwLock::default(),
         });
@@ -468,6 +477,7 @@ impl Store {
             checked_at,
             is_gated,
             waited,
+            footprint,
             ..
         } = draft;
         let mut clock = self.clock.lock();
@@ -506,10 +516,20 @@ impl Store {
         listed
             .iter_mut()
             .for_each(|(_, change)| stamp(change, version));
+        // A peer that announced an insert with an old time could have it taken for a collected one.
+        let footprint = footprint.filter(|_| is_gated && ticket.is_latest);
+        let footprint = footprint.map(|footprint| footprint.encode());
+        if let Some(footprint) = &footprint {
+            let bytes = footprint.len() as u64 + outbox::ENTRY_OVERHEAD;
+            self.shared
+                .outbox_bytes_added
+                .fetch_add(bytes, Ordering::Relaxed);
+        }
         let source = Source::Local {
             checked_at,
             is_clients: is_gated,
             ticket,
+            footprint,
         };
         Ok(Proposal {
             version,

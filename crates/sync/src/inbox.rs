@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use siding_store::{Holdings, Item, Need, NodeId, Snapshot};
+use siding_store::{Holdings, Item, Need, NodeId, Places, Snapshot};
 
 use crate::error::{Error, Result};
 use crate::manifest::{Cursor, Lane, Span};
 use crate::message::Staged;
+use crate::overtaking::RANGES_MAX;
 use crate::piece::{Addition, Fate, Piece};
 use crate::positions::Positions;
 use crate::relay::Relays;
@@ -150,6 +151,8 @@ pub(crate) struct Inbox {
     pub is_dropping: bool,
     pub relays: Relays,
     pub published: Positions,
+    /// The peers' places whose transactions were published early. To forget them only has them sent again.
+    pub early: Places,
 }
 
 impl Inbox {
@@ -177,6 +180,12 @@ impl Inbox {
             tracing::debug!(peer = %piece.peer, positions_done, ?arrived_in, ?fate, "a large batch is done");
         }
         let is_lost = !matches!(fate, Fate::Shown);
+        if let Some(early) = piece.manifest.early.as_ref().filter(|_| !is_lost) {
+            if self.early.range_count() > RANGES_MAX {
+                self.early = Places::default();
+            }
+            self.early.insert_all(&early.places);
+        }
         piece.fate.get_or_init(|| fate);
         if let Some(file) = piece
             .contents
@@ -220,6 +229,7 @@ impl Inbox {
 
     pub fn discard_all(&mut self) {
         self.discard(self.entries.keys().copied().collect());
+        self.early = Places::default();
     }
 
     /// Discards the pieces that were asked for under wider rights, and bring scopes outside `wanted`.
@@ -294,6 +304,9 @@ impl Inbox {
     }
 
     pub fn tidy(&mut self, now: Instant) {
+        if self.entries.is_empty() {
+            self.early = Places::default();
+        }
         let has_rested = |entry: &Entry, time| {
             entry.stage != Stage::Arriving
                 && !entry.is_claimed

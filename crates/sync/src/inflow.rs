@@ -1,11 +1,11 @@
 //! One round's batches from the peer: which is arriving, which are still to be shown, and whether a new round is needed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use siding_store::{Holdings, NodeId, Position};
+use siding_store::{Holdings, NodeId, Position, Snapshot};
 
 use crate::Progress;
 use crate::error::{Error, Result};
@@ -24,6 +24,22 @@ pub(crate) struct PeerHas {
     pub relays: bool,
 }
 
+impl PeerHas {
+    fn note(&mut self, manifest: &Manifest, ours: &Snapshot) -> Result<()> {
+        if manifest.is_relayed {
+            self.relays = true;
+            return Ok(());
+        }
+        for span in &manifest.spans {
+            if position(ours, span.lane)? < span.to {
+                let known = self.positions.entry(span.lane).or_default();
+                *known = span.to.max(*known);
+            }
+        }
+        Ok(())
+    }
+}
+
 pub(crate) struct Inflow {
     replica: Arc<Replica>,
     peer: NodeId,
@@ -35,6 +51,13 @@ pub(crate) struct Inflow {
     unshown: VecDeque<Arc<Piece>>,
     pub shown: u64,
     pub repair: Option<Arc<Piece>>,
+    /// Whether the peer has been asked for a batch that overtakes the others, and has yet to begin it.
+    pub expects_answer: bool,
+    /// That batch until it is shown, and how many have been.
+    answer: Option<Arc<Piece>>,
+    pub answers_shown: u64,
+    /// Whether the last of them said that there is more.
+    pub has_more_to_ask_for: bool,
     /// The staged pieces that the first batch may leave out.
     pub counted_on: Vec<Arc<Piece>>,
     pub peer_has: PeerHas,
@@ -58,6 +81,10 @@ impl Inflow {
             unshown,
             shown,
             repair,
+            expects_answer: false,
+            answer: None,
+            answers_shown: 0,
+            has_more_to_ask_for: false,
             counted_on,
             peer_has,
             setbacks,
@@ -89,7 +116,9 @@ impl Inflow {
                 "it sent rows of a scope that the two nodes do not share".into(),
             ));
         }
-        if manifest.mends.is_some() {
+        if manifest.overtakes {
+            self.begin_answer(manifest, is_offer, now)?;
+        } else if manifest.mends.is_some() {
             if self.repair.is_some() {
                 return Err(Error::Malformed(
                     "a repair begins before the last has ended",
@@ -103,12 +132,7 @@ impl Inflow {
             return Ok(());
         } else {
             let snapshot = self.replica.store.snapshot();
-            self.peer_has.relays |= manifest.is_relayed;
-            for span in manifest.spans.iter().filter(|_| !manifest.is_relayed) {
-                if position(&snapshot, span.lane)? < span.to {
-                    self.peer_has.positions.insert(span.lane, span.to);
-                }
-            }
+            self.peer_has.note(&manifest, &snapshot)?;
             manifest
                 .whole_in
                 .take_if(|scopes| is_within(scopes, snapshot.holdings()));
@@ -124,6 +148,46 @@ impl Inflow {
         self.is_offered = is_offer;
         self.has_gap |= self.current.is_none();
         Ok(())
+    }
+
+    fn begin_answer(&mut self, manifest: Manifest, is_offer: bool, now: Instant) -> Result<()> {
+        if !std::mem::take(&mut self.expects_answer) || is_offer {
+            return Err(Error::Malformed("it answers nothing that was sent"));
+        }
+        let early = manifest.early.as_ref();
+        if early.is_some_and(|early| !early.may_come_from(self.peer, &self.scopes)) {
+            return Err(Error::Forbidden(
+                "it named another node's transactions as its own".into(),
+            ));
+        }
+        self.has_more_to_ask_for = early.is_some_and(|early| early.has_more);
+        self.peer_has
+            .note(&manifest, &self.replica.store.snapshot())?;
+        self.answer =
+            self.replica
+                .admit((self.peer, self.epoch), (manifest, None), [].iter(), now)?;
+        self.current.clone_from(&self.answer);
+        Ok(())
+    }
+
+    /// The scopes that this node wants and the peer may write.
+    pub fn scopes(&self) -> &Holdings {
+        &self.scopes
+    }
+
+    /// How many of the peer's numbered batches have begun.
+    pub fn begun(&self) -> u64 {
+        self.shown + self.unshown.len() as u64
+    }
+
+    /// The pieces of those that are not shown.
+    pub fn unshown(&self) -> impl Iterator<Item = &Arc<Piece>> {
+        self.unshown.iter()
+    }
+
+    pub fn unshown_lanes(&self) -> BTreeSet<Lane> {
+        let spans = self.unshown().flat_map(|piece| &piece.manifest.spans);
+        spans.map(|span| span.lane).collect()
     }
 
     /// Gives up the batch that is arriving if another peer is bringing the same sooner. A new round follows.
@@ -193,10 +257,13 @@ impl Inflow {
             self.counted_on.clear();
             self.setbacks = Setbacks::default();
         }
+        if self.answer.take_if(|piece| piece.is_shown()).is_some() {
+            self.answers_shown += 1;
+        }
         let is_lost = |piece: &Arc<Piece>| {
             matches!(piece.fate.get(), Some(Fate::Discarded | Fate::Failed(_)))
         };
-        for piece in self.unshown.iter().chain(&self.repair) {
+        for piece in self.unshown.iter().chain(&self.repair).chain(&self.answer) {
             if let Some(Fate::Failed(error)) = piece.fate.get() {
                 return Err(error.clone());
             }
@@ -205,6 +272,7 @@ impl Inflow {
             .unshown
             .iter()
             .chain(&self.repair)
+            .chain(&self.answer)
             .chain(&self.counted_on)
             .any(is_lost);
         let inbox = self.replica.inbox.lock();

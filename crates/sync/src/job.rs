@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 
 use crate::error::Result;
+use crate::overtaking::Search;
 use crate::relay::Replay;
-use crate::upload::Cut;
+use crate::upload::{Cut, Source};
 
 /// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any later of its batch.
 #[derive(Clone, Default)]
@@ -34,6 +35,8 @@ pub(crate) enum Work {
     Heading(Bytes, Option<Replay>),
     Rows(Cut),
     Replay(Replay),
+    /// Finds the early transactions of a snapshot, and sends them.
+    Early(Search, Box<Source>),
 }
 
 impl Job {
@@ -42,6 +45,7 @@ impl Job {
         match &self.work {
             Work::Heading(..) | Work::Replay(_) => true,
             Work::Rows(cut) => cut.is_small(),
+            Work::Early(..) => false,
         }
     }
 
@@ -56,6 +60,10 @@ impl Job {
             Work::Rows(cut) => cut
                 .encode()
                 .map(|(frame, rest)| (frame, rest.map(Work::Rows)))?,
+            Work::Early(search, source) => {
+                let (frame, rest) = search.run(*source)?.encode()?;
+                (frame, rest.map(Work::Rows))
+            }
             Work::Replay(replay) => replay
                 .next()
                 .map(|(frame, rest)| (frame, rest.map(Work::Replay)))?,

@@ -8,6 +8,7 @@ use siding_store::{Holdings, Need, Position, ScopeId, WriterId};
 
 use crate::codec::{Put, Reader};
 use crate::error::{Error, Result};
+use crate::overtaking::Early;
 
 /// One writer's work in one scope: what a head is the head of.
 pub(crate) type Lane = (ScopeId, WriterId);
@@ -58,6 +59,11 @@ pub(crate) struct Manifest {
     pub returns_writes: bool,
     /// Whether it is a tablet's batch, which the sender has not published itself (`relay.rs`).
     pub is_relayed: bool,
+    /// Whether it answers a request to pass the batches that are held back (`overtaking.rs`). It
+    /// then waits for none of them, and is not counted among them.
+    pub overtakes: bool,
+    /// For an answer of early transactions. Its spans are of the writer that reissues them.
+    pub early: Option<Early>,
     /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would have had.
     pub collected_in: Vec<ScopeId>,
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads as the sender's.
@@ -143,7 +149,7 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or mends, if flagged | count | span ... |
+    /// | flags | whole_in or mends, if flagged | early, if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
     pub fn encode(&self, bytes: &mut Vec<u8>) {
@@ -152,6 +158,8 @@ impl Manifest {
             self.mends.is_some(),
             self.returns_writes,
             self.is_relayed,
+            self.overtakes,
+            self.early.is_some(),
         ];
         bytes.push(
             flags
@@ -161,6 +169,9 @@ impl Manifest {
         );
         for scopes in self.whole_in.iter().chain(&self.mends) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
+        }
+        if let Some(early) = &self.early {
+            bytes.put_bytes(&postcard::to_stdvec(early).expect("places serialise"));
         }
         bytes.put_varint(self.spans.len() as u64);
         let mut scope = ScopeId::GLOBAL;
@@ -182,6 +193,10 @@ impl Manifest {
             (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
         };
         let (whole_in, mends) = (scopes(1).transpose()?, scopes(2).transpose()?);
+        let mut early = None;
+        if flags & 32 != 0 {
+            early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
+        }
         let mut scope = ScopeId::GLOBAL;
         let spans = reader.list(|reader| {
             let length = reader.varint()?;
@@ -199,7 +214,14 @@ impl Manifest {
                 to,
             })
         })?;
-        let is_sound = flags < 16
+        let overtakes = flags & 16 != 0;
+        let is_sound_answer = if overtakes {
+            mends.is_none() && whole_in.is_none()
+        } else {
+            early.is_none()
+        };
+        let is_sound = flags < 64
+            && is_sound_answer
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
             && (mends.is_none() || (spans.is_empty() && whole_in.is_none()));
         let (returns_writes, is_relayed) = (flags & 4 != 0, flags & 8 != 0);
@@ -209,6 +231,8 @@ impl Manifest {
             mends,
             returns_writes,
             is_relayed,
+            overtakes,
+            early,
             ..Self::default()
         };
         if is_sound { Ok(manifest) } else { Err(BAD) }

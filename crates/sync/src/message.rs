@@ -8,6 +8,7 @@ use crate::codec::{seal, unseal};
 use crate::error::{Error, Result};
 use crate::hand_over::Block;
 use crate::manifest::Span;
+use crate::overtaking::Request;
 use crate::roll_call::News;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +69,8 @@ pub(crate) enum Body {
     RollCalls {
         news: Vec<News>,
     },
+    /// I hold your batches back. Send me what can pass them.
+    Overtake(Request),
 }
 
 /// What one side wants of a round.

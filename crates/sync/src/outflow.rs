@@ -21,6 +21,7 @@ use crate::inflow::PeerHas;
 use crate::job::{Demand, Job, Work};
 use crate::manifest::{Cursor, Lane, Manifest, Span};
 use crate::message::Staged;
+use crate::overtaking::{Answer, Responder};
 use crate::relay::{MAX_RELAYS, Relay, Replay};
 use crate::replica::Replica;
 use crate::round::Setting;
@@ -69,14 +70,22 @@ pub(crate) struct Outflow {
     last_start: Option<Instant>,
     /// How long after that the next batch may start.
     pause: Duration,
-    /// For each batch that the peer has yet to show, the sequence that it will then show.
-    unshown: VecDeque<u64>,
+    unshown: VecDeque<Unshown>,
+    pub responder: Responder,
     pub shown_sequence: Option<u64>,
     pub is_held_back: bool,
     /// For the frames of this round's batches. It ends with the round.
     demand: Demand,
     /// The store has forgotten what changed since the basis, so it takes a new comparison.
     pub has_lost_track: bool,
+}
+
+/// A batch that the peer has yet to show.
+struct Unshown {
+    /// The sequence that the peer will then show.
+    sequence: u64,
+    /// The lanes that it brings, each with how far the peer and the earlier batches have it.
+    starts: Vec<(Lane, Position)>,
 }
 
 enum Batch {
@@ -129,6 +138,7 @@ impl Outflow {
             last_start: None,
             pause: Duration::ZERO,
             unshown: VecDeque::new(),
+            responder: Responder::default(),
             shown_sequence: None,
             is_held_back: false,
             demand: Demand::default(),
@@ -139,6 +149,9 @@ impl Outflow {
     pub fn next_job(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<Option<Job>> {
         if self.is_between_batches() {
             self.upload = self.repair.take();
+        }
+        if self.is_between_batches() && self.responder.is_asked() {
+            self.answer_request()?;
         }
         while self.is_between_batches() && self.has_room(now) && self.has_more() {
             self.start_next(peer_has, now)?;
@@ -153,6 +166,28 @@ impl Outflow {
             demand: self.demand.clone(),
             work,
         }))
+    }
+
+    /// Starts the batch that overtakes those which the peer holds back.
+    fn answer_request(&mut self) -> Result<()> {
+        // Without a basis, a new round is on its way.
+        let Some(basis) = self.basis.clone() else {
+            return Ok(());
+        };
+        let mut behind = BTreeMap::new();
+        for &(lane, start) in self.unshown.iter().flat_map(|batch| &batch.starts) {
+            behind.entry(lane).or_insert(start);
+        }
+        match self.responder.answer(&basis, &self.scopes, behind)? {
+            Answer::Scopes(manifest) => {
+                self.upload = Some(Upload::new(self.source(basis, manifest), [].into()));
+            }
+            Answer::Early(search) => {
+                let source = self.source(basis, Manifest::default());
+                self.ready = Some(Work::Early(search, Box::new(source)));
+            }
+        }
+        Ok(())
     }
 
     /// Notes the batches that are to be passed on to this peer.
@@ -248,7 +283,14 @@ impl Outflow {
                 .unwrap_or_else(|| self.replica.store.snapshot());
             self.own_batch(&basis, snapshot, &mut peer_has.positions)?
         };
-        let Some(batch) = batch else { return Ok(()) };
+        let Some(mut batch) = batch else {
+            return Ok(());
+        };
+        // Before what is staged is left out, since the peer has not published that.
+        let starts = Self::starts(&batch);
+        if let Batch::Own(snapshot, manifest) = &mut batch {
+            self.skip_staged(snapshot, &mut manifest.spans)?;
+        }
         let (manifest, sequence) = match &batch {
             Batch::Own(snapshot, manifest) => (manifest, snapshot.sequence()),
             Batch::Relayed(relay) => (&relay.manifest, basis.sequence()),
@@ -262,7 +304,7 @@ impl Outflow {
             is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
         self.started += 1;
         (self.last_start, self.pause) = (Some(now), Duration::ZERO);
-        self.unshown.push_back(sequence);
+        self.unshown.push_back(Unshown { sequence, starts });
         if is_large {
             self.last_large = self.started;
         }
@@ -291,6 +333,14 @@ impl Outflow {
         Ok(())
     }
 
+    fn starts(batch: &Batch) -> Vec<(Lane, Position)> {
+        let spans = match batch {
+            Batch::Own(_, manifest) => &manifest.spans,
+            Batch::Relayed(relay) => &relay.manifest.spans,
+        };
+        Vec::from_iter(spans.iter().map(|span| (span.lane, span.from)))
+    }
+
     /// Makes `snapshot` the basis, and returns what the peer lacks of it.
     fn own_batch(
         &mut self,
@@ -309,7 +359,7 @@ impl Outflow {
             Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(basis));
         if manifest.spans.is_empty() && manifest.whole_in.is_none() {
             match self.unshown.back_mut() {
-                Some(sequence) => *sequence = snapshot.sequence(),
+                Some(last) => last.sequence = snapshot.sequence(),
                 None => self.shown_sequence = Some(snapshot.sequence()),
             }
             return Ok(None);
@@ -405,7 +455,6 @@ impl Outflow {
             }
         }
         manifest.collected_in.dedup();
-        self.skip_staged(snapshot, &mut manifest.spans)?;
         Ok(Some(manifest))
     }
 
@@ -442,6 +491,7 @@ impl Outflow {
             round: self.round,
             manifest,
             rows_sent,
+            reissue: None,
         }
     }
 
@@ -490,11 +540,11 @@ impl Outflow {
             .checked_sub(batches)
             .ok_or(Error::Malformed("it answers nothing that was sent"))?;
         while self.unshown.len() as u64 > still_unshown {
-            self.shown_sequence = self.unshown.pop_front();
+            self.shown_sequence = self.unshown.pop_front().map(|batch| batch.sequence);
         }
         // The peer can show a batch before it has all of it, when the rest came from elsewhere.
         self.upload
-            .take_if(|upload| still_unshown == 0 && !upload.is_repair());
+            .take_if(|upload| still_unshown == 0 && upload.is_numbered());
         self.is_held_back = holds_back;
         Ok(())
     }
@@ -510,7 +560,8 @@ impl Outflow {
 
     /// Whether the batches so far bring all that there was at `sequence`, or all that this round will bring.
     pub fn has_started_through(&self, sequence: u64) -> bool {
-        let latest = self.unshown.back().copied().or(self.shown_sequence);
+        let last = self.unshown.back().map(|batch| batch.sequence);
+        let latest = last.or(self.shown_sequence);
         latest.is_some_and(|latest| latest >= sequence || !self.is_followed)
     }
 

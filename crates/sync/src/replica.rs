@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{Need, NodeId, Snapshot, Store};
+use siding_store::{Need, NodeId, ScopeId, Snapshot, Store};
 
 use crate::authority::Authority;
 use crate::backlog::Backlog;
@@ -23,6 +23,7 @@ use crate::piece::{Contents, Fate, Piece};
 use crate::publication::{Merge, Publication, Task};
 use crate::quota::Quotas;
 use crate::readiness::{Group, Judge};
+use crate::reissue::Reissuers;
 use crate::sharing::Setbacks;
 use crate::shortage::Shortages;
 use crate::staging::StagingFile;
@@ -80,6 +81,7 @@ pub struct Replica {
     pub(crate) chunks: ChunkCache,
     pub(crate) quotas: Quotas,
     pub(crate) shortages: Shortages,
+    pub(crate) reissuers: Arc<Reissuers>,
     /// Taken after a session's lock, and before a piece's.
     pub(crate) inbox: Mutex<Inbox>,
     /// Taken before the inbox's.
@@ -139,6 +141,7 @@ impl Replica {
             chunks,
             quotas,
             shortages: Shortages::default(),
+            reissuers: Arc::default(),
             inbox,
             schedule,
             collector,
@@ -201,6 +204,12 @@ impl Replica {
         Judge::new(&inbox, &snapshot, self)
             .awaited(*peer)
             .unwrap_or_default()
+    }
+
+    /// The scopes of what is [awaited](Self::awaited).
+    pub fn awaited_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
+        let scopes = BTreeSet::from_iter(self.awaited(peer).iter().map(|need| need.scope));
+        Vec::from_iter(scopes)
     }
 
     /// Waits for the frames that an earlier connection to `peer` left half checked, so that they are not asked for again.

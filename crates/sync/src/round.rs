@@ -18,6 +18,7 @@ use crate::hand_over::{self, HandOver};
 use crate::inflow::Inflow;
 use crate::message::{Body, Terms};
 use crate::outflow::{Opening, Outflow};
+use crate::overtaking::Requester;
 use crate::piece::Piece;
 use crate::questions::{Questions, Ticket};
 use crate::replica::Replica;
@@ -95,6 +96,7 @@ pub(crate) struct Round {
     pub inflow: Inflow,
     pub questions: Questions,
     pub audit: Audit,
+    pub requester: Requester,
     herald: Herald,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
@@ -155,6 +157,7 @@ impl Round {
             inflow,
             questions: Questions::default(),
             audit: Audit::default(),
+            requester: Requester::default(),
             herald: Herald::default(),
             acknowledged: (0, false),
             has_settled: false,
@@ -240,6 +243,7 @@ impl Round {
                 Some(outflow),
             ) => outflow.acknowledge(batches, holds_back)?,
             (Body::Take { lengths }, Some(outflow)) => outflow.receive_take(&lengths)?,
+            (Body::Overtake(request), Some(outflow)) => outflow.responder.receive(request)?,
             (Body::RollCalls { news }, _) => {
                 self.setting
                     .replica
@@ -336,6 +340,24 @@ impl Round {
             self.mutual_scopes(),
             now,
         )
+    }
+
+    /// Asks for what can pass the batches that are held back. A depot's are held only for a moment.
+    pub fn next_request(&mut self, now: Instant) -> Result<Option<Body>> {
+        let Setting {
+            replica,
+            peer,
+            view,
+            follows,
+            ..
+        } = &self.setting;
+        if view.peer_reads == Holdings::Everything || !follows {
+            return Ok(None);
+        }
+        let request = self
+            .requester
+            .next_request(replica, *peer, &mut self.inflow, now)?;
+        Ok(request.map(Body::Overtake))
     }
 
     pub fn next_roll_calls(&mut self) -> Option<Body> {

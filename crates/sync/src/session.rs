@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use siding_store::{Holdings, NodeId};
+use siding_store::{Holdings, NodeId, ScopeId};
 
 use crate::error::{Error, Result};
 use crate::frame::Frame;
@@ -45,6 +45,8 @@ pub struct Status {
     pub peer_shows: Option<u64>,
     /// The peer holds a batch of ours back.
     pub peer_holds_back: bool,
+    /// The scopes in which it waits for something, once it has said so.
+    pub peer_awaits: Vec<ScopeId>,
     /// The peer had writes of this very node that this folder lacked. `None` until its first batch begins.
     pub returns_own_writes: Option<bool>,
     /// The peer's first batch is published or held back.
@@ -229,8 +231,10 @@ impl Session {
     pub fn deadline(&self) -> Option<Instant> {
         let state = self.state.lock();
         let next_look = self.replica.next_look_for_room(&state.peer);
+        let round = state.round.as_ref()?;
         [
-            state.round.as_ref()?.audit.due,
+            round.audit.due,
+            round.requester.deadline(),
             state.challenge_due(),
             next_look,
         ]
@@ -308,6 +312,10 @@ impl Session {
             caught_up: status.caught_up || inflow.has_caught_up(),
             peer_shows: outflow.as_ref().and_then(|outflow| outflow.shown_sequence),
             peer_holds_back: outflow.as_ref().is_some_and(|outflow| outflow.is_held_back),
+            peer_awaits: outflow
+                .as_ref()
+                .map(|outflow| outflow.responder.awaited.clone())
+                .unwrap_or_default(),
             holding_back: inflow.is_holding_back(),
             out_of_room: !round.setting.has_room,
             peer_out_of_room: round.is_peer_out_of_room(),
@@ -449,6 +457,7 @@ impl State {
             .filter(|_| round.inflow.has_begun())
             .for_each(Outflow::collect_relays);
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
+        bodies.extend(round.next_request(now)?);
         bodies.extend(round.next_audit(now)?);
         bodies.extend(std::iter::from_fn(|| round.next_roll_calls()));
         self.status.caught_up |= round.inflow.has_caught_up();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use siding_store::{Error as StoreError, Head, Place, Snapshot};
+use siding_store::{Error as StoreError, Head, Item, Place, Snapshot};
 
 use crate::Progress;
 use crate::cache::Encoded;
@@ -14,6 +14,7 @@ use crate::descent::Point;
 use crate::error::Result;
 use crate::frame::Frame;
 use crate::manifest::{Cursor, Manifest, Span};
+use crate::reissue::Reissue;
 use crate::replica::Replica;
 
 /// Each head in a frame costs a signature check, and about 110 bytes.
@@ -31,6 +32,19 @@ pub(crate) struct Source {
     pub round: u64,
     pub manifest: Manifest,
     pub rows_sent: Arc<AtomicU64>,
+    /// For a batch of early transactions, whose heads and items are not the snapshot's own.
+    pub reissue: Option<Reissue>,
+}
+
+impl Source {
+    fn items(&self, part: Span) -> Box<dyn Iterator<Item = siding_store::Result<Item>> + '_> {
+        if let Some(reissue) = &self.reissue {
+            return Box::new(reissue.items(&self.snapshot, part));
+        }
+        let (scope, writer) = part.lane;
+        let places = Place::new(writer, part.from + 1)..=Place::new(writer, part.to);
+        Box::new(self.snapshot.items(scope, places))
+    }
 }
 
 /// A batch whose jobs have not all been taken.
@@ -72,8 +86,9 @@ impl Upload {
         self.progress
     }
 
-    pub fn is_repair(&self) -> bool {
-        self.source.manifest.mends.is_some()
+    /// Whether it is one of the batches that the peer counts as it shows them.
+    pub fn is_numbered(&self) -> bool {
+        self.source.manifest.mends.is_none() && !self.source.manifest.overtakes
     }
 
     pub fn is_finished(&self) -> bool {
@@ -148,6 +163,19 @@ pub(crate) struct Cut {
 }
 
 impl Cut {
+    /// All of a batch.
+    pub fn whole(source: Source) -> Self {
+        Self {
+            end: source.manifest.end(),
+            source: Arc::new(source),
+            begins: true,
+            is_first: true,
+            ends: true,
+            start: Cursor::default(),
+            points: Vec::new(),
+        }
+    }
+
     pub fn is_small(&self) -> bool {
         let manifest = &self.source.manifest;
         manifest.mends.is_none()
@@ -172,6 +200,7 @@ impl Cut {
         );
         let encoded = match parts[..] {
             _ if manifest.mends.is_some() => self.encode_points()?,
+            _ if source.reissue.is_some() => self.encode_spans()?,
             [part] if part.len() > replica.config().chunk_positions / LONG_STRETCH_SHARE => replica
                 .chunks
                 .get(part, snapshot.sequence(), || self.encode_spans())?,
@@ -216,7 +245,10 @@ impl Cut {
             ..
         }: Span,
     ) -> Result<Head> {
-        let head = self.source.snapshot.head(scope, writer)?;
+        let head = match &self.source.reissue {
+            Some(reissue) => reissue.head(scope),
+            None => self.source.snapshot.head(scope, writer)?,
+        };
         let mut head =
             head.ok_or_else(|| StoreError::Damaged("a head has vanished from a snapshot".into()))?;
         self.source.replica.store.sign_head(scope, &mut head);
@@ -225,20 +257,8 @@ impl Cut {
 
     fn encode_spans(&self) -> Result<Encoded> {
         let (mut builder, manifest) = (Builder::default(), &self.source.manifest);
-        for (
-            index,
-            Span {
-                lane: (scope, writer),
-                from,
-                to,
-            },
-        ) in manifest.between(self.start, self.end)
-        {
-            for item in self
-                .source
-                .snapshot
-                .items(scope, Place::new(writer, from + 1)..=Place::new(writer, to))
-            {
+        for (index, part) in manifest.between(self.start, self.end) {
+            for item in self.source.items(part) {
                 let item = item?;
                 if !builder.has_room_for(&item) {
                     return finish(

@@ -101,6 +101,8 @@ struct State {
     local: Vec<(Vec<u8>, Vec<u8>)>,
     parents: KnownParents,
     renumbered: Renumbered,
+    /// The stored rows that its foreign keys were found to point to.
+    referred_to: Vec<siding_store::RowKey>,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     warnings: Vec<String>,

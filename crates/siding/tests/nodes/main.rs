@@ -32,6 +32,7 @@ mod publishing;
 mod random_migrations;
 mod random_sql;
 mod raw_client;
+mod restored_depot;
 mod runaways;
 mod same_answers;
 mod scopes;

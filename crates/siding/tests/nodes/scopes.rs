@@ -282,3 +282,28 @@ fn a_tablet_that_lost_a_scope_while_it_was_away_gives_it_up_and_syncs_on() {
         &["2"],
     );
 }
+
+/// The limit is pinned too, so that docs/guarantees.md is changed when it goes.
+#[test]
+fn a_transaction_comes_with_what_it_read_in_its_own_scopes_and_in_unscoped_tables() {
+    let fleet = fleet();
+    let depot = depot(&fleet);
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    let (other, backbone) = enrol(&fleet, "other", &depot, &[]);
+    backbone.cut();
+    depot.run("INSERT INTO parts (name) VALUES ('pad')");
+    depot.run("UPDATE defects SET severity = 1 WHERE region = 1");
+    depot.run("UPDATE defects SET severity = 2 WHERE region = 2");
+    depot.run(
+        "INSERT INTO readings (defect, value)
+         SELECT 1, sum(severity) + (SELECT count(*) FROM parts) FROM defects",
+    );
+    tablet.wait_for_sync().unwrap();
+    tablet.set_peers(&[other.sync_address()]);
+    tablet.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+
+    other.expect("SELECT count(*) FROM readings WHERE value = 5", &["1"]);
+    other.expect("SELECT count(*) FROM parts", &["2"]);
+    other.expect("SELECT severity FROM defects ORDER BY id", &["1", "", ""]);
+}

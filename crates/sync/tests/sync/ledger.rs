@@ -2,6 +2,8 @@
 //!
 //! The checks look only at rows. They know nothing of heads, positions or batches.
 
+mod causes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
@@ -12,6 +14,8 @@ use siding_store::{
     Store, Version,
 };
 
+use self::causes::Causes;
+pub use self::causes::Checked;
 use crate::fleet::{TABLE, scope};
 
 const COLUMNS: [ColumnId; 3] = [ColumnId(16), ColumnId(17), ColumnId(18)];
@@ -43,29 +47,6 @@ pub fn cell_versions(proposal: &Proposal) -> BTreeMap<(RowKey, ColumnId), Versio
     versions
 }
 
-/// Gives the transaction `number` its version. `writes` are the cells that `draft` writes.
-fn propose_draft(
-    store: &Store,
-    draft: Draft,
-    number: u64,
-    writes: Vec<(RowKey, ColumnId, ScopeId)>,
-) -> (Proposal, Transaction) {
-    let proposal = store.propose(draft).unwrap();
-    let versions = cell_versions(&proposal);
-    let writes = writes.into_iter().map(|(key, column, scope)| {
-        let version = versions[&(key, column)];
-        assert_eq!(version.transaction(), proposal.version);
-        Write {
-            key,
-            column,
-            scope,
-            version,
-        }
-    });
-    let writes = writes.collect();
-    (proposal, (number, writes))
-}
-
 #[derive(Default)]
 pub struct Ledger {
     /// Of the transactions that were begun.
@@ -81,6 +62,9 @@ pub struct Ledger {
     pub is_collecting: bool,
     /// Whether no row ever lives in the global scope, which a thief holds too.
     pub shuns_global_scope: bool,
+    /// Whether writes are mostly inserts, and the others go to any row.
+    pub spreads_writes: bool,
+    causes: BTreeMap<Version, Causes>,
 }
 
 type Values = Vec<Option<Vec<u8>>>;
@@ -121,7 +105,7 @@ impl Ledger {
             writable.contains(row.location().unwrap().scope) && !self.damaged.contains(key)
         });
         // Most writes go to a few rows, so that they often overwrite each other.
-        rows.truncate(if random.random_bool(0.7) {
+        rows.truncate(if random.random_bool(0.7) && !self.spreads_writes {
             8
         } else {
             usize::MAX
@@ -135,8 +119,10 @@ impl Ledger {
         };
         for _ in 0..*[1, 2, 2, 3, 4, 12].choose(random).unwrap() {
             let (dice, elsewhere) = (random.random_range(0..20), *scopes.choose(random).unwrap());
+            let is_insert = self.spreads_writes && random.random_bool(0.5);
             let row = rows
                 .choose(random)
+                .filter(|_| !is_insert)
                 .filter(|(key, _)| dice >= 4 && writes.iter().all(|write| write.0 != *key));
             let mut record = |key, scope, columns: &[ColumnId]| {
                 writes.extend(columns.iter().map(|column| (key, *column, scope)));
@@ -177,7 +163,7 @@ impl Ledger {
                 record(*key, location.scope, columns);
             }
         }
-        propose_draft(store, draft, number, writes)
+        self.propose_draft(store, &snapshot, draft, number, writes)
     }
 
     /// Deletes the rows in `writable` that any of the transactions `inserters` wrote. It also
@@ -210,7 +196,34 @@ impl Ledger {
         let values = COLUMNS.map(|column| (column, number.to_be_bytes()));
         draft.insert(key, Location::GLOBAL, values).unwrap();
         writes.extend(COLUMNS.map(|column| (key, column, scope)));
-        propose_draft(store, draft, number, writes)
+        self.propose_draft(store, &snapshot, draft, number, writes)
+    }
+
+    /// Gives the transaction `number` its version. `writes` are the cells that `draft` writes.
+    fn propose_draft(
+        &mut self,
+        store: &Store,
+        snapshot: &Snapshot,
+        draft: Draft,
+        number: u64,
+        writes: Vec<(RowKey, ColumnId, ScopeId)>,
+    ) -> (Proposal, Transaction) {
+        let proposal = store.propose(draft).unwrap();
+        let versions = cell_versions(&proposal);
+        let writes = writes.into_iter().map(|(key, column, scope)| {
+            let version = versions[&(key, column)];
+            assert_eq!(version.transaction(), proposal.version);
+            Write {
+                key,
+                column,
+                scope,
+                version,
+            }
+        });
+        let writes = Vec::from_iter(writes);
+        let causes = Causes::new(snapshot, &writes);
+        self.causes.insert(proposal.version, causes);
+        (proposal, (number, writes))
     }
 
     /// Where a node that may write in `writable` puts its rows.

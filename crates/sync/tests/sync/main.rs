@@ -9,6 +9,7 @@ mod hostile;
 mod ledger;
 mod link;
 mod membership;
+mod overtaking;
 mod relays;
 mod settling;
 mod simulation;

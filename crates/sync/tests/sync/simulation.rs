@@ -7,11 +7,12 @@
 //! SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync mixture -- --nocapture
 //! ```
 
+mod restored;
 mod settling;
 mod strict;
 mod thief;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -19,11 +20,11 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use siding_store::{Position, ScopeId, WriterId};
+use siding_store::{Holdings, Position, ScopeId, WriterId};
 use siding_sync::{Error, Ticket};
 
 use crate::fleet::{Fleet, Tuning, scope};
-use crate::ledger::{Ledger, SCOPES, differences, query, visible_rows};
+use crate::ledger::{Checked, Ledger, SCOPES, differences, query, visible_rows};
 use crate::link::{Link, Step};
 use crate::membership::release;
 use crate::strictness::{Outcomes, Strictness};
@@ -69,6 +70,8 @@ struct Simulation {
     backups: BTreeSet<usize>,
     questions: Vec<Question>,
     has_released: bool,
+    /// For each node, with the scopes that it had then.
+    checked: BTreeMap<usize, (Holdings, Checked)>,
     undertaker: Option<Undertaker>,
     thief: Option<thief::Thief>,
     is_traced: bool,
@@ -127,6 +130,7 @@ impl Simulation {
             backups,
             questions,
             has_released: false,
+            checked: BTreeMap::new(),
             undertaker: None,
             thief: None,
             is_traced,
@@ -476,6 +480,12 @@ impl Simulation {
         self.strictness.crash(&mut self.fleet, node);
         self.strictness.lose_disk(node);
         self.fleet.restore(node);
+        self.forget(node);
+    }
+
+    /// Takes in that the node has gone back to an old disk.
+    fn forget(&mut self, node: usize) {
+        self.checked.remove(&node);
         self.undertaker
             .iter_mut()
             .for_each(|undertaker| undertaker.forget(node));
@@ -540,6 +550,19 @@ impl Simulation {
             .find_torn(&self.fleet.store(node).snapshot())
             .filter(|_| !self.has_released);
         assert_eq!(torn, None, "on node {node}");
+        self.check_causes(node);
+    }
+
+    fn check_causes(&mut self, node: usize) {
+        let snapshot = self.fleet.store(node).snapshot();
+        let fresh = || (snapshot.holdings().clone(), Checked::default());
+        let entry = self.checked.entry(node).or_insert_with(fresh);
+        if entry.0 != *snapshot.holdings() {
+            *entry = fresh();
+        }
+        let missing = self.ledger.find_missing_cause(&snapshot, &mut entry.1);
+        let missing = missing.filter(|_| !self.has_released);
+        assert_eq!(missing, None, "on node {node}");
     }
 
     fn settle(&mut self) {
@@ -716,6 +739,11 @@ fn strict_mode_and_all_else_hold_in_any_mixture() {
 #[test]
 fn copies_that_are_settled_late_bring_no_row_back_and_lose_none() {
     run_seeds_with(Simulation::settling, Simulation::run_late_settling);
+}
+
+#[test]
+fn unrelated_work_reaches_a_restored_depot_while_halves_are_held_back() {
+    run_seeds_with(Simulation::restoring, Simulation::run_restoring);
 }
 
 #[test]

@@ -143,6 +143,9 @@ impl Transaction {
             .local
             .iter()
             .for_each(|(key, value)| draft.put_local(key, value));
+        for parent in &state.referred_to {
+            draft.refer_to(*parent);
+        }
         draft.waited = *self.connection.interrupt().waited.lock();
         if state.keeps_notes {
             draft.keep_notes();

@@ -46,6 +46,9 @@ impl Transaction {
             if !self.acquire(Subject::Row(row), RowLock::KeyShare, wait)? {
                 return Ok(None);
             }
+            if !link.parent.is_temporary() {
+                self.state.lock().referred_to.push(link.parent.key(row));
+            }
             if !self.is_outdated(&latest) {
                 return Ok(parent);
             }

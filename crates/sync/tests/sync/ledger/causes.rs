@@ -1,0 +1,139 @@
+//! What a transaction is never visible without, exactly as docs/guarantees.md has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use siding_store::{ColumnId, Document, RowKey, ScopeId, Snapshot, Version};
+
+use super::{Ledger, Rows, Write, all_rows};
+
+/// What one transaction's snapshot showed.
+#[derive(Default)]
+pub struct Causes {
+    /// The transactions whose values it overwrote or deleted, or that inserted the rows that it
+    /// wrote. Each is listed with that row.
+    replaced: BTreeSet<(RowKey, Version)>,
+    /// Every value and every delete in the scopes that it wrote to, and in the global scope.
+    readable: Vec<Write>,
+}
+
+impl Causes {
+    pub fn new(snapshot: &Snapshot, writes: &[Write]) -> Self {
+        let (mut causes, rows) = (Self::default(), all_rows(snapshot));
+        for write in writes {
+            let Some(row) = rows.get(&write.key) else {
+                continue;
+            };
+            let is_replaced = |column: ColumnId| {
+                column == write.column
+                    || column == ColumnId::LOCATION
+                    || (write.column == ColumnId::DELETED && column.is_user())
+            };
+            for cell in row.columns().chain(row.cell(ColumnId::LOCATION)) {
+                if is_replaced(cell.column) {
+                    let cause = cell.version.transaction();
+                    causes.replaced.insert((write.key, cause));
+                }
+            }
+        }
+
+        let scopes = BTreeSet::from_iter(writes.iter().map(|write| write.scope));
+        for (key, row) in rows.iter().filter(|(_, row)| row.is_here()) {
+            let scope = row.scope().unwrap();
+            if scope != ScopeId::GLOBAL && !scopes.contains(&scope) {
+                continue;
+            }
+            let values = row.columns().filter(|_| row.is_visible());
+            for cell in values.chain(row.cell(ColumnId::DELETED)) {
+                causes.readable.push(Write {
+                    key: *key,
+                    column: cell.column,
+                    scope,
+                    version: cell.version,
+                });
+            }
+        }
+        causes
+    }
+}
+
+/// The transactions that have been checked on one node, since it last lost its disk or changed its
+/// scopes. What it shows only grows meanwhile, so each needs checking once.
+#[derive(Default)]
+pub struct Checked {
+    replaced: BTreeSet<Version>,
+    readable: BTreeSet<Version>,
+}
+
+impl Ledger {
+    /// Describes a transaction that `snapshot` shows without one of its causes, if there is one.
+    pub fn find_missing_cause(&self, snapshot: &Snapshot, checked: &mut Checked) -> Option<String> {
+        let rows = all_rows(snapshot);
+        let is_missing = |write: &&Write| {
+            snapshot.holdings().contains(write.scope) && self.is_missing(write, &rows)
+        };
+        for (version, (number, writes)) in &self.transactions {
+            let Some(causes) = self.causes.get(version) else {
+                continue;
+            };
+            if checked.readable.contains(version) {
+                continue;
+            }
+            let places = Vec::from_iter(writes.iter().filter_map(|write| {
+                let mut cells = rows.get(&write.key)?.cells().iter();
+                let cell = cells.find(|it| (it.scope, it.column) == (write.scope, write.column))?;
+                (cell.version == write.version && !cell.erased).then_some(cell.place)
+            }));
+            if !places.is_empty() && checked.replaced.insert(*version) {
+                for (key, cause) in &causes.replaced {
+                    let (earlier, earlier_writes) = &self.transactions[cause];
+                    // The row may have moved between the two, and each counts where it was made.
+                    let counts = |writes: &[Write]| {
+                        let mut of_row = writes.iter().filter(|write| write.key == *key);
+                        of_row.all(|write| snapshot.holdings().contains(write.scope))
+                    };
+                    if counts(writes)
+                        && counts(earlier_writes)
+                        && let Some(missing) = earlier_writes.iter().find(is_missing)
+                    {
+                        return Some(format!(
+                            "transaction {number} replaced a write of {earlier}, which lacks {missing:?}"
+                        ));
+                    }
+                }
+            }
+            // One that has overtaken a held batch is at another node's places until that batch is shown.
+            if places.iter().any(|place| place.writer == version.author) {
+                checked.readable.insert(*version);
+                if let Some(missing) = causes.readable.iter().find(is_missing) {
+                    return Some(format!("transaction {number} could read {missing:?}"));
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether `rows` have neither this write nor a later one of its cell.
+    fn is_missing(&self, write: &Write, rows: &Rows) -> bool {
+        let row = rows.get(&write.key).unwrap_or(Document::EMPTY);
+        let is_collected = self.is_collecting && self.was_deleted(&write.key) && !row.has_root();
+        let cell = row.cell(write.column);
+        !is_collected
+            && !self.damaged.contains(&write.key)
+            && cell.is_none_or(|cell| cell.version < write.version)
+    }
+
+    /// The rows that each committed transaction wrote.
+    pub fn rows_written(&self) -> BTreeMap<Version, BTreeSet<RowKey>> {
+        let rows = |writes: &[Write]| writes.iter().map(|write| write.key).collect();
+        self.transactions
+            .iter()
+            .map(|(version, (_, writes))| (*version, rows(writes)))
+            .collect()
+    }
+
+    /// The scopes that a committed transaction wrote to.
+    pub fn scopes_written(&self, version: Version) -> BTreeSet<ScopeId> {
+        let (_, writes) = &self.transactions[&version];
+        writes.iter().map(|write| write.scope).collect()
+    }
+}

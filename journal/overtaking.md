@@ -1,0 +1,51 @@
+# Work that passes a held batch
+
+**Problem.** A batch is a whole snapshot. When the only depot was restored, one transaction across two regions kept all of one region's work from
+the depot and from its mates until the other region came back, which can be a week. If it had also written to a table with no scope, it did that to the
+whole fleet. Neither test had met it: the fault run and the simulation both asked for agreement only after every node was back or the half was released.
+
+## What can be separated
+
+Not "the snapshot without the held lanes". There is no log, so the held transaction may have overwritten one row of another, and the rest of that one
+would be shown alone. And a new write may have replaced the held one's value with one that was made from it. Neither leaves a trace in the documents.
+
+| option | against it |
+| --- | --- |
+| Only whole scopes (built, as one of the two answers) | It is safe as it stands, but does nothing for the region that has the half. |
+| Publish everything, and hide the half from queries (reasoned) | A second, older state of each such row, in every index and every read. |
+| A tablet's own lanes, whole, with a record of which lanes they have met (reasoned) | One dependent write holds up all that the tablet does until it restarts. A depot edits what crews wrote all the time, so that is the usual case. |
+| Heads with gaps (reasoned) | Comparing, trimming, caching and collecting all rest on a head being one number. |
+| Single transactions, which the *depot* announces at its own places (built first) | See below. |
+| **Single transactions, which the tablet reissues under a writer of its own** | Chosen. |
+
+Single transactions need to be told apart, so a tablet's commit leaves a *footprint*: the keys of the rows that it wrote or referred to, and the places
+of the cells that it overwrote. All else is worked out from the documents when a peer asks. So nothing is added to a merge, or to any commit on a depot.
+
+**The depot's announcement failed.** It made the depot the author of a transaction across scopes, which can be lost with it like any other. In seed 1638
+of the mixed simulation the depot handed on one half and was restored again, and every tablet was stuck until a release, for a transaction that its
+author still had. With the tablet as the writer, that cannot happen, and the rows are not sent back to it either. The receiver needs no code for it at all.
+
+Reissued cells are what a [settled copy's](collection.md#copies-that-are-settled-late) are, so the same rules keep them from bringing a row back.
+
+**What it costs.** While a batch is held, the rows that pass it cross the link twice. Each run of a tablet that reissues leaves one more head in each
+scope concerned, and another if its link breaks in the middle of an answer.
+
+**What still waits.** Two tablets that each overwrote the other's work on one row, when the depot has neither write, each wait for the other. Together they
+could be shown, but no node has both footprints.
+
+## What a transaction comes with
+
+docs/guarantees.md used to say that a transaction is never visible without the writes that it read. That was false: a depot can read region 2 and write
+region 1, and a tablet of region 1 can carry the result to another depot.
+
+| to make it true (both only reasoned) | against it |
+| --- | --- |
+| A transaction needs the heads of all scopes that its node holds, or that it read | Every report that a depot stores would be a transaction across all regions, and after a restore each would wait for all of them. |
+| Record the rows that it read | Every scan would pay, and a row that it did *not* find because of a delete leaves nothing to record. |
+
+So the promise was cut to what is true, in two parts, and `ledger/causes.rs` checks both after every change in every run of the simulation. Overtaking
+narrows the second part further, and that is deliberate: a tablet that has the half could have read it in any transaction, so either none of its work may
+pass, or reading cannot count.
+
+Our first wording of the first part was too strong as well. A row that moves takes its values to a scope where the rest of their transactions is not
+owed, which seed 1708 pointed out.
