@@ -14,9 +14,12 @@ tablet's `REFRESH` replaced the fleet's copy with the result for its own region.
 | A copy for each set of scopes | It needs a scope for each set that some tablet holds, which every depot must carry. |
 | **Depots share one copy, and a tablet runs the query at each read** | A read on a tablet costs what the query costs, and is fresher than PostgreSQL's would be. |
 
-The depots' copy is in a scope that has no name, so that no invite can grant it. Whether a view reads a scoped table is decided by binding its
-query: when it is made, at each refresh, and whenever a table gets a scope. A user's function may read anything, so it counts as scoped.
-The decision is stored and never taken back, because a tablet that took a view for stored too early would show it empty.
+The depots' copy is in a scope that has no name, so that no invite can grant it. A view's definition lists the tables that its query has ever read, and the
+catalog derives the rule from those. A user's function may read anything, so it counts as reading every table. The list only grows, because a
+tablet that took a view for stored again would show it empty.
+
+At first the rule itself was stored, by whichever statement made it true. An independent check showed the gap: one depot makes the view while
+another gives its table a scope, and no statement sees both.
 
 ## Concurrent refreshes
 
@@ -24,4 +27,7 @@ The decision is stored and never taken back, because a tablet that took a view f
 | --- | --- |
 | Depots delete the older rows after the merge | Queries see both results for a moment, and tablets that sync with each other see them until they meet a depot. |
 | The view's definition names the current refresh | A tablet may not write definitions, and each refresh on a depot would become a transaction across two scopes. |
-| **Scans skip all rows but those of the latest refresh** | One more key for each row, and `count(*)` must scan. A refresh with no rows leaves no trace, so it loses to a concurrent one that has some. |
+| **Scans skip all rows but those of the latest refresh** | One more key for each row, and `count(*)` must scan. |
+
+The same check found two mistakes in what "latest" meant. A refresh with no rows left no trace and so lost, and now inserts a placeholder. And a
+tablet that had not heard of a new scope rule could replace the depots' result with its stale one, so a refresh for the depots now outranks it.

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use siding_syntax::ast;
-use siding_tables::catalog::ScopeRule;
-use siding_tables::{Oid, Snapshot, Table, Wait};
+use siding_tables::catalog::Sources;
+use siding_tables::{Oid, Snapshot, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
@@ -142,15 +142,20 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
-    /// Whether the result may be made from rows that not every node holds.
-    pub fn may_read_scoped_rows(&self) -> bool {
+    /// The tables that the result may be made from, through materialized views too.
+    pub fn sources(&self) -> Sources {
         let Bound { catalog, uses, .. } = &self.bound;
-        let is_scoped = |table: &Arc<Table>| table.scope != ScopeRule::Global;
-        if uses.reads_indirectly {
-            return catalog.tables().any(is_scoped);
+        let mut sources = Sources {
+            any_table: uses.reads_indirectly,
+            ..Sources::default()
+        };
+        for table in uses.locks.iter().filter_map(|(oid, _)| catalog.table(*oid)) {
+            match &table.materialized {
+                Some(view) => sources.add(&view.sources),
+                None => _ = sources.tables.insert(table.oid),
+            }
         }
-        let mut tables = uses.locks.iter().filter_map(|(oid, _)| catalog.table(*oid));
-        tables.any(is_scoped)
+        sources
     }
 
     /// Takes the statement's table locks. False if the catalog, or what the node holds, has

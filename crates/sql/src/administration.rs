@@ -258,8 +258,7 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
         return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
     }
     let rule = choose(&table, column_position(&table, call.text(1))?)?;
-    runner.transaction.set_scope(oid, rule)?;
-    void(runner.keep_scoped_views_on_depots())
+    void(runner.transaction.set_scope(oid, rule))
 }
 
 fn set_scope_column(call: &Call) -> Result<Value> {

@@ -310,6 +310,7 @@ impl StoredSchema {
                     keys,
                     out,
                 };
+                change.derive_refresh();
                 change.derive_indexes();
                 let [before, after] = [&change.old, &change.new]
                     .map(|side| side.as_ref().map(|side| side.row.document));
@@ -317,9 +318,6 @@ impl StoredSchema {
                 if renumbering::derive(key, before, after, change.out) && change.out.wants_notes() {
                     change.note_renumbered();
                 }
-                let [before, after] = [&change.old, &change.new]
-                    .map(|side| side.as_ref().and_then(Side::row_of_materialized_view));
-                refreshes::derive(key, before, after, change.out);
                 if change.out.wants_notes() {
                     change.note_foreign_keys();
                     change.note_unjudged();
@@ -350,6 +348,19 @@ struct Change<'a, 'b> {
 }
 
 impl Change<'_, '_> {
+    /// Afterwards a placeholder counts as no row at all.
+    fn derive_refresh(&mut self) {
+        let old = self.old.as_ref().and_then(Side::row_of_materialized_view);
+        let new = self.new.as_ref().and_then(Side::row_of_materialized_view);
+        refreshes::derive(self.key, old, new, self.out);
+        if old.is_some_and(refreshes::is_placeholder) {
+            self.old = None;
+        }
+        if new.is_some_and(refreshes::is_placeholder) {
+            self.new = None;
+        }
+    }
+
     fn derive_indexes(&mut self) {
         let (old, new) = (
             self.old.as_ref().map(|side| side.table),

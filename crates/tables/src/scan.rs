@@ -219,7 +219,7 @@ impl Scan {
         }
         while let Some(id) = self.next_of_all(row)? {
             match self.shown {
-                Shown::Only(refresh) if !refresh.inserted(id) => {}
+                Shown::Only(refresh) if !refresh.has(id) => {}
                 _ => return Ok(Some(id)),
             }
         }

@@ -9,7 +9,7 @@
 use siding_query::{Loader, Parameters, Prepared};
 use siding_syntax::ast::{self, Object, RelationKind};
 use siding_tables::catalog::{
-    Definition, Index, Materialized, ScopeRule, TEMPORARY_SCHEMA, TableDefinition,
+    Definition, Index, Materialized, ScopeRule, Sources, TEMPORARY_SCHEMA, TableDefinition,
 };
 use siding_tables::{Oid, TableLock};
 use siding_values::{Error, Result, bail, error};
@@ -38,47 +38,24 @@ impl Runner {
         let materialized = Some(Materialized {
             query,
             populated: create.with_data,
+            sources: Sources::default(),
         });
         self.store(Definition::Table(TableDefinition {
             materialized,
             ..self.table(table)?.definition.clone()
         }))?;
-        self.keep_on_depots_if_scoped(table)?;
-        Ok(())
+        self.record_sources(table)
     }
 
-    /// Takes off the tablets each materialized view that reads a scoped table. This follows the
-    /// setting of a scope rule.
-    pub(crate) fn keep_scoped_views_on_depots(&self) -> Result<()> {
-        let catalog = self.catalog();
-        // One view may read another, so this goes on until a pass changes nothing.
-        loop {
-            let mut has_changed = false;
-            for view in catalog
-                .tables()
-                .filter(|table| table.materialized.is_some())
-            {
-                has_changed |= self.keep_on_depots_if_scoped(view.oid)?;
-            }
-            if !has_changed {
-                return Ok(());
-            }
+    /// Adds what the view's query reads now to its sources, which decide where its rows are stored.
+    /// They change if an ordinary view that it reads is replaced.
+    fn record_sources(&self, view: Oid) -> Result<()> {
+        let query = Prepared::new(self, &self.statement_of(view)?, &Parameters::default())?;
+        let mut definition = self.table(view)?.definition.clone();
+        if let Some(materialized) = &mut definition.materialized {
+            materialized.sources.add(&query.sources());
         }
-    }
-
-    /// Tells whether it changed the view's rule.
-    fn keep_on_depots_if_scoped(&self, view: Oid) -> Result<bool> {
-        let table = self.table(view)?;
-        if table.scope == ScopeRule::Depots {
-            return Ok(false);
-        }
-        // A query that no longer binds may have read anything.
-        let is_scoped = Prepared::new(self, &self.statement_of(view)?, &Parameters::default())
-            .map_or(true, |query| query.may_read_scoped_rows());
-        if is_scoped {
-            self.transaction.set_scope(view, ScopeRule::Depots)?;
-        }
-        Ok(is_scoped)
+        self.store(Definition::Table(definition))
     }
 
     fn statement_of(&self, view: Oid) -> Result<ast::DataStatement> {
@@ -151,9 +128,7 @@ impl Runner {
         if !with_data {
             return Ok(());
         }
-        // A view that it reads may have been replaced, or another depot may have set a scope rule
-        // before it heard of this view.
-        self.keep_on_depots_if_scoped(oid)?;
+        self.record_sources(oid)?;
         self.populate(oid)
     }
 

@@ -69,13 +69,18 @@ impl Catalog {
         }
         let constraints = self.resolve_constraints(constraints, &columns, &indexes);
 
-        let definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
+        let mut definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
             Some(Definition::Table(definition)) => definition,
             _ => TableDefinition {
                 scope: ScopeRule::Global,
                 ..stored.clone()
             },
         };
+        if let Some(view) = &definition.materialized
+            && self.has_scoped_table(&view.sources)
+        {
+            definition.scope = ScopeRule::Depots;
+        }
         let scope_key = match definition.scope {
             ScopeRule::Parent(key) => self
                 .resolve_scope_key(key, &own)
@@ -93,6 +98,19 @@ impl Catalog {
             scope_key,
             layout,
         }
+    }
+
+    /// Dropped tables count, since a view still has the rows that were made from them.
+    fn has_scoped_table(&self, sources: &Sources) -> bool {
+        let is_scoped = |definition: &Definition| matches!(definition, Definition::Table(table) if table.scope != ScopeRule::Global);
+        if sources.any_table {
+            return self.objects.all().any(is_scoped);
+        }
+        sources
+            .tables
+            .iter()
+            .filter_map(|oid| self.objects.any(*oid))
+            .any(is_scoped)
     }
 
     /// Migrations drop foreign keys and indexes only to make them again, so the key goes on deciding scopes for as long

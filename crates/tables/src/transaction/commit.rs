@@ -17,6 +17,7 @@ use crate::catalog::stored::{self, Cells};
 use crate::catalog::{Catalog, Column, Oid, Table, identity};
 use crate::conflicts;
 use crate::errors::from_store;
+use crate::refreshes;
 use crate::scopes::{self, Locator};
 use crate::sequences::Uses;
 use crate::snapshot::Snapshot;
@@ -220,12 +221,40 @@ impl Transaction {
             };
             if !sweeps[place + 1..].iter().any(deletes_all) {
                 self.sweep(sweep, catalog, &mut draft)?;
+                self.record_empty_refresh(sweep, catalog, &latest, &mut draft)?;
             }
         }
         for (_, dismissal) in dismissed {
             dismissal.write(&mut draft).map_err(from_store)?;
         }
         Ok(Drafted { draft, touched })
+    }
+
+    /// If `sweep` is that of a REFRESH which found no rows, leaves a trace of it.
+    fn record_empty_refresh(
+        &self,
+        sweep: &Sweep,
+        catalog: &Catalog,
+        latest: &Snapshot,
+        draft: &mut Draft,
+    ) -> Result<()> {
+        let Some(view) = catalog.table(sweep.table.oid) else {
+            return Ok(());
+        };
+        let is_populated = view
+            .materialized
+            .as_ref()
+            .is_some_and(|view| view.populated);
+        if sweep.kind == SweepKind::Delete
+            && is_populated
+            && latest
+                .scan(view, &[])?
+                .next(&mut view.empty_row())?
+                .is_none()
+        {
+            refreshes::insert_placeholder(self.database().store(), view, draft)?;
+        }
+        Ok(())
     }
 
     fn sweep(&self, sweep: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {

@@ -32,6 +32,7 @@ impl Transaction {
         if current()?.scope == scope {
             return Ok(());
         }
+        let before = self.catalog();
         self.write_definition(Definition::Table(TableDefinition {
             scope,
             ..current()?.definition.clone()
@@ -43,6 +44,10 @@ impl Transaction {
             .filter(|it| lineage(&catalog, it).any(|ancestor| ancestor.oid == table.oid))
         {
             self.lock_table(follower.oid, TableLock::AccessExclusive, Wait::Block)?;
+        }
+        for view in views_leaving_tablets(&before, &catalog) {
+            self.lock_table(view.oid, TableLock::AccessExclusive, Wait::Block)?;
+            self.require_movable_rows(&catalog, view)?;
         }
         self.require_movable_rows(&catalog, &table)
     }
@@ -84,15 +89,14 @@ impl Transaction {
         let follows = |table: &&Arc<Table>| {
             lineage(catalog, table).any(|ancestor| roots.contains(&ancestor.oid))
         };
+        drop(state);
         if roots.is_empty() {
-            Vec::new()
-        } else {
-            catalog
-                .tables()
-                .filter(follows)
-                .map(|table| table.oid)
-                .collect()
+            return Vec::new();
         }
+        let committed = self.connection.0.catalog();
+        let views = views_leaving_tablets(&committed, catalog);
+        let moved = catalog.tables().filter(follows).chain(views);
+        moved.map(|table| table.oid).collect()
     }
 
     /// After the commit, removes the tombstones that a lone node's rows have left under their old
@@ -108,6 +112,19 @@ impl Transaction {
             tracing::warn!("the rows that were given scopes have left tombstones: {error}");
         }
     }
+}
+
+/// The materialized views that every node stored `before`, and that only depots store `now`.
+fn views_leaving_tablets<'a>(
+    before: &'a Catalog,
+    now: &'a Catalog,
+) -> impl Iterator<Item = &'a Arc<Table>> {
+    now.tables().filter(|table| {
+        let was_everywhere = before
+            .table(table.oid)
+            .is_none_or(|old| old.scope == ScopeRule::Global);
+        was_everywhere && table.scope == ScopeRule::Depots
+    })
 }
 
 /// Whether the node has never had a peer.

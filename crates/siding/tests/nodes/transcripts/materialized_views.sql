@@ -60,6 +60,24 @@ SELECT count(*) FROM siding.conflicts;
 --> 0
 CREATE UNIQUE INDEX ON direct (note);
 
+-- That holds if the later one has no rows.
+CREATE MATERIALIZED VIEW urgent AS SELECT id FROM defects WHERE note = 'later';
+CREATE UNIQUE INDEX ON urgent (id);
+-- @sync
+REFRESH MATERIALIZED VIEW urgent;
+-- @depot2
+UPDATE defects SET note = 'done' WHERE id = 1; REFRESH MATERIALIZED VIEW urgent;
+-- @sync
+SELECT (SELECT count(*) FROM urgent), (SELECT count(*) FROM urgent WHERE id IS NULL), (SELECT count(*) FROM siding.conflicts);
+--> 0 | 0 | 0
+-- @depot
+TABLE urgent;
+--> nothing
+UPDATE defects SET note = 'later' WHERE id = 3; REFRESH MATERIALIZED VIEW urgent;
+TABLE urgent;
+--> 3
+DROP MATERIALIZED VIEW urgent;
+
 -- A view of unscoped tables is stored on every node, and any of them may refresh it.
 CREATE TABLE parts (id int, region int NOT NULL);
 INSERT INTO parts VALUES (1, 3);
@@ -93,21 +111,27 @@ REFRESH MATERIALIZED VIEW sourced;
 TABLE sourced;
 --> nothing
 
--- So does giving its table a scope, even while a tablet refreshes it.
-REFRESH MATERIALIZED VIEW stock;
+-- So does giving its table a scope, even if another depot makes the view meanwhile. The refresh of a
+-- tablet that has not heard of the scope does not replace that of a depot which has.
+-- @depot2
+CREATE MATERIALIZED VIEW unaware AS SELECT id FROM parts;
 -- @depot
 REFRESH MATERIALIZED VIEW stock_count;
 SELECT siding.set_scope_column('parts', 'region');
--- @sync
-SELECT array_agg(id ORDER BY id), (TABLE stock_count) FROM stock;
---> {1,2} | 2
+INSERT INTO parts VALUES (3, 3); REFRESH MATERIALIZED VIEW stock;
 -- @tablet4
-SELECT array_agg(id ORDER BY id), (TABLE stock_count) FROM stock;
---> {2} | 1
+REFRESH MATERIALIZED VIEW stock;
+-- @sync
+-- @depot
+SELECT array_agg(id ORDER BY id), (TABLE stock_count), (SELECT count(*) FROM unaware) FROM stock;
+--> {1,2,3} | 2 | 2
+-- @tablet4
+SELECT array_agg(id ORDER BY id), (TABLE stock_count), (TABLE unaware) FROM stock;
+--> {2} | 1 | 2
 
 -- Hiding the rows would not do: a tablet does not store them.
 SELECT count(*), sum(pg_relation_size(oid)) FROM pg_class WHERE relkind = 'm';
---> 8 | 0
+--> 9 | 0
 -- @depot
 SELECT count(*) FROM pg_class WHERE relkind = 'm' AND pg_relation_size(oid) > 0;
---> 7
+--> 8

@@ -1,5 +1,7 @@
 //! The definitions of a table and of its columns.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use siding_store::ColumnId;
 use siding_values::{Expr, Settings, Type, Value, cell};
@@ -32,6 +34,25 @@ pub struct Materialized {
     pub query: ViewQuery,
     /// False after `WITH NO DATA`, when it may not be read.
     pub populated: bool,
+    /// What its rows have been made from, by any refresh.
+    pub sources: Sources,
+}
+
+/// The tables that a query reads, through views too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sources {
+    /// Those that it is known to read.
+    pub tables: BTreeSet<Oid>,
+    /// Whether it may read any other: in a user's function, or through a system relation.
+    pub any_table: bool,
+}
+
+impl Sources {
+    /// Adds those of `other`.
+    pub fn add(&mut self, other: &Self) {
+        self.tables.extend(&other.tables);
+        self.any_table |= other.any_table;
+    }
 }
 
 /// Which scope a table's rows are in.
@@ -44,8 +65,8 @@ pub enum ScopeRule {
     Column(usize),
     /// The scope is that of the row which this foreign key points to.
     Parent(Oid),
-    /// Only nodes that hold everything have them. This is for a materialized view, whose rows may
-    /// be made from those of any scope.
+    /// Only nodes that hold everything have them. It is never set, but is the rule of each
+    /// materialized view that has a scoped table among its [`Sources`].
     Depots,
 }
 
