@@ -53,7 +53,7 @@ before its earlier one is delivered. That is just the copy that needs settling, 
 | Keep the tombstones of rows that passed another transaction (reasoned) | Whether a row is a tombstone would no longer follow from the row. |
 | **A head names the earlier transactions that are still undecided** | Chosen. It is one byte in a head unless commits pass each other. |
 
-Without it, 2 of 200 such runs fail. It also replaced the positions that each copy used to record. A strict node whose clock is set back goes on with
+Without it, 2 of 200 such runs fail. It also replaced the positions that each copy used to record. A node whose clock is set back goes on with
 new writers, so that each writer's times only grow. With both fixes, seeds 0 to 999 of those runs pass, with 15,126 copies settled.
 
 A *refused* transaction is not named, since there is no limit to how many those are. If its copy is settled all the same, its inserts can still be dropped.

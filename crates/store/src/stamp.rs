@@ -174,11 +174,11 @@ impl Version {
         }
     }
 
-    /// Tells the few transactions of one row apart. It must be a real hash, since their times and
-    /// authors can be one apart.
+    /// Tells the few transactions of one row apart. The author is hashed, since times and authors can
+    /// both be one apart. The time is not, so that one writer's digests compress.
     pub(crate) fn digest(self) -> [u8; 4] {
-        let hash = mix(mix(self.time.micros) ^ self.author.0);
-        (hash as u32).to_be_bytes()
+        let sum = self.time.micros.wrapping_add(mix(self.author.0));
+        (sum as u32).to_be_bytes()
     }
 
     /// Bytes that sort as the versions do.
@@ -267,9 +267,6 @@ impl Ceiling {
 #[derive(Default)]
 pub(crate) struct Clock {
     last: u64,
-    /// How often the wall clock has been set back, and the latest time that it was set back from.
-    setbacks: u64,
-    set_back_from: u64,
 }
 
 impl Clock {
@@ -285,20 +282,15 @@ impl Clock {
         wall - wall % 1000
     }
 
-    /// The time of a transaction at `wall`, which must exceed `replaced`.
+    /// The time of a transaction at `wall`, which must exceed `replaced`. It goes back if the
+    /// wall clock has.
     pub(crate) fn after(&mut self, wall: u64, replaced: u64) -> Time {
-        let mut micros = Self::round(wall);
-        if self.last >= micros + 2 * Self::LEAD_MICROS {
+        let wall = Self::round(wall);
+        if self.last >= wall + 2 * Self::LEAD_MICROS {
             // The wall clock was put right. To count on from `last` would keep this one wrong.
-            self.setbacks += 1;
-            self.set_back_from = self.set_back_from.max(self.last);
             self.last = 0;
         }
-        if micros <= self.set_back_from {
-            // These milliseconds may have been used. Use another part of them each time round.
-            micros += 100 + self.setbacks * 337 % 800;
-        }
-        self.last = micros.max(self.last + 1).max(replaced + 1);
+        self.last = wall.max(self.last + 1).max(replaced + 1);
         Time::at(self.last)
     }
 }
@@ -391,15 +383,12 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_is_put_right_returns_to_real_time_and_repeats_no_time() {
-        let mut clock = Clock::default();
-        let mut times = BTreeSet::new();
-        for start in [NOW + YEAR, NOW, NOW, NOW - SECOND, NOW] {
-            for wall in (start..start + 3 * SECOND).step_by(500) {
-                let time = clock.after(wall, 0);
-                assert_eq!(time.micros / 1000, wall / 1000);
-                assert!(times.insert(time));
-            }
+    fn a_clock_that_is_put_right_returns_to_real_time() {
+        for lead in [SECOND, YEAR] {
+            let mut clock = Clock::default();
+            clock.after(NOW + lead, 0);
+            assert_eq!(clock.after(NOW, 0), Time::at(NOW));
+            assert_eq!(clock.after(NOW, 0), Time::at(NOW + 1));
         }
     }
 

@@ -483,10 +483,11 @@ impl Store {
         let mut clock = self.clock.lock();
         let time = clock.after((self.shared.options.clock)(), replaces);
         let ticket = self.undecided.open(time.micros);
-        // Whether a settled copy's rows were collected is told by its time, so the times of a
-        // strict writer must not go back.
-        if ticket.is_out_of_order && self.gate.read().is_some() {
-            self.renew_writers();
+        // A writer's times must never go back: they name its transactions, and tell which of its
+        // inserts have been collected. This waits for nothing, since whatever is being written
+        // keeps the writer that it began with.
+        if ticket.is_out_of_order {
+            self.shared.writers.write().renew();
         }
         let version = Version {
             time,

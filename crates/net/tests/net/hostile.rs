@@ -18,8 +18,9 @@ use siding_net::greeting::{
 };
 use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
 use siding_store::{
-    Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId, NodeKey, Origin,
-    Place, Publication, RowId, RowKey, ScopeId, Store, TableId, Time, Version, WriterId,
+    Ceiling, Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId,
+    NodeKey, Origin, Place, Publication, RowId, RowKey, ScopeId, Store, TableId, Time, Version,
+    WriterId,
 };
 use siding_sync::strict::Message;
 use siding_sync::{Authority, MAX_FRAME_BYTES, Replica, Review, Rights, Role, Session};
@@ -309,6 +310,53 @@ fn it_cannot_pull_a_row_of_another_scope_into_its_own() {
     _ = scene.sync_own_scope();
     scene.assert_unharmed();
     assert_ne!(scene.honest.get(2).as_deref(), Some("secret"));
+}
+
+/// Has the stolen tablet announce row 1's text with this number all over its version.
+fn forge_version(scene: &Scene, number: u64) {
+    write(&scene.stolen, &[(1, "3", "forged")]).unwrap();
+    let snapshot = scene.stolen.snapshot();
+    let mut cell = snapshot
+        .document(row(1, "3"))
+        .unwrap()
+        .cell(TEXT)
+        .unwrap()
+        .clone();
+    cell.version = Version {
+        time: Time {
+            floors: [number; 2],
+            micros: number,
+        },
+        author: WriterId::MAX,
+    };
+    let mut draft = scene.stolen.draft(&snapshot);
+    draft
+        .adopt(row(1, "3"), Document::from_cells(vec![cell]))
+        .unwrap();
+    scene.stolen.commit(draft).unwrap();
+}
+
+#[test]
+fn it_cannot_make_a_cell_unwritable() {
+    let scene = Scene::new();
+    forge_version(&scene, Ceiling::Low.at(siding_store::system_clock()));
+    scene.sync_own_scope().unwrap();
+    scene.honest.sync();
+    assert_eq!(scene.honest.get(1).unwrap(), "forged");
+    for (node, text) in [(&scene.honest, "first"), (&scene.depot, "second")] {
+        node.put(1, "3", text);
+        scene.honest.sync();
+        assert_eq!(scene.depot.get(1).unwrap(), text);
+        assert_eq!(scene.honest.get(1).unwrap(), text);
+    }
+
+    for number in [Ceiling::High.at(0), u64::MAX] {
+        forge_version(&scene, number);
+        let refusal = scene.sync_own_scope().unwrap_err();
+        assert!(refusal.contains("no clock can give"), "{refusal}");
+    }
+    scene.assert_unharmed();
+    assert_eq!(scene.depot.get(1).unwrap(), "second");
 }
 
 /// The thief's word that a row went from one scope to another, in a fragment of its own scope.

@@ -171,3 +171,71 @@ fn a_founder_whose_clock_is_years_off_can_invite_and_change_the_schema() {
         take_turns(&wrong, &depot);
     }
 }
+
+#[test]
+fn a_slow_tablets_quick_edits_are_all_listed_when_they_lose_to_deletes() {
+    const ROWS: i64 = 24;
+    let fleet = fleet();
+    let depot = found(&fleet, SCHEMA);
+    let (mut slow, link) = Clock::new(&fleet, "-4").enrol(&fleet, &depot);
+    for id in 100..100 + ROWS {
+        depot.run(&format!("INSERT INTO t VALUES ({id}, 'old', 'old')"));
+        slow.wait_for_sync().unwrap();
+        for edit in 0..=id % 2 {
+            slow.run(&format!("UPDATE t SET a = 'seen {edit}' WHERE id = {id}"));
+        }
+        slow.wait_for_sync().unwrap();
+        link.cut();
+        slow.run(&format!("UPDATE t SET a = 'lost' WHERE id = {id}"));
+        depot.run(&format!("DELETE FROM t WHERE id = {id}"));
+        link.heal();
+        // Versions that are next to each other are hardest to tell apart for some writers' ids.
+        if id % 3 == 0 {
+            slow.restart().unwrap();
+        }
+    }
+    slow.wait_for_sync().unwrap();
+    for node in [&depot, &slow] {
+        node.expect(
+            "SELECT kind, row_data->>'a', count(*) FROM siding.conflicts GROUP BY 1, 2",
+            &[&format!("update_delete|lost|{ROWS}")],
+        );
+    }
+}
+
+#[test]
+fn the_later_edit_wins_whatever_a_clock_did_before() {
+    let fleet = fleet();
+    let (depot, clock) = (found(&fleet, SCHEMA), Clock::new(&fleet, "+0"));
+    let (once_wrong, _link) = clock.enrol(&fleet, &depot);
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    depot.run("CREATE TABLE elsewhere (a text); INSERT INTO elsewhere VALUES ('old')");
+    // With a fast clock, `a` is excused: the later edit loses to a value that it never saw.
+    for (offset, query) in [
+        ("-10", "SELECT a FROM t UNION SELECT b FROM t"),
+        ("-1y", "SELECT a FROM t UNION SELECT b FROM t"),
+        ("+3", "SELECT b FROM t"),
+        ("+10", "SELECT b FROM t"),
+        ("+10y", "SELECT b FROM t"),
+    ] {
+        for first in [&depot, &once_wrong] {
+            other.wait_for_sync().unwrap();
+            once_wrong.wait_for_sync().unwrap();
+            link.cut();
+            clock.set(offset);
+            once_wrong.run("UPDATE t SET a = 'wrong'");
+            clock.set("+0");
+            once_wrong.wait_for_sync().unwrap();
+            first.run("UPDATE t SET a = 'first', b = 'first'; UPDATE elsewhere SET a = 'first'");
+            other.run("SELECT pg_sleep(0.03)");
+            let later = format!("later {offset} {}", first.name());
+            other.run(&format!(
+                "UPDATE t SET a = '{later}', b = '{later}'; UPDATE elsewhere SET a = '{later}'"
+            ));
+            link.heal();
+            once_wrong.wait_for_sync().unwrap();
+            other.wait_for_sync().unwrap();
+            depot.expect(&format!("{query} UNION TABLE elsewhere"), &[&later]);
+        }
+    }
+}

@@ -54,6 +54,8 @@ fn a_slow_tablets_quick_edit_is_listed_when_it_loses_to_a_delete() {
     let (depot, tablet) = (Node::depot(), Node::depot());
     tablet.set_skew(-3 * SECOND);
     for _ in 0..32 {
+        // Versions that are next to each other are hardest to tell apart for some writers' ids.
+        tablet.store.renew_writers();
         let key = depot.insert(Location::GLOBAL, 1)[0];
         tablet.pull(&depot);
         tablet.set(&[key], RIGHT, 1);
@@ -65,6 +67,17 @@ fn a_slow_tablets_quick_edit_is_listed_when_it_loses_to_a_delete() {
         assert_eq!(number(&row, RIGHT), 2);
         assert!(!row.was_seen_by_delete(row.cell(RIGHT).unwrap()));
     }
+}
+
+#[test]
+fn a_clock_that_is_set_back_goes_on_with_other_writers() {
+    let node = Node::depot();
+    let key = node.insert(Location::GLOBAL, 1)[0];
+    node.set_skew(-YEAR);
+    node.set(&[key], LEFT, 1);
+    let [before, after] = [RIGHT, LEFT].map(|column| node.row(key).cell(column).unwrap().clone());
+    assert_ne!(before.version.author, after.version.author);
+    assert_eq!(after.version.author, after.place.writer);
 }
 
 #[test]
