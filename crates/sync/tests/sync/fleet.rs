@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -101,6 +101,8 @@ pub struct Fleet {
     granted: Grants,
     tuning: Tuning,
     wall_clock: Arc<AtomicU64>,
+    /// How far each node's clock is ahead of that, in microseconds.
+    skews: BTreeMap<usize, Arc<AtomicI64>>,
     /// Counts links and starts.
     serial: u64,
     folder: TempDir,
@@ -126,6 +128,7 @@ impl Fleet {
             granted: Grants::default(),
             tuning,
             wall_clock,
+            skews: BTreeMap::new(),
             serial: seed << 20,
             folder,
         };
@@ -177,8 +180,12 @@ impl Fleet {
             daily_bytes_per_scope,
         } = self.tuning;
         // Clocks are wrong by up to a few seconds.
-        let clock =
-            Arc::new(move || wall_clock.load(Ordering::Relaxed) + node as u64 % 3 * 1_500_000);
+        let first_skew = || Arc::new(AtomicI64::new(node as i64 % 3 * 1_500_000));
+        let skew = self.skews.entry(node).or_insert_with(first_skew).clone();
+        let clock = Arc::new(move || {
+            let real_time = wall_clock.load(Ordering::Relaxed);
+            real_time.saturating_add_signed(skew.load(Ordering::Relaxed))
+        });
         let options = Options {
             cache_bytes: 16 << 20,
             threads: 1,
@@ -276,6 +283,15 @@ impl Fleet {
             .get(&self.id(node))
             .into_iter()
             .for_each(|rights| self.store(node).set_writable(rights.read.clone()));
+    }
+
+    /// In microseconds since 1970.
+    pub fn real_time(&self) -> u64 {
+        self.wall_clock.load(Ordering::Relaxed)
+    }
+
+    pub fn set_skew(&self, node: usize, micros: i64) {
+        self.skews[&node].store(micros, Ordering::Relaxed);
     }
 
     pub fn pass(&mut self, time: Duration) {

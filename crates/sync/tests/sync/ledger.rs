@@ -232,6 +232,43 @@ impl Ledger {
         Vec::from_iter(names.map(scope).filter(|scope| writable.contains(*scope)))
     }
 
+    /// Overwrites a cell in `writable` under a version of the caller's choosing, as altered software
+    /// could. The caller must commit it.
+    pub fn forge(
+        &mut self,
+        store: &Store,
+        writable: &Holdings,
+        version: Version,
+        random: &mut StdRng,
+    ) -> Option<Proposal> {
+        let (snapshot, column) = (store.snapshot(), *COLUMNS.choose(random)?);
+        let mut rows = Vec::from_iter(visible_rows(&snapshot));
+        rows.retain(|(key, row)| {
+            writable.contains(row.location().unwrap().scope) && !self.damaged.contains(key)
+        });
+        rows.truncate(8);
+        let (key, row) = rows.choose(random)?;
+        let (number, scope) = (self.count, row.location().unwrap().scope);
+        let seen = row.cell(column).filter(|cell| cell.version < version)?;
+        let cell = Cell {
+            scope,
+            version,
+            value: number.to_be_bytes()[..].into(),
+            ..seen.clone()
+        };
+        let mut draft = store.draft(&snapshot);
+        draft.adopt(*key, Document::from_cells(vec![cell])).unwrap();
+        let write = Write {
+            key: *key,
+            column,
+            scope,
+            version,
+        };
+        self.count += 1;
+        self.record(version.transaction(), (number, vec![write]));
+        Some(store.propose(draft).unwrap())
+    }
+
     /// Takes in that a transaction is committed.
     pub fn record(&mut self, version: Version, (number, writes): Transaction) {
         for write in writes

@@ -7,6 +7,7 @@
 //! SIDING_SEEDS=1000..2000 cargo test --release -p siding-sync mixture -- --nocapture
 //! ```
 
+mod clocks;
 mod restored;
 mod settling;
 mod strict;
@@ -23,6 +24,7 @@ use rand::{Rng, SeedableRng};
 use siding_store::{Holdings, Position, ScopeId, WriterId};
 use siding_sync::{Error, Ticket};
 
+use self::clocks::Chronicle;
 use crate::fleet::{Fleet, Tuning, scope};
 use crate::ledger::{Checked, Ledger, SCOPES, differences, query, visible_rows};
 use crate::link::{Link, Step};
@@ -51,6 +53,8 @@ struct Troubles {
     strict: bool,
     /// One depot has no clients, and loses what it has forwarded. That must need no release.
     lost_forwarding: bool,
+    /// Clocks that step, and forged versions.
+    clocks: bool,
 }
 
 /// A call of `ask`, and the heads that both nodes must cover when it is answered.
@@ -64,6 +68,7 @@ struct Question {
 struct Simulation {
     fleet: Fleet,
     ledger: Ledger,
+    chronicle: Chronicle,
     strictness: Strictness,
     random: StdRng,
     troubles: Troubles,
@@ -101,6 +106,7 @@ impl Simulation {
             unfollowing,
             strict,
             lost_forwarding,
+            clocks: false,
         };
         let (chunk_positions, small_rows) = (
             *[2, 4, 8, 32].choose(&mut random).unwrap(),
@@ -124,6 +130,7 @@ impl Simulation {
         Self {
             fleet,
             ledger,
+            chronicle: Chronicle::default(),
             strictness,
             random,
             troubles,
@@ -194,9 +201,13 @@ impl Simulation {
             if self.troubles.lost_forwarding {
                 self.trouble_relay();
             }
+            if self.troubles.clocks {
+                self.trouble_clocks();
+            }
             self.undertake();
             self.steal();
         }
+        self.chronicle.assert_later_writes_win();
         self.finish();
     }
 
@@ -293,6 +304,12 @@ impl Simulation {
                 transaction.0, proposal.version
             )
         });
+        self.chronicle.record(
+            &proposal,
+            &self.fleet.store(node).snapshot(),
+            self.fleet.real_time(),
+            (self.fleet.store(node).options().clock)(),
+        );
         if self.strictness.is_strict(node) {
             return self
                 .strictness
