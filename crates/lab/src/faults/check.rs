@@ -4,6 +4,7 @@
 //! writes in turn, [`copies`] at what a node says that others have, [`order`] at who overwrote whom anywhere, and
 //! [`ending`] at the last reads.
 
+mod clocks;
 mod copies;
 mod durability;
 mod ending;
@@ -134,8 +135,7 @@ struct History<'a> {
     events: &'a [Event],
     members: &'a [Member],
     clock_error: Micros,
-    /// When each was made, and how far out it put the clock.
-    clock_steps: Vec<(Micros, i64)>,
+    clock_steps: Vec<clocks::Step>,
     /// Each node that was given a region for a while, that region, and when.
     rescopes: Vec<(usize, Region, Micros)>,
     /// Each node whose folder went back, and the time that it lost.
@@ -163,24 +163,6 @@ impl History<'_> {
 
     fn place(&self, node: usize, at: Micros) -> String {
         format!("{} at {:.3} s", self.members[node].name, at as f64 / 1e6)
-    }
-
-    /// Whether `first` was over before `second` began, by any clock that could have had a say in their order.
-    fn is_surely_before(&self, first: &Write, second: &Write) -> bool {
-        let (mut ahead, mut behind) = (0, 0);
-        for &(at, offset) in &self.clock_steps {
-            ahead = if at < first.end {
-                offset.max(ahead)
-            } else {
-                ahead
-            };
-            behind = if at < second.end {
-                offset.min(behind)
-            } else {
-                behind
-            };
-        }
-        first.end + self.clock_error + ahead.abs_diff(behind) < second.start
     }
 
     /// The reader's node as it then was. A region that comes and goes must be there entirely if it is there at all.
@@ -268,7 +250,17 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
         match event {
             Event::Write(write) => _ = history.writes.insert(write.id, write),
             Event::Read(read) => history.reads[read.node].push(read),
-            Event::ClockStep { at, offset } => history.clock_steps.push((*at, *offset)),
+            &Event::ClockStep {
+                node,
+                at,
+                until,
+                offset,
+            } => history.clock_steps.push(clocks::Step {
+                node,
+                at,
+                until,
+                offset,
+            }),
             Event::Rescope { node, region, at } => history.rescopes.push((*node, *region, *at)),
             Event::Rewind { node, to, at, .. } => history.rewinds.push((*node, (*to, *at))),
             Event::Release { at } => history.released_at = history.released_at.min(*at),

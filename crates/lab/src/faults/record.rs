@@ -73,8 +73,11 @@ pub enum Event {
         node: usize,
         original: usize,
     },
+    /// The node's clock was ahead by `offset` from `at` until `until`.
     ClockStep {
+        node: usize,
         at: Micros,
+        until: Micros,
         offset: i64,
     },
     /// The node's disk was failing or damaged from `at` until `until`.

@@ -51,6 +51,8 @@ pub enum Fault {
     Mtu,
     /// The clock is out for a while, by seconds or by years.
     ClockStep,
+    /// The clock is out by 1 to 10 s for a while, mostly slow.
+    Skew,
     /// The folder is replaced with a copy from a few seconds before.
     OldFolder,
     /// The folder is deleted, and the node joins again under its name.
@@ -100,8 +102,8 @@ pub fn cause(
     let deal = |random: &mut StdRng| {
         let mut pack = pack.lock();
         if pack.is_empty() {
-            // The rule of the latest write can be checked closely only until the first step of a clock, and a lost half
-            // keeps much of a tablet's work from the depots for the rest of the run.
+            // A clock that is years ahead excuses some writes for the rest of the run, and a lost half
+            // keeps much of a tablet's work from the depots as long.
             let is_due = |fault: &&Fault| match fault {
                 Fault::ClockStep => started.elapsed() > duration / 3,
                 Fault::LostHalf => started.elapsed() > duration / 2,
@@ -233,6 +235,7 @@ impl Victim<'_> {
             Fault::Mtu => self.change_mtus(),
             Fault::StrictAlone => self.cut_one_link(),
             Fault::ClockStep => self.step_clock().map(|()| true)?,
+            Fault::Skew => self.skew_clock().map(|()| true)?,
             Fault::OldFolder => self.put_back_old_folder()?,
             Fault::EmptyFolder => self.empty_folder()?,
             Fault::Revoke => self.revoke()?,
@@ -319,18 +322,42 @@ impl Victim<'_> {
         let admits_none = self.fleet.routes.iter().all(|route| route.to != self.node);
         let steps = [-DAY, -60, -3, 3, 60, DAY, -50 * 365 * DAY, 10 * 365 * DAY];
         let seconds = steps[self.random.random_range(0..if admits_none { 8 } else { 6 })];
-        let offset = seconds * 1_000_000;
+        self.with_wrong_clock(seconds * 1_000_000, |victim| {
+            victim.wait(1.0, 4.0);
+            if victim.random.random() {
+                victim.crash(false)?;
+                victim.wait(1.0, 3.0);
+            }
+            Ok(())
+        })
+    }
+
+    fn skew_clock(&mut self) -> Result<()> {
+        let sign = if self.random.random_bool(0.7) { -1 } else { 1 };
+        let offset = sign * self.random.random_range(1_000_000..=10_000_000);
+        self.with_wrong_clock(offset, |victim| {
+            victim.wait(2.0, 6.0);
+            Ok(())
+        })
+    }
+
+    /// Puts the clock ahead by `offset` microseconds for as long as `meanwhile` takes.
+    fn with_wrong_clock(
+        &mut self,
+        offset: i64,
+        meanwhile: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let at = self.now();
+        self.machine.hardware.set(Switch::ClockOffset, offset)?;
+        let outcome = meanwhile(self);
+        self.machine.hardware.set(Switch::ClockOffset, 0)?;
         self.record(Event::ClockStep {
-            at: self.now(),
+            node: self.node,
+            at,
+            until: self.now(),
             offset,
         });
-        self.machine.hardware.set(Switch::ClockOffset, offset)?;
-        self.wait(1.0, 4.0);
-        if self.random.random() {
-            self.crash(false)?;
-            self.wait(1.0, 3.0);
-        }
-        self.machine.hardware.set(Switch::ClockOffset, 0)
+        outcome
     }
 
     /// Killing must not hide that the node had already ended.

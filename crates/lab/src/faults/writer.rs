@@ -387,7 +387,11 @@ impl Transaction<'_> {
     }
 
     fn any_site(&mut self, region: Region) -> Outcome<Option<Id>> {
-        self.any(format!("SELECT made FROM sites WHERE region = {region}"))
+        // Often the newest, so that one site is noted in quick succession, and deleted meanwhile.
+        let limit = if self.random.random() { "1" } else { "ALL" };
+        self.any(format!(
+            "SELECT made FROM sites WHERE region = {region} ORDER BY made DESC LIMIT {limit}"
+        ))
     }
 
     /// One of the query's values.

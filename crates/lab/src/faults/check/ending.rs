@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use super::clocks::CellWrites;
 use super::{History, Promise, Verdict};
 use crate::faults::record::{Event, Id, Member, Read, Thing, UNSCOPED, Write};
 
@@ -296,10 +297,18 @@ fn check_lost_updates(
     }
     for (site, seen) in &seen {
         let notes = notes.get(site).map_or(&[][..], Vec::as_slice);
+        // A note does not record what it replaced, but it has certainly seen the site's insert.
+        let mut cell = CellWrites::default();
+        if let Some(insert) = history.writes.get(site) {
+            cell.add(insert, 0);
+        }
+        for write in history.writes.values().filter(|it| it.noted == Some(*site)) {
+            cell.add(write, *site);
+        }
         let may_be_latest = |note: &&&Write| {
             !notes
                 .iter()
-                .any(|other| history.is_surely_before(note, other))
+                .any(|other| cell.is_surely_before(history, note, other))
         };
         let latest = Vec::from_iter(notes.iter().filter(may_be_latest).map(|note| note.id));
         let must = !latest.is_empty() && latest.iter().all(|note| !seen.contains(note));

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use super::clocks::CellWrites;
 use super::{Fate, History, Promise, Verdict};
 use crate::faults::record::{COLUMNS, Cell, Id, Ids, Read, Update};
 
@@ -17,6 +18,7 @@ type Facts = BTreeSet<(Id, Id)>;
 
 pub fn check(history: &History<'_>, verdict: &mut Verdict) {
     let mut facts = BTreeMap::<Slot, Facts>::new();
+    let mut cells = BTreeMap::<Slot, CellWrites>::new();
     for write in history
         .writes
         .values()
@@ -27,6 +29,7 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
                 .entry((row, column))
                 .or_default()
                 .insert((saw, write.id));
+            cells.entry((row, column)).or_default().add(write, saw);
         }
     }
     for reads in &history.reads {
@@ -54,7 +57,7 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
                     continue;
                 };
                 let facts = facts.entry(slot).or_default();
-                match objection(history, facts, loser, winner) {
+                match objection(history, facts, cells.get(&slot), loser, winner) {
                     None => _ = facts.insert((loser, winner)),
                     Some(promise) => {
                         let place = history.place(read.node, read.start);
@@ -91,13 +94,19 @@ fn shown(read: &Read) -> HashMap<Slot, Id> {
 }
 
 /// The promise that is plainly broken if `winner` comes after `loser`.
-fn objection(history: &History<'_>, facts: &Facts, loser: Id, winner: Id) -> Option<Promise> {
+fn objection(
+    history: &History<'_>,
+    facts: &Facts,
+    cell: Option<&CellWrites>,
+    loser: Id,
+    winner: Id,
+) -> Option<Promise> {
     if winner == 0 || facts.contains(&(winner, loser)) {
         return Some(Promise::WholeTransactions);
     }
     let (loser, winner) = (history.writes.get(&loser)?, history.writes.get(&winner)?);
-    history
-        .is_surely_before(winner, loser)
+    cell?
+        .is_surely_before(history, winner, loser)
         .then_some(Promise::MergeRule)
 }
 
