@@ -5,32 +5,51 @@
 //! a chain among committed ones is refused.
 //!
 //! Reads are remembered as ranges of indexes, or as whole tables. Only serializable transactions of this node take part.
+//!
+//! A committed transaction is remembered for as long as one that began before its end is running,
+//! which an idle one can make for ever. So the oldest are folded into one [`Summary`]. That can only
+//! refuse more, and only the transactions that are old enough to have run beside them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_values::{Error, Result, error};
 
-use crate::catalog::Oid;
+use crate::catalog::{Oid, identity};
 use crate::keys::Span;
 
 /// Past this many ranges or keys of one table, the whole table is remembered instead.
 const DETAIL_MAX: usize = 4096;
+
+/// How many committed transactions are remembered one by one, and how many bytes they may take.
+const COMMITTED_MAX: usize = 4096;
+const COMMITTED_BYTES_MAX: usize = 16 << 20;
+
+/// Past this many bytes, a summary keeps only the names of its tables.
+const SUMMARY_BYTES_MAX: usize = 4 << 20;
+
+/// About what a table, a range or a key takes in a footprint, besides the bytes of its keys.
+const ENTRY_BYTES: usize = 64;
 
 /// What a transaction has read and written. `None` for a table is all of it.
 #[derive(Default)]
 pub(crate) struct Footprint {
     reads: BTreeMap<Oid, Option<Vec<Span>>>,
     writes: BTreeMap<Oid, Option<BTreeSet<Vec<u8>>>>,
+    /// At least what its ranges and keys take.
+    detail_bytes: usize,
 }
 
 impl Footprint {
     pub fn read(&mut self, table: Oid, span: Option<&Span>) {
         let known = self.reads.entry(table).or_insert_with(|| Some(Vec::new()));
         match (known.as_mut(), span) {
-            (Some(spans), Some(span)) if spans.len() < DETAIL_MAX => spans.push(span.clone()),
+            (Some(spans), Some(span)) if spans.len() < DETAIL_MAX => {
+                self.detail_bytes += ENTRY_BYTES + span.start.len() + span.end.len();
+                spans.push(span.clone());
+            }
             _ => *known = None,
         }
     }
@@ -43,7 +62,9 @@ impl Footprint {
             .or_insert_with(|| Some(BTreeSet::new()));
         match (known.as_mut(), entry) {
             (Some(entries), Some(entry)) if entries.len() < DETAIL_MAX => {
-                entries.insert(entry.to_vec());
+                if entries.insert(entry.to_vec()) {
+                    self.detail_bytes += ENTRY_BYTES + entry.len();
+                }
             }
             _ => *known = None,
         }
@@ -55,6 +76,33 @@ impl Footprint {
         self.reads
             .get(&table)
             .is_some_and(|spans| spans.as_ref().is_none_or(|spans| spans.iter().any(covers)))
+    }
+
+    fn bytes(&self) -> usize {
+        self.detail_bytes + ENTRY_BYTES * (self.reads.len() + self.writes.len())
+    }
+
+    /// Adds all that `other` has read and written.
+    fn absorb(&mut self, other: &Self) {
+        // Nobody else can see a temporary table, and there is no end to their number.
+        let is_shared = |table: &Oid| !identity::is_temporary(*table);
+        for (table, spans) in other.reads.iter().filter(|(table, _)| is_shared(table)) {
+            match spans {
+                Some(spans) => spans.iter().for_each(|span| self.read(*table, Some(span))),
+                None => self.read(*table, None),
+            }
+        }
+        for (table, keys) in other.writes.iter().filter(|(table, _)| is_shared(table)) {
+            match keys {
+                Some(keys) => keys.iter().for_each(|key| self.write(*table, Some(key))),
+                None => self.write(*table, None),
+            }
+        }
+        if self.detail_bytes > SUMMARY_BYTES_MAX {
+            self.reads.values_mut().for_each(|spans| *spans = None);
+            self.writes.values_mut().for_each(|keys| *keys = None);
+            self.detail_bytes = 0;
+        }
     }
 
     fn reads_writes_of(&self, other: &Self) -> bool {
@@ -92,16 +140,39 @@ struct State {
     now: Moment,
     /// The starts of those that are running.
     running: BTreeSet<Moment>,
-    /// Kept for as long as one that started before their end is running.
-    committed: Vec<Committed>,
+    /// Those that have passed their check and are being written, by their starts.
+    in_flight: BTreeMap<Moment, Committed>,
+    /// In the order of their ends. Kept for as long as one that started before their end is running.
+    committed: VecDeque<Committed>,
+    committed_bytes: usize,
+    /// Those that there was no room for. They all ended before any of `committed`.
+    summary: Option<Summary>,
 }
 
+/// A committed transaction.
 struct Committed {
     start: Moment,
     end: Moment,
     footprint: Footprint,
     /// No later than the end of the first one that it overlooked, if that may have committed before it.
     overlooked: Option<Moment>,
+}
+
+/// Many committed transactions as one, which is in every chain that any of them is in.
+struct Summary {
+    first_end: Moment,
+    /// It has the latest start and end, and the earliest of what they overlooked.
+    all: Committed,
+}
+
+impl Summary {
+    fn absorb(&mut self, later: &Committed) {
+        let all = &mut self.all;
+        all.start = all.start.max(later.start);
+        all.end = later.end;
+        all.footprint.absorb(&later.footprint);
+        all.overlooked = all.overlooked.into_iter().chain(later.overlooked).min();
+    }
 }
 
 /// A serializable transaction. Dropping it takes it out of the running.
@@ -135,8 +206,53 @@ pub(crate) fn failure() -> Error {
 }
 
 impl State {
-    fn concurrent(&self, start: Moment) -> impl Iterator<Item = &Committed> {
-        self.committed.iter().filter(move |other| other.end > start)
+    /// The committed transactions that ran beside one with this start, each with the earliest that
+    /// it may have ended. It takes no time for those that did not.
+    fn concurrent(&self, start: Moment) -> impl Iterator<Item = (&Committed, Moment)> {
+        let summary = self.summary.iter().filter(move |it| it.all.end > start);
+        let first = self.committed.partition_point(|other| other.end <= start);
+        let others = self.committed.range(first..).chain(self.in_flight.values());
+        summary
+            .map(move |summary| (&summary.all, summary.first_end.max(start + 1)))
+            .chain(others.map(|other| (other, other.end)))
+    }
+
+    /// Ends the transaction with this start if it is in flight, and remembers it within the limits.
+    fn land(&mut self, start: Moment) {
+        let Some(mut ended) = self.in_flight.remove(&start) else {
+            return;
+        };
+        self.now += 1;
+        ended.end = self.now;
+        self.committed_bytes += ended.footprint.bytes();
+        self.committed.push_back(ended);
+        while self.committed.len() > COMMITTED_MAX || self.committed_bytes > COMMITTED_BYTES_MAX {
+            let oldest = self.take_oldest();
+            match &mut self.summary {
+                Some(summary) => summary.absorb(&oldest),
+                None => {
+                    self.summary = Some(Summary {
+                        first_end: oldest.end,
+                        all: oldest,
+                    });
+                }
+            }
+        }
+    }
+
+    fn take_oldest(&mut self) -> Committed {
+        let oldest = self.committed.pop_front().expect("the caller has seen one");
+        self.committed_bytes -= oldest.footprint.bytes();
+        oldest
+    }
+
+    /// Forgets those that ran beside none that is still running.
+    fn forget_old(&mut self) {
+        let oldest = self.running.first().copied().unwrap_or(IN_FLIGHT);
+        self.summary.take_if(|summary| summary.all.end <= oldest);
+        while self.committed.front().is_some_and(|it| it.end <= oldest) {
+            self.take_oldest();
+        }
     }
 
     /// Fails if the transaction completes a chain. Otherwise gives what [`Committed::overlooked`] would be.
@@ -151,9 +267,9 @@ impl State {
                 }
         };
         let mut first_end = None;
-        for next in self
+        for (next, end) in self
             .concurrent(start)
-            .filter(|other| footprint.reads_writes_of(&other.footprint))
+            .filter(|(other, _)| footprint.reads_writes_of(&other.footprint))
         {
             if next
                 .overlooked
@@ -161,10 +277,10 @@ impl State {
             {
                 return Err(failure());
             }
-            let end = next.end.min(self.now);
+            let end = end.min(self.now);
             first_end = Some(first_end.map_or(end, |first: Moment| first.min(end)));
         }
-        let is_head = |other: &Committed| {
+        let is_head = |(other, _): (&Committed, Moment)| {
             first_end.is_some_and(|last_end| {
                 heads_chain(other.start, other.end, &other.footprint, last_end)
             }) && other.footprint.reads_writes_of(footprint)
@@ -194,33 +310,23 @@ impl Participant {
         let overlooked = state.check(self.start, &footprint)?;
         // This one may overtake those that are still being written.
         let now = state.now;
-        for other in state
-            .committed
-            .iter_mut()
-            .filter(|other| other.end == IN_FLIGHT)
-        {
+        for other in state.in_flight.values_mut() {
             if other.footprint.reads_writes_of(&footprint) {
                 other.overlooked.get_or_insert(now);
             }
         }
-        state.committed.push(Committed {
+        let committed = Committed {
             start: self.start,
             end: IN_FLIGHT,
             footprint,
             overlooked,
-        });
+        };
+        state.in_flight.insert(self.start, committed);
         drop(state);
 
         // Even after an error the writes may be visible, so they are remembered either way.
         let written = write();
-        let mut state = self.history.0.lock();
-        state.now += 1;
-        let now = state.now;
-        state
-            .committed
-            .iter_mut()
-            .filter(|it| it.start == self.start)
-            .for_each(|committed| committed.end = now);
+        self.history.0.lock().land(self.start);
         written
     }
 }
@@ -228,8 +334,91 @@ impl Participant {
 impl Drop for Participant {
     fn drop(&mut self) {
         let mut state = self.history.0.lock();
+        // It is still in flight only if its write panicked.
+        state.land(self.start);
         state.running.remove(&self.start);
-        let oldest = state.running.first().copied().unwrap_or(IN_FLIGHT);
-        state.committed.retain(|committed| committed.end > oldest);
+        state.forget_old();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn read(participant: &Participant, table: Oid, key: u32) {
+        let span = Span::prefixed(&key.to_be_bytes());
+        participant.footprint.lock().read(table, Some(&span));
+    }
+
+    fn write(participant: &Participant, table: Oid, key: u32) {
+        let key = key.to_be_bytes();
+        participant.footprint.lock().write(table, Some(&key));
+    }
+
+    fn commits(participant: Participant) -> bool {
+        participant.commit(|| Ok(())).is_ok()
+    }
+
+    /// Commits this many updates of table 1, one after the other.
+    fn update_rows(history: &Arc<History>, count: usize) {
+        for key in 0..count as u32 {
+            let busy = history.join();
+            read(&busy, 1, key);
+            write(&busy, 1, key);
+            assert!(commits(busy));
+        }
+    }
+
+    #[test]
+    fn an_idle_transaction_costs_the_others_no_time_and_the_node_little_memory() {
+        let history = Arc::<History>::default();
+        let idle = history.join();
+        read(&idle, 2, 0);
+        update_rows(&history, 20 * COMMITTED_MAX);
+
+        let fresh = history.join();
+        let state = history.0.lock();
+        assert_eq!(state.concurrent(fresh.start).count(), 0);
+        assert_eq!(state.committed.len(), COMMITTED_MAX);
+        assert!(state.summary.as_ref().unwrap().all.footprint.bytes() <= SUMMARY_BYTES_MAX);
+        drop(state);
+        drop(fresh);
+
+        write(&idle, 2, 0);
+        assert!(commits(idle));
+        let state = history.0.lock();
+        assert!(state.summary.is_none() && state.committed_bytes == 0);
+    }
+
+    /// Runs random transactions, and leaves one open. Gives the same for the same seed.
+    fn random_history(seed: u64) -> (Arc<History>, Participant) {
+        let (history, mut random) = (Arc::<History>::default(), StdRng::seed_from_u64(seed));
+        let mut open = vec![history.join(), history.join(), history.join()];
+        for _ in 0..24 {
+            let index = random.random_range(0..open.len());
+            match random.random_range(0..5) {
+                0 | 1 => read(&open[index], 2, random.random_range(0..4)),
+                2 => write(&open[index], 2, random.random_range(0..4)),
+                _ if index == 0 && random.random_bool(0.8) => {}
+                _ => _ = commits(std::mem::replace(&mut open[index], history.join())),
+            }
+        }
+        (history, open.swap_remove(0))
+    }
+
+    #[test]
+    fn a_summary_lets_nothing_through_that_its_transactions_would_have_refused() {
+        let mut refusals = 0;
+        for seed in 0..600 {
+            let (history, last) = random_history(seed);
+            if last.check().is_err() {
+                refusals += 1;
+                update_rows(&history, COMMITTED_MAX);
+                assert!(!commits(last), "seed {seed}");
+            }
+        }
+        assert!(refusals > 20, "{refusals}");
     }
 }
