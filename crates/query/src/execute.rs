@@ -351,7 +351,7 @@ impl<'p> Execution<'p> {
         parameters: Vec<Value>,
         measurements: Option<Rc<Measurements>>,
     ) -> Self {
-        let memory = Memory::new(host.memory_pool());
+        let memory = host.memory().clone();
         let shared = Shared {
             measurements,
             ..Shared::new(planned, snapshot, parameters, memory)

@@ -10,7 +10,7 @@ use siding_tables::catalog::{Timing, Trigger, View};
 use siding_tables::{Oid, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
-use crate::MemoryPool;
+use crate::Memory;
 
 /// The session. Its methods may run further statements, so none of them may hold a lock or a borrow for long.
 pub trait Host: Context {
@@ -37,8 +37,8 @@ pub trait Host: Context {
     /// new one, or for a DELETE the old one, if the trigger did not fire), or `None` to skip the row.
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>>;
 
-    /// What sorts, hash tables and buffers draw on.
-    fn memory_pool(&self) -> &Arc<MemoryPool>;
+    /// The session's budget, which sorts, hash tables and buffers draw on.
+    fn memory(&self) -> &Memory;
 }
 
 /// Something that FROM can name.
@@ -122,6 +122,10 @@ macro_rules! forward_to_host {
 
         fn check_interrupt(&self) -> Result<()> {
             self.host.check_interrupt()
+        }
+
+        fn note_large_value(&self, value: &siding_values::Value) -> Result<()> {
+            self.host.note_large_value(value)
         }
 
         fn note_literal(&self, text: &str, ty: &siding_values::Type) {

@@ -1,7 +1,8 @@
-//! The memory that running statements may take.
+//! The memory that sessions may take.
 //!
-//! A statement that outgrows its budget fails, and the node carries on. Only a sort can go to disk instead. Budgets draw on
-//! one pool, a step at a time, so that many statements together cannot do what one may not.
+//! A statement that outgrows its session's budget fails, and the node carries on. Only a sort can go
+//! to disk instead. Budgets draw on one pool, a step at a time, so that many sessions together cannot
+//! do what one may not.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -10,10 +11,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use siding_values::{Result, error};
 
-/// How much a statement takes from the pool at once. Its first step is free, so small statements never touch the pool.
+/// How much a budget takes from the pool at once. Its first step is free, so small statements never
+/// touch the pool.
 const STEP: usize = 1 << 20;
 
-/// What all of a node's statements share. One may have half of it.
+/// What all of a node's sessions share. One may have half of it.
 #[derive(Debug)]
 pub struct MemoryPool {
     size: usize,
@@ -29,7 +31,7 @@ impl MemoryPool {
     }
 }
 
-/// One statement's budget. Clones share it.
+/// One session's budget. Clones share it.
 #[derive(Clone)]
 pub struct Memory(Rc<Budget>);
 
@@ -77,20 +79,20 @@ impl Memory {
         let detail = match self.limit() {
             limit if self.0.used.get() > limit => {
                 format!(
-                    "The statement needs more than its limit of {} MB.",
+                    "The session needs more than its limit of {} MB.",
                     limit >> 20
                 )
             }
             _ if total > size => {
                 format!(
-                    "Running statements together need more than their limit of {} MB.",
+                    "The sessions together need more than their limit of {} MB.",
                     size >> 20
                 )
             }
             _ => return Ok(()),
         };
-        let hint =
-            "Make it work on fewer rows at a time, or start the node with a larger --cache-mb.";
+        let hint = "Work on less at a time, close the cursors and prepared statements that are \
+                    not needed, or start the node with a larger --cache-mb.";
         Err(error!(OUT_OF_MEMORY, "out of memory")
             .with_detail(detail)
             .with_hint(hint))
@@ -124,11 +126,23 @@ impl Reservation {
         }
     }
 
+    /// Grows or shrinks it to `bytes`.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        if bytes > self.bytes {
+            return self.grow(bytes - self.bytes);
+        }
+        self.shrink(self.bytes - bytes);
+        Ok(())
+    }
+
     pub fn release(&mut self) {
+        self.shrink(self.bytes);
+    }
+
+    fn shrink(&mut self, bytes: usize) {
         let budget = &*self.memory.0;
-        budget
-            .used
-            .set(budget.used.get() - std::mem::take(&mut self.bytes));
+        self.bytes -= bytes;
+        budget.used.set(budget.used.get() - bytes);
         if budget.used.get() < budget.drawn.get() {
             self.memory.settle();
         }

@@ -75,12 +75,8 @@ impl Runner {
             } => (self.prepare_as(name, parameters, statement), "PREPARE"),
             Statement::Deallocate(None) => (self.deallocate(None), "DEALLOCATE ALL"),
             Statement::Deallocate(name) => (self.deallocate(name.as_deref()), "DEALLOCATE"),
-            Statement::Listen(channel) => {
-                return Ok(self.deferring(Effect::Listen(channel.clone()), "LISTEN"));
-            }
-            Statement::Unlisten(channel) => {
-                return Ok(self.deferring(Effect::Unlisten(channel.clone()), "UNLISTEN"));
-            }
+            Statement::Listen(channel) => (self.listen(channel), "LISTEN"),
+            Statement::Unlisten(channel) => (self.unlisten(channel.as_deref()), "UNLISTEN"),
             Statement::Notify { channel, payload } => (self.notify(channel, payload), "NOTIFY"),
             Statement::Do { language, body } => (self.run_block(language.as_deref(), body), "DO"),
             Statement::Lock {
@@ -119,11 +115,6 @@ impl Runner {
             ),
         };
         outcome.map(|()| tag)
-    }
-
-    fn deferring(&self, effect: Effect, tag: &'static str) -> &'static str {
-        self.defer(effect);
-        tag
     }
 
     /// The columns of a statement's result, given those of the query within it.

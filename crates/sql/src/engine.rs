@@ -75,7 +75,7 @@ impl Engine {
         });
         engine
             .database
-            .start_upkeep(Arc::new(Unattended(Arc::downgrade(&engine))))?;
+            .start_upkeep(Arc::new(Unattended::new(Arc::downgrade(&engine))))?;
         crate::merges::announce(&engine);
         Ok(engine)
     }

@@ -11,6 +11,7 @@ mod activity;
 mod client;
 mod engine;
 mod logins;
+mod memory;
 mod merges;
 mod session;
 mod state;
@@ -32,6 +33,7 @@ mod administration;
 mod extensions;
 mod functions;
 mod missing;
+mod steps;
 mod system;
 mod unattended;
 

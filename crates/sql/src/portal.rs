@@ -14,8 +14,12 @@ use siding_tables::{Oid, Snapshot};
 use siding_values::{Context, Error, Result, Value, error};
 
 use crate::Format;
+use crate::memory::{Budget, statement_bytes};
 use crate::runner::Runner;
-use crate::statement::{Budget, Inputs, Results, Statement};
+use crate::statement::{Inputs, Results, Statement};
+
+/// About what an open query takes, besides its plan and the rows that it keeps.
+const CURSOR_BYTES: usize = 16 << 10;
 
 pub struct Portal {
     /// How many portals the session had opened before this one.
@@ -30,6 +34,8 @@ pub struct Portal {
     pub hold: bool,
     pub scroll: Option<bool>,
     cursor: RefCell<Option<Cursor>>,
+    /// Only one that has a name is counted, since there can be any number of those.
+    memory: Option<Budget>,
 }
 
 /// A place in a statement's rows.
@@ -44,6 +50,7 @@ pub struct Cursor {
     failed: bool,
     /// All rows, once they are kept.
     kept: Option<Vec<Vec<Value>>>,
+    kept_memory: Option<Budget>,
 }
 
 impl Portal {
@@ -66,7 +73,14 @@ impl Portal {
             hold: false,
             scroll: Some(false),
             cursor,
+            memory: None,
         }
+    }
+
+    /// Counts it against the session's limit, with this much that it alone keeps.
+    pub fn reserve(&mut self, runner: &Runner, bytes: usize) -> Result<()> {
+        self.memory = Some(Budget::of(runner, CURSOR_BYTES + bytes)?);
+        Ok(())
     }
 
     /// Whether it is part of the way through a query on this table.
@@ -110,6 +124,7 @@ impl Cursor {
             exhausted: false,
             failed: false,
             kept: None,
+            kept_memory: None,
         }
     }
 
@@ -137,6 +152,7 @@ impl Cursor {
     fn keep(&mut self, runner: &Runner, passed_too: bool) -> Result<&[Vec<Value>]> {
         if self.kept.is_none() {
             let mut rows = Vec::new();
+            let mut budget = Budget::of(runner, self.position * size_of::<Vec<Value>>())?;
             match self.origin.take() {
                 Some((plan, snapshot, values)) if passed_too && self.position > 0 => {
                     self.results = Results::Running {
@@ -151,10 +167,11 @@ impl Cursor {
                 rows.append(
                     &mut self
                         .results
-                        .rest(runner)
+                        .rest(runner, &mut budget)
                         .inspect_err(|_| self.failed = true)?,
                 );
             }
+            self.kept_memory = Some(budget);
             let columns = self.results.columns().unwrap_or_default().to_vec();
             (self.results, self.kept) =
                 (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
@@ -260,6 +277,8 @@ impl Runner {
             Vec::new()
         };
         let mut portal = Portal::new(self, text, plan.columns().map(<[_]>::to_vec), formats);
+        let columns = portal.columns.as_ref().map_or(0, Vec::len);
+        portal.reserve(self, statement_bytes(Some(&declare.statement), columns))?;
         (portal.hold, portal.scroll) = (declare.hold, declare.scroll);
         let mut cursor = Cursor::new(self.start_plan(Rc::clone(&plan), inputs.values)?);
         cursor.origin = Some((plan, self.snapshot(), inputs.values.to_vec()));

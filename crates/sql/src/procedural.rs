@@ -30,6 +30,7 @@ use siding_values::{
 
 pub use trigger::{Postponed, TriggerState};
 
+use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results};
 
@@ -263,6 +264,14 @@ impl Runner {
         {
             return Ok(Rc::clone(body));
         }
+        // Those of functions that have been dropped would otherwise stay for as long as the session.
+        let catalog = self.catalog();
+        if bodies.borrow().len().is_power_of_two() {
+            bodies
+                .borrow_mut()
+                .retain(|(oid, _), _| catalog.function(*oid).is_some());
+        }
+        let _memory = Budget::to_parse(&self.session, &function.routine.body)?;
         let body = Rc::new(match function.routine.language.as_str() {
             "sql" => Body::Sql(sql::Script::parse(function)?),
             _ => {
@@ -383,6 +392,9 @@ impl Runner {
             ty: call.result,
             set: routine.returns_set,
         };
+        for argument in call.values {
+            self.hold(argument, LARGE_VARIABLE_BYTES)?;
+        }
         self.nested(Some(routine), || match &*self.body(&function, 0)? {
             Body::Sql(script) => script.run(self, &types, call.values, wanted),
             Body::Procedural(program) => {
@@ -436,7 +448,9 @@ impl Runner {
             bail!(WRONG_OBJECT_TYPE, "{} is not a procedure", call.name.name);
         }
         let columns = plan.columns().unwrap_or_default().to_vec();
-        let rows = self.start_plan(plan, inputs.values)?.rest(self)?;
+        let rows = self
+            .start_plan(plan, inputs.values)?
+            .rest(self, &mut Budget::new(self))?;
         let has_outputs = !columns.iter().all(|column| column.ty.is(&Type::VOID));
         Ok(if has_outputs {
             Results::listed(columns, rows, "CALL")
@@ -454,6 +468,8 @@ impl Runner {
                 "language \"{language}\" does not support inline code execution"
             );
         }
+        // A block can run blocks, and each is parsed for itself.
+        let _program_memory = Budget::to_parse(&self.session, body)?;
         let program = parser::parse(body, "inline_code_block", &[], false, self.on_ambiguity())?;
         let wanted = Wanted {
             ty: &Type::VOID,

@@ -20,10 +20,11 @@ use siding_syntax::ast::TransactionModes;
 use siding_tables::{Catalog, Oid, Snapshot, Transaction};
 use siding_values::{Context, Error, Result, Settings, Type, bail, error};
 
+use crate::memory::Budget;
 use crate::procedural::TriggerState;
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
-use crate::statement::Budget;
+use crate::steps::StepLimit;
 use crate::unattended::Confinement;
 use crate::{Engine, Notice};
 
@@ -61,14 +62,18 @@ pub struct Runner {
     /// The labels that this transaction has added to enums.
     pub new_labels: RefCell<Vec<Oid>>,
     pub confinement: Option<Confinement>,
+    /// Set if it has no client, and then in the place of its connection's interrupt.
+    pub step_limit: Option<StepLimit>,
     started_at: Cell<i64>,
     stack_base: usize,
     id: Cell<Option<i64>>,
     modes: Cell<Modes>,
     values: RefCell<Rc<Values>>,
-    /// Each version of the settings for values that has been in force, the current one last. [`Context::settings`]
+    /// Each version of the settings for values that has been in force. [`Context::settings`]
     /// lends them out while `set_config` may run, so none is dropped before the transaction is.
     formats: FrozenVec<Rc<Settings>>,
+    format_in_force: Cell<usize>,
+    formats_memory: RefCell<Option<Budget>>,
     lasting_values: RefCell<Rc<Values>>,
     effects: RefCell<Vec<Effect>>,
     effects_memory: RefCell<Option<Budget>>,
@@ -100,11 +105,14 @@ impl Runner {
             literals: RefCell::default(),
             new_labels: RefCell::default(),
             confinement: None,
+            step_limit: None,
             started_at: Cell::new(now),
             stack_base: stack_position(),
             id: Cell::new(None),
             modes: Cell::new(values.default_modes),
             formats: vec![Rc::clone(&values.formats)].into(),
+            format_in_force: Cell::new(0),
+            formats_memory: RefCell::default(),
             values: RefCell::new(Rc::clone(&values)),
             lasting_values: RefCell::new(values),
             effects: RefCell::default(),
@@ -155,8 +163,17 @@ impl Runner {
     }
 
     fn put_in_force(&self, values: Rc<Values>) {
-        if !std::ptr::eq(self.settings(), &*values.formats) {
-            self.formats.push(Rc::clone(&values.formats));
+        // A function with a SET clause goes back and forth between two, once for each row.
+        const RECENT_FORMATS: usize = 8;
+
+        if *self.settings() != *values.formats {
+            let mut recent = (0..self.formats.len()).rev().take(RECENT_FORMATS);
+            let known = recent.find(|index| self.formats[*index] == *values.formats);
+            self.format_in_force
+                .set(known.unwrap_or(self.formats.len()));
+            if known.is_none() {
+                self.formats.push(Rc::clone(&values.formats));
+            }
         }
         self.transaction.set_replica(values.is_replica);
         self.values.replace(values);
@@ -168,13 +185,36 @@ impl Runner {
         local: bool,
         change: impl Fn(&mut Values) -> Result<()>,
     ) -> Result<()> {
-        let mut values = Values::clone(&self.values());
-        change(&mut values)?;
+        let apply = |values: &RefCell<Rc<Values>>| {
+            let values = &mut *values.borrow_mut();
+            let values = Rc::make_mut(values);
+            change(values)?;
+            values.reserve(self)
+        };
+        // After an error the transaction is rolled back, to settings that this has not touched.
+        apply(&self.values)?;
         if !local {
-            change(Rc::make_mut(&mut self.lasting_values.borrow_mut()))?;
+            apply(&self.lasting_values)?;
         }
-        self.put_in_force(Rc::new(values));
+        self.put_in_force(self.values());
+        let formats_bytes = self.formats.len() * 2 * size_of::<Settings>();
+        self.formats_memory
+            .replace(Some(Budget::of(self, formats_bytes)?));
         Ok(())
+    }
+
+    /// Counts work that [`Context::check_interrupt`] does not, if there is a limit on it.
+    pub fn take_steps(&self, steps: u64) -> Result<()> {
+        match &self.step_limit {
+            Some(limit) => limit.take(steps),
+            None => Ok(()),
+        }
+    }
+
+    pub fn is_out_of_steps(&self) -> bool {
+        self.step_limit
+            .as_ref()
+            .is_some_and(|limit| limit.left() == 0)
     }
 
     pub fn modes(&self) -> Modes {

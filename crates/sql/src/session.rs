@@ -21,6 +21,7 @@ use siding_tables::Connection;
 use siding_values::{Error, Result, bail, error, timestamp_now};
 
 use crate::activity::Activity;
+use crate::memory::Budget;
 use crate::runner::{Mark, Runner};
 use crate::settings::{Modes, REPORTED, Values};
 use crate::state::SessionState;
@@ -90,7 +91,10 @@ impl Session {
                 "must be superuser to turn triggers off"
             ));
         }
-        let state = Rc::new(SessionState::new(engine, connection, activity, values));
+        let pool = Arc::clone(&engine.memory);
+        let state = Rc::new(SessionState::new(
+            engine, connection, activity, values, &pool,
+        ));
         let status = TransactionStatus::Idle;
         Ok(Self {
             state,
@@ -138,6 +142,7 @@ impl Session {
                 session.commit_implicit()?;
                 return session.complete(&tag, client);
             }
+            let _memory = Budget::to_parse_request(&session.state, sql)?;
             let statements = siding_syntax::parse(sql)?;
             let count = statements.len();
             for (index, parsed) in statements.into_iter().enumerate() {

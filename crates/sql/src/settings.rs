@@ -1,6 +1,6 @@
 //! SET, SHOW and RESET.
 //!
-//! One [`Values`] is an immutable version of all settings, so undoing a SET is putting a pointer back. A transaction
+//! One [`Values`] is a version of all settings, which is copied on write, so undoing a SET is putting a pointer back. A transaction
 //! has two: the one in force, and the one that a commit leaves behind, which SET LOCAL does not touch.
 
 mod defaults;
@@ -20,6 +20,7 @@ use siding_values::{
 pub use table::{DEFINITIONS, Kind, REPORTED, on_or_off, parse_boolean};
 use table::{Definition, LEVELS};
 
+use crate::memory::Budget;
 use crate::runner::Runner;
 
 /// A value for every setting, with those that statements need at hand already parsed.
@@ -27,6 +28,10 @@ use crate::runner::Runner;
 pub struct Values {
     /// Those that have been set, by the name that the table gives them.
     texts: BTreeMap<String, String>,
+    /// About what `texts` and `search_path` take.
+    bytes: usize,
+    /// A clone shares it until its first change.
+    memory: Option<Rc<Budget>>,
     pub formats: Rc<siding_values::Settings>,
     pub search_path: Rc<[String]>,
     pub current_user: Rc<str>,
@@ -109,6 +114,8 @@ impl Values {
             texts: texts
                 .map(|(name, value)| (name.to_owned(), value.to_owned()))
                 .into(),
+            bytes: 0,
+            memory: None,
             formats: Default::default(),
             search_path: ["$user", "public"].map(str::to_owned).into(),
             current_user: user.into(),
@@ -154,7 +161,26 @@ impl Values {
             None if name.contains('.') => (name.to_ascii_lowercase(), value.to_owned()),
             None => return Err(unrecognised(name)),
         };
-        self.texts.insert(name, text);
+        self.put(name, text);
+        Ok(())
+    }
+
+    fn put(&mut self, name: String, text: String) {
+        const ENTRY_BYTES: usize = 128;
+
+        // Each name in the path is a string of its own too, and may be one letter long.
+        let factor = if name == "search_path" { 16 } else { 1 };
+        let entry_bytes = ENTRY_BYTES + name.len();
+        self.bytes += entry_bytes + factor * text.len();
+        if let Some(old) = self.texts.insert(name, text) {
+            self.bytes = self.bytes.saturating_sub(entry_bytes + factor * old.len());
+        }
+    }
+
+    /// Counts this version against the session's limit, after a change.
+    pub fn reserve(&mut self, runner: &Runner) -> Result<()> {
+        self.memory = None;
+        self.memory = Some(Rc::new(Budget::of(runner, self.bytes)?));
         Ok(())
     }
 
@@ -353,7 +379,9 @@ impl Runner {
                 .into_keys()
                 .filter(|name| table::find(name).is_none())
             {
-                values.texts.entry(name).or_default();
+                if !values.texts.contains_key(&name) {
+                    values.put(name, String::new());
+                }
             }
             Ok(())
         })

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use siding_query::{Memory, MemoryPool};
 use siding_syntax::ast::OnCommit;
 use siding_tables::{Connection, Oid};
 use siding_values::{Result, bail, error};
 
 use crate::activity::Activity;
+use crate::memory::{Budget, LargeValues};
 use crate::portal::Portal;
 use crate::procedural::RoutineCache;
 use crate::settings::Values;
@@ -37,6 +39,11 @@ pub struct SessionState {
     /// The temporary tables that a commit empties or drops.
     pub on_commit: RefCell<BTreeMap<Oid, OnCommit>>,
     pub routines: RoutineCache,
+    /// What its statements draw on, and all that it keeps between them.
+    pub memory: Memory,
+    pub large_values: RefCell<LargeValues>,
+    /// For the channels that it listens on.
+    pub channels_memory: RefCell<Option<Budget>>,
 }
 
 impl SessionState {
@@ -45,6 +52,7 @@ impl SessionState {
         connection: Connection,
         activity: Arc<Activity>,
         values: Values,
+        pool: &Arc<MemoryPool>,
     ) -> Self {
         let initial_values = Rc::new(values);
         Self {
@@ -60,6 +68,9 @@ impl SessionState {
             notice_bytes: Cell::new(0),
             on_commit: RefCell::default(),
             routines: RoutineCache::default(),
+            memory: Memory::new(pool),
+            large_values: RefCell::new(LargeValues::new(pool)),
+            channels_memory: RefCell::default(),
         }
     }
 

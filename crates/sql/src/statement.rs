@@ -5,14 +5,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{
-    Command, Memory, OnAmbiguity, OutputColumn, Parameters, Prepared, Reservation, Rows,
-};
+use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows};
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::{Oid, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
 
+use crate::memory::{Budget, statement_bytes};
 use crate::runner::Runner;
+use crate::steps::StepLimit;
 
 /// A statement that was prepared by a Parse message or by PREPARE.
 pub struct Statement {
@@ -25,6 +25,8 @@ pub struct Statement {
     pub prepared_at: i64,
     pub from_sql: bool,
     plan: PlanCache,
+    /// Only one that has a name is counted, since there can be any number of those.
+    memory: Option<Budget>,
 }
 
 /// The last plan of one statement, with all that its meaning depended on.
@@ -140,6 +142,7 @@ impl Runner {
             prepared_at: self.statement_time(),
             from_sql: false,
             plan: PlanCache::default(),
+            memory: None,
         };
         let Some(tree) = tree else {
             return Ok(statement);
@@ -189,7 +192,7 @@ impl Runner {
             .collect()
     }
 
-    pub fn keep_statement(&self, name: &str, statement: Statement) -> Result<()> {
+    pub fn keep_statement(&self, name: &str, mut statement: Statement) -> Result<()> {
         let mut statements = self.session.statements.borrow_mut();
         if !name.is_empty() && statements.contains_key(name) {
             bail!(
@@ -197,8 +200,28 @@ impl Runner {
                 "prepared statement \"{name}\" already exists"
             );
         }
+        if !name.is_empty() {
+            statement.memory = Some(self.reserve_for(name, &statement)?);
+        }
         statements.insert(name.to_owned(), Rc::new(statement));
         Ok(())
+    }
+
+    fn reserve_for(&self, name: &str, statement: &Statement) -> Result<Budget> {
+        /// What PREPARE leaves free, so that a driver can still parse the DEALLOCATE.
+        const HEADROOM_BYTES: usize = 2 << 20;
+
+        let part = statement.tree.as_ref().and_then(planned_part);
+        let columns = statement.columns.as_ref().map_or(0, Vec::len);
+        let bytes = name.len() + statement_bytes(part.as_deref(), columns);
+        // The text of a PREPARE is shared with all that was sent with it.
+        if !statement.from_sql {
+            return Budget::of(self, bytes + 2 * statement.text.len());
+        }
+        let mut budget = Budget::of(self, bytes + HEADROOM_BYTES)?;
+        let shares = Arc::strong_count(&statement.text);
+        budget.resize(bytes + 2 * statement.text.len() / shares)?;
+        Ok(budget)
     }
 
     fn written_search_path(&self) -> (Rc<[String]>, Rc<str>) {
@@ -215,6 +238,7 @@ impl Runner {
         inputs: Inputs,
         bind: impl Fn(&Parameters) -> Result<Prepared>,
     ) -> Result<Rc<Prepared>> {
+        self.take_steps(1)?;
         loop {
             let (catalog_version, search_path) =
                 (self.catalog().version(), &self.written_search_path());
@@ -233,14 +257,19 @@ impl Runner {
             let plan = match cached {
                 Some(plan) => plan,
                 None => {
+                    let steps_left = || self.step_limit.as_ref().map(StepLimit::left);
+                    let before = steps_left();
                     let plan = Rc::new(bind(&inputs.parameters())?);
-                    let (search_path, types) = (search_path.clone(), inputs.types.to_vec());
-                    inputs.cache.0.replace(Some(CachedPlan {
-                        catalog_version,
-                        search_path,
-                        types,
-                        plan: plan.clone(),
-                    }));
+                    // Working out a check's constants takes steps, and their count must not
+                    // depend on which rows this node has judged before.
+                    if steps_left() == before {
+                        inputs.cache.0.replace(Some(CachedPlan {
+                            catalog_version,
+                            search_path: search_path.clone(),
+                            types: inputs.types.to_vec(),
+                            plan: plan.clone(),
+                        }));
+                    }
                     plan
                 }
             };
@@ -416,9 +445,9 @@ impl Results {
         })
     }
 
-    /// All the rows that are left, within the session's memory limit.
-    pub fn rest(&mut self, runner: &Runner) -> Result<Vec<Vec<Value>>> {
-        let (mut rows, mut budget) = (Vec::new(), Budget::new(runner));
+    /// All the rows that are left. They are counted in `budget`, which must be kept as long as they.
+    pub fn rest(&mut self, runner: &Runner, budget: &mut Budget) -> Result<Vec<Vec<Value>>> {
+        let mut rows = Vec::new();
         while let Some(row) = self.next(runner)? {
             budget.spend(row)?;
             rows.push(row.to_vec());
@@ -445,19 +474,5 @@ impl Results {
                 command => format!("{} {}", command_name(command), rows.count()).into(),
             },
         }
-    }
-}
-
-/// The memory of rows which must be kept rather than streamed.
-pub struct Budget(Reservation);
-
-impl Budget {
-    pub fn new(runner: &Runner) -> Self {
-        Self(Memory::new(&runner.engine().memory).reserve())
-    }
-
-    pub fn spend(&mut self, row: &[Value]) -> Result<()> {
-        self.0
-            .grow(size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>())
     }
 }

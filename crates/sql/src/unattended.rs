@@ -2,16 +2,22 @@
 //!
 //! A default may do anything. A check must give the same verdict on every node, so the functions that it calls run
 //! *confined*: they can bind no relation, and no built-in function that looks beyond its arguments and the time.
+//!
+//! Both must end, so they have a [`StepLimit`]. A row for which a check needs more steps, or more than
+//! a fixed amount of memory, is listed as one for which it fails.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use siding_query::MemoryPool;
 use siding_tables::catalog::is_users;
 use siding_tables::{Interpreter, Interrupt, Judge};
 use siding_values::{
-    Error, Expr, Function, Result, Settings, SqlState, Value, Volatility, builtins, error,
+    Error, Expr, Function, Result, Settings, SqlState, Value, Volatility, builtins, cell, error,
     timestamp_now,
 };
 
@@ -19,22 +25,74 @@ use crate::activity::Activity;
 use crate::runner::Runner;
 use crate::settings::Values;
 use crate::state::SessionState;
+use crate::steps::{StepLimit, out_of_steps};
 use crate::{Engine, Startup};
 
 /// A merge may be waiting, and must not do so for as long as some client holds a lock.
 const LOCK_PATIENCE: Duration = Duration::from_millis(200);
 
-pub struct Unattended(pub Weak<Engine>);
+/// The steps that a check may take for one row, and how many more for each byte that it reads there.
+const CHECK_STEPS: u64 = 500_000;
+const CHECK_STEPS_FOR_EACH_BYTE: u64 = 16;
+/// Enough for a default that scans a large table.
+const DEFAULT_STEPS: u64 = 50_000_000;
+
+/// The size of a check's own pool, which is the same on every node. It may use half.
+const CHECK_MEMORY_BYTES: usize = 256 << 20;
+
+/// How many evaluations that ran out of steps are remembered.
+const ENDLESS_MAX: usize = 1 << 18;
+
+/// The digests of the evaluations that ran out of steps. To list a row takes several of them, at
+/// every read of the list, and these are slow. A default that did is not tried for further rows.
+#[derive(Default)]
+struct Endless(Mutex<HashSet<blake3::Hash>>);
+
+impl Endless {
+    fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
+    fn has(&self, digest: &blake3::Hash) -> bool {
+        self.0.lock().contains(digest)
+    }
+
+    fn add(&self, digest: blake3::Hash) {
+        let mut digests = self.0.lock();
+        if digests.is_empty() {
+            tracing::warn!(
+                hint = "the rows are in siding.conflicts; look for a loop that does not end",
+                "a function in a CHECK or a default takes too many steps for some merged rows"
+            );
+        }
+        if digests.len() == ENDLESS_MAX {
+            digests.clear();
+        }
+        digests.insert(digest);
+    }
+}
+
+pub struct Unattended {
+    engine: Weak<Engine>,
+    endless: Arc<Endless>,
+}
 
 impl Unattended {
-    fn session(&self, is_read_only: bool, formats: Settings) -> Result<Rc<SessionState>> {
+    pub fn new(engine: Weak<Engine>) -> Self {
+        Self {
+            engine,
+            endless: Arc::default(),
+        }
+    }
+
+    fn session(&self, is_confined: bool, formats: Settings) -> Result<Rc<SessionState>> {
         let engine = self
-            .0
+            .engine
             .upgrade()
             .ok_or_else(|| error!(ADMIN_SHUTDOWN, "the node is shutting down"))?;
         let login = engine.administrator();
         let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
-        (values.default_modes.read_only, values.lock_timeout) = (is_read_only, Some(LOCK_PATIENCE));
+        (values.default_modes.read_only, values.lock_timeout) = (is_confined, Some(LOCK_PATIENCE));
         values.formats = Rc::new(formats);
         let database = engine.database_name.clone();
         let startup = Startup {
@@ -46,23 +104,46 @@ impl Unattended {
             wake: Box::new(|| ()),
         };
         let activity = Arc::new(Activity::new(0, startup, &connection));
+        let pool = if is_confined {
+            MemoryPool::new(CHECK_MEMORY_BYTES)
+        } else {
+            Arc::clone(&engine.memory)
+        };
         Ok(Rc::new(SessionState::new(
-            engine, connection, activity, values,
+            engine, connection, activity, values, &pool,
         )))
     }
 }
 
 impl Interpreter for Unattended {
     fn is_ready(&self) -> bool {
-        self.0
+        self.engine
             .upgrade()
             .is_some_and(|engine| engine.network.readiness().is_ok())
     }
 
-    fn default_value(&self, default: &Expr, settings: &Settings) -> Result<Value> {
+    fn default_value(
+        &self,
+        default: &Expr,
+        settings: &Settings,
+        interrupt: &Arc<Interrupt>,
+    ) -> Result<Value> {
         let session = self.session(false, settings.clone())?;
-        let runner = Runner::begin(&session, timestamp_now());
-        let value = default.eval(&[], &runner)?;
+        let mut runner = Runner::begin(&session, timestamp_now());
+        let catalog_version = runner.catalog().version();
+        let digest = || digest(catalog_version, default, &[], None);
+        if !self.endless.is_empty() && self.endless.has(&digest()) {
+            return Err(out_of_steps());
+        }
+        runner.step_limit = Some(StepLimit::new(DEFAULT_STEPS, interrupt));
+        let outcome = default.eval(&[], &runner);
+        // A function may have turned the node's stopping into an error of its own.
+        interrupt.check()?;
+        if runner.is_out_of_steps() {
+            self.endless.add(digest());
+            return Err(out_of_steps());
+        }
+        let value = outcome?;
         runner.commit().map(|()| value)
     }
 
@@ -70,6 +151,7 @@ impl Interpreter for Unattended {
         Ok(Box::new(ConfinedSession {
             session: self.session(true, Settings::default())?,
             interrupt: Arc::clone(interrupt),
+            endless: Arc::clone(&self.endless),
         }))
     }
 }
@@ -77,41 +159,72 @@ impl Interpreter for Unattended {
 struct ConfinedSession {
     session: Rc<SessionState>,
     interrupt: Arc<Interrupt>,
+    endless: Arc<Endless>,
 }
 
 impl Judge for ConfinedSession {
     fn evaluate(&self, condition: &Expr, row: &[Value], now: i64) -> Result<Value> {
         let mut runner = Runner::begin(&self.session, now);
-        runner.confinement = Some(Confinement {
-            interrupt: Arc::clone(&self.interrupt),
-            has_strayed: Cell::new(false),
-        });
+        let inputs = Vec::from_iter(condition.columns().into_iter().map(|at| &row[at]));
+        let catalog_version = runner.catalog().version();
+        let digest = |now| digest(catalog_version, condition, &inputs, now);
+        if !self.endless.is_empty()
+            && (self.endless.has(&digest(None)) || self.endless.has(&digest(Some(now))))
+        {
+            return Err(out_of_steps());
+        }
+
+        let bytes = inputs.iter().map(|value| value.memory_size() as u64);
+        let steps = CHECK_STEPS + CHECK_STEPS_FOR_EACH_BYTE * bytes.sum::<u64>();
+        runner.step_limit = Some(StepLimit::new(steps, &self.interrupt));
+        runner.confinement = Some(Confinement::default());
         let outcome = condition.eval(row, &runner);
         self.session.notices.take();
-        let has_strayed = runner
-            .confinement
-            .as_ref()
-            .is_some_and(|confinement| confinement.has_strayed.get());
+        let confinement = runner.confinement.take().expect("it was just set");
         let has_written = outcome
             .as_ref()
             .is_err_and(|error| error.state == SqlState::READ_ONLY_SQL_TRANSACTION);
-        if has_strayed || has_written {
-            Err(strayed())
-        } else {
-            outcome
+        if confinement.has_strayed.get() || has_written {
+            return Err(strayed());
         }
+        if runner.is_out_of_steps() {
+            self.endless
+                .add(digest(confinement.has_read_clock.get().then_some(now)));
+            return Err(out_of_steps());
+        }
+        outcome
     }
 }
 
+/// Names an evaluation by all that its outcome depends on. `now` is `None` if that is not the time.
+fn digest(
+    catalog_version: u64,
+    condition: &Expr,
+    inputs: &[&Value],
+    now: Option<i64>,
+) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(format!("{catalog_version} {now:?} {condition:?}").as_bytes());
+    for value in inputs {
+        hasher.update(blake3::hash(&cell::to_vec(value)).as_bytes());
+    }
+    hasher.finalize()
+}
+
 /// What a confined transaction has besides.
+///
+/// Its state is kept apart from the errors, which a function can catch.
+#[derive(Default)]
 pub struct Confinement {
-    /// That of whoever waits for the verdict.
-    pub interrupt: Arc<Interrupt>,
-    /// Remembered apart from the error, which a function can catch.
     has_strayed: Cell<bool>,
+    has_read_clock: Cell<bool>,
 }
 
 impl Confinement {
+    pub fn note_clock(&self) {
+        self.has_read_clock.set(true);
+    }
+
     pub fn refuse(&self) -> Result<()> {
         self.has_strayed.set(true);
         Err(strayed())

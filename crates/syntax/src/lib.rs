@@ -11,9 +11,9 @@ extern crate lz4_sys as _;
 pub mod ast;
 mod convert;
 mod grammar;
-mod numbers;
 mod print;
 pub mod shape;
+mod tokens;
 pub mod visit;
 
 use std::ops::Range;
@@ -24,6 +24,7 @@ use siding_values::{Error, Result, bail};
 pub use print::Brackets;
 
 use ast::{DataStatement, Expr, Position, Query, QueryBody, Select, Statement, Target, TypeName};
+pub use tokens::memory_to_parse;
 
 /// How deeply expressions and queries may nest. Chains of AND, OR and UNION are flat, so they do not count.
 pub const DEPTH_LIMIT: usize = 1000;
@@ -40,7 +41,7 @@ pub struct Parsed {
 /// Parses statements separated by semicolons. A syntax error anywhere fails them all.
 pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     let tree = grammar::parse(text)?;
-    numbers::check(text).map_err(|error| count_characters(error, text))?;
+    tokens::check_numbers(text).map_err(|error| count_characters(error, text))?;
     let statements = tree.iter().map(|raw| {
         let start = usize::try_from(raw.stmt_location).unwrap_or(0);
         let end = if raw.stmt_len > 0 {

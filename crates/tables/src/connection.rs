@@ -37,6 +37,10 @@ pub(crate) struct State {
     /// The size of `writes` that the database knows of, and what has been added since.
     reported_bytes: usize,
     unreported_bytes: usize,
+    /// The tick of each of the transaction's changes that is no row, such as a definition, and the
+    /// bytes that they take up to it.
+    other_changes: Vec<(Tick, usize)>,
+    temporary_object_bytes: usize,
     temporary_objects: BTreeMap<Oid, Cells>,
     /// The catalog with the temporary objects, and the version of the one that it was made from.
     catalog: Option<(u64, Arc<Catalog>)>,
@@ -49,6 +53,20 @@ pub(crate) struct State {
 
 /// The shared count of memory is left alone for changes smaller than this.
 const REPORT_BYTES: usize = 256 << 10;
+
+/// About what any change that is no row takes.
+const CHANGE_BYTES: usize = 1 << 10;
+
+/// About what a definition takes: as cells, in the catalog, and once it is parsed.
+pub(crate) fn definition_bytes(cells: &Cells) -> usize {
+    3 * cells.values().map(Vec::len).sum::<usize>()
+}
+
+impl State {
+    fn other_change_bytes(&self) -> usize {
+        self.other_changes.last().map_or(0, |(_, total)| *total)
+    }
+}
 
 impl Connection {
     pub(crate) fn new(database: Arc<Database>, id: Owner) -> Self {
@@ -160,19 +178,29 @@ impl Shared {
         Ok(tick)
     }
 
-    /// A tick that no write has.
-    pub fn take_tick(&self) -> Tick {
-        let mut state = self.state.lock();
+    /// A tick that no write has, for a change that takes this much memory until the transaction ends.
+    pub fn take_tick(&self, bytes: usize) -> Tick {
+        let state = &mut *self.state.lock();
+        let tick = state.tick;
+        let total = state.other_change_bytes() + CHANGE_BYTES + bytes;
+        state.other_changes.push((tick, total));
+        state.unreported_bytes += CHANGE_BYTES + bytes;
         state.tick += 1;
-        state.tick - 1
+        tick
+    }
+
+    /// Fails if the node's uncommitted changes take too much memory.
+    pub fn check_memory(&self) -> Result<()> {
+        let state = &mut *self.state.lock();
+        if state.unreported_bytes > REPORT_BYTES {
+            self.report_memory(state)?;
+        }
+        Ok(())
     }
 
     fn report_memory(&self, state: &mut State) -> Result<()> {
-        let size = state
-            .writes
-            .values()
-            .map(|log| log.lock().memory_size())
-            .sum();
+        let logs = state.writes.values().map(|log| log.lock().memory_size());
+        let size = logs.sum::<usize>() + state.other_change_bytes() + state.temporary_object_bytes;
         state.unreported_bytes = 0;
         self.database
             .resize_pending_writes(std::mem::replace(&mut state.reported_bytes, size), size)
@@ -191,6 +219,7 @@ impl Shared {
             .writes
             .values()
             .for_each(|log| log.lock().roll_back(tick));
+        while state.other_changes.pop_if(|(at, _)| *at >= tick).is_some() {}
         self.report_freed_memory(state);
     }
 
@@ -215,14 +244,17 @@ impl Shared {
         state
             .temporary_sequences
             .retain(|oid, _| catalog.sequence(*oid).is_some());
+        let objects = state.temporary_objects.values();
+        state.temporary_object_bytes = objects.map(|it| CHANGE_BYTES + definition_bytes(it)).sum();
     }
 
     /// Forgets the writes of a transaction that has ended, except those in temporary tables.
     pub fn end_transaction(&self) {
         let state = &mut *self.state.lock();
-        if state.writes.is_empty() {
+        if state.writes.is_empty() && state.other_changes.is_empty() {
             return;
         }
+        state.other_changes = Vec::new();
         let kept = state
             .writes
             .iter()

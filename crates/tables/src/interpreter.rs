@@ -13,7 +13,12 @@ pub trait Interpreter: Send + Sync {
 
     /// Evaluates a column's default under these settings, for a row from a node that did not know the
     /// column.
-    fn default_value(&self, default: &Expr, settings: &Settings) -> Result<Value>;
+    fn default_value(
+        &self,
+        default: &Expr,
+        settings: &Settings,
+        interrupt: &Arc<Interrupt>,
+    ) -> Result<Value>;
 
     /// A session for conditions that call users' functions, which stops when `interrupt` says so.
     fn judge(&self, interrupt: &Arc<Interrupt>) -> Result<Box<dyn Judge>>;

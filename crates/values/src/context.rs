@@ -103,6 +103,12 @@ pub trait Context {
         Ok(())
     }
 
+    /// Told of each result of a function or a cast that [may be large](Value::may_be_large). Fails if
+    /// there is no room for it.
+    fn note_large_value(&self, _value: &Value) -> Result<()> {
+        Ok(())
+    }
+
     /// The value of [`ExprKind::Parameter`](crate::ExprKind::Parameter).
     fn parameter(&self, index: usize) -> Result<Value> {
         Err(crate::error!(

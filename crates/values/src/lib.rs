@@ -48,4 +48,4 @@ pub use types::{
     BUILTIN_TYPES, BuiltinType, Category, Definition, DomainType, EnumLabel, EnumType, Field,
     RecordType, Type, TypeName, oid,
 };
-pub use value::{Record, Text, Value};
+pub use value::{Allocation, Record, Text, Value};

@@ -188,6 +188,13 @@ impl Numeric {
         heap + self.scale() as usize
     }
 
+    pub(crate) fn allocation(&self) -> Option<crate::Allocation> {
+        match &self.0 {
+            Form::Large { mantissa, .. } => Some(crate::Allocation::of(mantissa)),
+            _ => None,
+        }
+    }
+
     /// The nearest float, or an infinity.
     pub fn to_f64(&self) -> f64 {
         match self.as_small() {

@@ -65,6 +65,24 @@ pub enum Value {
 
 const _: () = assert!(size_of::<Value>() == 24);
 
+/// Memory that some values share.
+#[derive(Clone, Copy, Debug)]
+pub struct Allocation {
+    /// No other has it for as long as one of the values lives.
+    pub address: usize,
+    /// How many the values are.
+    pub owners: usize,
+}
+
+impl Allocation {
+    pub(crate) fn of<T: ?Sized>(shared: &Arc<T>) -> Self {
+        Self {
+            address: Arc::as_ptr(shared).addr(),
+            owners: Arc::strong_count(shared),
+        }
+    }
+}
+
 /// A row as a value. It carries its type, because `record` does not say what the fields are.
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -199,6 +217,39 @@ impl Value {
             Self::Numeric(number) => size_of::<Self>() + number.extra_size(),
             _ if self.is_plain() => size_of::<Self>(),
             _ => self.owned_size(),
+        }
+    }
+
+    /// False for nearly all values that are small, and much quicker than [`Self::memory_size`].
+    #[inline]
+    pub fn may_be_large(&self) -> bool {
+        const SMALL_BYTES: usize = 256;
+        match self {
+            Self::Text(text) => text.len() > SMALL_BYTES,
+            Self::Padded(text) | Self::Caseless(text) => text.len() > SMALL_BYTES,
+            Self::Bytes(bytes) => bytes.len() > SMALL_BYTES,
+            Self::Numeric(number) => number.extra_size() > SMALL_BYTES,
+            Self::Jsonb(_) | Self::Array(_) | Self::Record(_) => true,
+            _ => false,
+        }
+    }
+
+    /// The memory that this value shares with its clones, if it is of a kind that can be large.
+    pub fn allocation(&self) -> Option<Allocation> {
+        match self {
+            Self::Text(text) if text.is_heap_allocated() => {
+                let mut allocation = Allocation::of(&Arc::<str>::from(text.clone()));
+                // The clone that was made to look at it is gone.
+                allocation.owners -= 1;
+                Some(allocation)
+            }
+            Self::Padded(text) | Self::Caseless(text) => Some(Allocation::of(text)),
+            Self::Bytes(bytes) => Some(Allocation::of(bytes)),
+            Self::Numeric(number) => number.allocation(),
+            Self::Jsonb(json) => Some(Allocation::of(json)),
+            Self::Array(array) => Some(Allocation::of(array)),
+            Self::Record(record) => Some(Allocation::of(record)),
+            _ => None,
         }
     }
 

@@ -469,7 +469,7 @@ impl Loader {
         let defaults = others
             .map(|position| Ok((position, binder.default_of(table, position)?)))
             .collect::<Result<_>>()?;
-        let mut effects = Effects::new(host, &Memory::new(host.memory_pool()));
+        let mut effects = Effects::new(host, host.memory());
         let writer = effects.begin(host, &WriteTarget::Table(table.clone()), Event::Insert, &[])?;
         Ok(Self {
             effects,

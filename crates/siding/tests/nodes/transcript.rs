@@ -31,6 +31,7 @@ transcripts!(
     concurrent_renames,
     constraints_after_merges,
     conversions,
+    endless_functions,
     loose_constraints,
     late_conversions,
     late_rows,

@@ -5,6 +5,7 @@ use siding_values::{Error, Result, Type, Value, bail, error};
 
 use super::interpreter::Frame;
 use super::program::{Slot, Source, Sql, Target};
+use crate::memory::Budget;
 
 impl<'a> Frame<'a> {
     pub fn cursor_name(&self, cursor: Slot) -> Result<&str> {
@@ -92,7 +93,7 @@ impl<'a> Frame<'a> {
         let mut results = self
             .runner
             .fetch(self.cursor_name(cursor)?, direction, false)?;
-        let rows: Vec<Vec<Value>> = results.rest(self.runner)?;
+        let rows: Vec<Vec<Value>> = results.rest(self.runner, &mut Budget::new(self.runner))?;
         self.row_count = rows.len() as u64;
         self.set_found(!rows.is_empty());
         self.assign_row(

@@ -9,6 +9,7 @@ use siding_values::{Error, Expr, Result, Subscript, Type, Value, bail, error};
 use super::interpreter::Frame;
 use super::program::{DeclaredType, Into, Part, Slot, Source, Sql, Target};
 use super::{convert, record_type};
+use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::statement::{Inputs, PlanCache, Results};
 
 impl Sql {
@@ -85,6 +86,7 @@ impl Frame<'_> {
         if target.field.is_some() {
             let (position, wanted) = self.field(target)?;
             let value = convert(self.runner, value, &ty, &wanted)?;
+            self.runner.hold(&value, LARGE_VARIABLE_BYTES)?;
             if self.values[slot].is_null() {
                 let count = self.types[slot].fields().map_or(0, <[_]>::len);
                 self.values[slot] =
@@ -102,6 +104,7 @@ impl Frame<'_> {
                     "cannot assign non-composite value to a record variable"
                 ),
             }
+            self.runner.hold(&value, LARGE_VARIABLE_BYTES)?;
             self.values[slot] = value;
         } else if value.is_null() && variable.not_null {
             bail!(
@@ -110,7 +113,9 @@ impl Frame<'_> {
                 variable.name
             );
         } else {
-            self.values[slot] = convert(self.runner, value, &ty, &self.types[slot])?;
+            let value = convert(self.runner, value, &ty, &self.types[slot])?;
+            self.runner.hold(&value, LARGE_VARIABLE_BYTES)?;
+            self.values[slot] = value;
         }
         Ok(())
     }
@@ -268,7 +273,9 @@ impl Frame<'_> {
             .enumerate()
             .map(field)
             .collect::<Result<_>>()?;
-        self.give(slot, (Value::record(ty.clone(), values), ty), false);
+        let record = Value::record(ty.clone(), values);
+        self.runner.hold(&record, LARGE_VARIABLE_BYTES)?;
+        self.give(slot, (record, ty), false);
         Ok(())
     }
 
@@ -291,6 +298,9 @@ impl Frame<'_> {
                 })?;
                 let arguments = arguments.iter().map(|argument| self.evaluate(argument));
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
+                // Each byte of a statement takes about as long to parse and plan as a step takes.
+                self.runner.take_steps(100 + text.len() as u64)?;
+                let _memory = Budget::to_parse(&self.runner.session, text)?;
                 let mut statements = siding_syntax::parse(text)?;
                 let last = statements
                     .pop()

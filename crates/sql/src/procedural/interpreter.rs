@@ -9,8 +9,12 @@ use super::program::{
     Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target,
 };
 use super::{Wanted, convert, make_record, row_as};
+use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::runner::Runner;
-use crate::statement::{Budget, Results};
+use crate::statement::Results;
+
+/// About how many simple steps it takes as long to raise and catch an error.
+const HANDLER_STEPS: u64 = 20;
 
 /// One running call.
 pub struct Frame<'a> {
@@ -27,6 +31,7 @@ pub struct Frame<'a> {
     wanted: Wanted<'a>,
     outputs: Vec<Slot>,
     rows: Vec<Value>,
+    /// For `rows`, and for the variables while they are small.
     budget: Budget,
     /// The running statement's line and kind.
     place: (u32, &'static str),
@@ -131,6 +136,8 @@ impl<'a> Frame<'a> {
 
     /// Runs the program, and gives its result.
     pub fn run(mut self) -> Result<Value> {
+        self.budget
+            .resize(self.values.len() * LARGE_VARIABLE_BYTES)?;
         let flow = self
             .block(&self.program.body)
             .map_err(|error| error.with_context(self.context()))?;
@@ -230,6 +237,7 @@ impl<'a> Frame<'a> {
             return Err(error);
         };
         self.runner.roll_back_to(&mark);
+        self.runner.take_steps(HANDLER_STEPS)?;
         if self.runner.check_interrupt().is_err_and(|raised| {
             raised.state == SqlState::QUERY_CANCELED && raised.state == error.state
         }) {
@@ -240,11 +248,9 @@ impl<'a> Frame<'a> {
             (error.state.as_str().into(), Type::TEXT),
             false,
         );
-        self.give(
-            handlers.message,
-            (Value::text(&error.message), Type::TEXT),
-            false,
-        );
+        let message = Value::text(&error.message);
+        self.runner.hold(&message, LARGE_VARIABLE_BYTES)?;
+        self.give(handlers.message, (message, Type::TEXT), false);
         let outer = self.caught.replace(error.with_context(self.context()));
         let flow = self.steps(handler);
         self.caught = outer;
@@ -482,14 +488,16 @@ impl<'a> Frame<'a> {
             Loop::Rows { targets, source } => {
                 let (runner, mut results) = (self.runner, self.start(source)?);
                 let snapshot = runner.current_snapshot.borrow().clone();
+                let mut budget = Budget::new(runner);
                 if self.may_end_transaction() {
                     results = Results::listed(
                         results.columns().unwrap_or_default().to_vec(),
-                        results.rest(runner)?,
+                        results.rest(runner, &mut budget)?,
                         "",
                     );
                 }
                 Box::new(move |frame| {
+                    let _kept_with_the_rows = &budget;
                     match runner.resuming(snapshot.clone(), || results.next_with_columns(runner))? {
                         Some((row, columns)) => {
                             frame.assign_row(targets, Some(row), columns).map(|()| true)
@@ -513,7 +521,12 @@ impl<'a> Frame<'a> {
                         "FOREACH ... SLICE loop variable must be of an array type"
                     );
                 }
-                let mut elements = elements.into_iter();
+                // As one value, they are counted for as long as the loop runs.
+                let elements = Value::array(elements);
+                self.runner.hold(&elements, LARGE_VARIABLE_BYTES)?;
+                let element =
+                    move |index: usize| elements.as_array()?.elements().get(index).cloned();
+                let mut elements = (0..).map_while(element);
                 Box::new(move |frame| match elements.next() {
                     Some(value) => frame
                         .assign_spread(targets, (value, ty.clone()))

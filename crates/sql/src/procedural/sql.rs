@@ -7,8 +7,9 @@ use siding_tables::catalog::{Function, Parameter, Routine};
 use siding_values::{Coercion, Result, Type, Value, can_coerce, error};
 
 use super::{Wanted, is_passed, row_as};
+use crate::memory::Budget;
 use crate::runner::Runner;
-use crate::statement::{Budget, Inputs, PlanCache};
+use crate::statement::{Inputs, PlanCache};
 
 /// A parsed body.
 pub struct Script {

@@ -12,8 +12,11 @@ use siding_values::{Result, Value};
 use super::Runner;
 use crate::Notification;
 use crate::logins::RoleChange;
+use crate::memory::Budget;
 use crate::procedural::Postponed;
-use crate::statement::Budget;
+
+/// About what it takes to listen on a channel.
+const CHANNEL_BYTES: usize = 128;
 
 /// Something that happens outside the tables, if and when the transaction commits.
 pub enum Effect {
@@ -47,6 +50,25 @@ impl Runner {
             .spend(values)?;
         self.defer(effect);
         Ok(())
+    }
+
+    /// LISTEN.
+    pub fn listen(&self, channel: &str) -> Result<()> {
+        let mut memory = self.session.channels_memory.borrow_mut();
+        let channels = self.session.activity.channels.lock().len();
+        memory
+            .get_or_insert_with(|| Budget::new(self))
+            .resize(channels * CHANNEL_BYTES)?;
+        self.defer_holding(Effect::Listen(channel.to_owned()), &[Value::text(channel)])
+    }
+
+    /// UNLISTEN, of all channels if none is named.
+    pub fn unlisten(&self, channel: Option<&str>) -> Result<()> {
+        if channel.is_none() {
+            self.session.channels_memory.take();
+        }
+        let effect = Effect::Unlisten(channel.map(str::to_owned));
+        self.defer_holding(effect, &[Value::text(channel.unwrap_or_default())])
     }
 
     /// The roles that this transaction has defined or dropped, in order.

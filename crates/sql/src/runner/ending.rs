@@ -6,6 +6,7 @@ use siding_syntax::ast::OnCommit;
 use siding_values::{Result, bail};
 
 use super::Runner;
+use crate::memory::Budget;
 use crate::settings::{Modes, Values};
 
 /// A point in a transaction to roll back to.
@@ -16,6 +17,7 @@ pub struct Mark {
     modes: Modes,
     effects: usize,
     first_portal: u64,
+    _memory: Option<Budget>,
 }
 
 impl Runner {
@@ -27,7 +29,16 @@ impl Runner {
             modes: self.modes(),
             effects: self.effects.borrow().len(),
             first_portal: self.session.portals_opened.get(),
+            _memory: None,
         }
+    }
+
+    /// The same for SAVEPOINT, of which there can be any number.
+    pub fn counted_mark(&self) -> Result<Mark> {
+        Ok(Mark {
+            _memory: Some(Budget::of(self, 2 * size_of::<Mark>())?),
+            ..self.mark()
+        })
     }
 
     /// RELEASE. All that was done since the mark stays, except that READ ONLY ends with the savepoint that it was set in.
@@ -150,5 +161,6 @@ impl Runner {
 impl Drop for Runner {
     fn drop(&mut self) {
         self.undo();
+        self.session.large_values.borrow_mut().sweep();
     }
 }

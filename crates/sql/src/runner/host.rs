@@ -9,28 +9,33 @@ use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{Call, Context, EnumLabel, Function, Result, Settings, Type, Value, error};
 
 use super::Runner;
+use crate::memory::LARGE_RESULT_BYTES;
 use crate::unattended::Confinement;
 
 impl Context for Runner {
     fn settings(&self) -> &Settings {
-        self.formats
-            .last()
-            .expect("a transaction begins with settings")
+        &self.formats[self.format_in_force.get()]
     }
 
     fn transaction_time(&self) -> i64 {
+        self.confinement.iter().for_each(Confinement::note_clock);
         self.started_at.get()
     }
 
     fn statement_time(&self) -> i64 {
+        self.confinement.iter().for_each(Confinement::note_clock);
         self.statement_started_at.get()
     }
 
     fn check_interrupt(&self) -> Result<()> {
-        self.confinement
-            .as_ref()
-            .map_or(self.session.connection.interrupt(), |it| &it.interrupt)
-            .check()
+        match &self.step_limit {
+            Some(limit) => limit.take(1),
+            None => self.session.connection.interrupt().check(),
+        }
+    }
+
+    fn note_large_value(&self, value: &Value) -> Result<()> {
+        self.hold(value, LARGE_RESULT_BYTES)
     }
 
     fn note_literal(&self, text: &str, ty: &Type) {
@@ -119,8 +124,8 @@ impl Host for Runner {
         Ok(Arc::new(rows))
     }
 
-    fn memory_pool(&self) -> &Arc<siding_query::MemoryPool> {
-        &self.engine().memory
+    fn memory(&self) -> &siding_query::Memory {
+        &self.session.memory
     }
 
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {

@@ -134,7 +134,7 @@ impl Session {
             return Err(outside_block("SAVEPOINT"));
         }
         self.savepoints
-            .push((name.to_owned(), self.runner()?.mark()));
+            .push((name.to_owned(), self.runner()?.counted_mark()?));
         Ok("SAVEPOINT")
     }
 

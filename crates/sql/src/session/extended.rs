@@ -9,6 +9,7 @@ use siding_syntax::ast::{self, DataStatement};
 use siding_values::{Result, Type, Value, bail, error, timestamp_now};
 
 use super::{Session, output};
+use crate::memory::Budget;
 use crate::portal::Portal;
 use crate::runner::Runner;
 use crate::statement::locate;
@@ -21,6 +22,8 @@ impl Session {
             if name.is_empty() && session.reuse_parse(sql, parameter_types)? {
                 return Ok(());
             }
+            // What is kept of it is counted once it is known.
+            Budget::to_parse_request(&session.state, sql)?;
             let mut statements = siding_syntax::parse(sql)?;
             if statements.len() > 1 {
                 bail!(
@@ -118,6 +121,10 @@ impl Session {
                 }
                 let arguments = decode(runner, &prepared.parameter_types, parameter_formats, parameters)?;
                 let mut bound = Portal::new(runner, Arc::clone(&prepared.text), columns, result_formats.to_vec());
+                if !portal.is_empty() {
+                    let kept = arguments.iter().map(Value::memory_size).sum::<usize>();
+                    bound.reserve(runner, portal.len() + prepared.text.len() + kept)?;
+                }
                 bound.bound = Some((Rc::clone(&prepared), arguments));
                 Ok(bound)
             })?;

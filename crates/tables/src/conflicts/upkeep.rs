@@ -96,7 +96,8 @@ impl Upkeep<'_> {
                 .catalog()
                 .digest_of_functions(&fill.expression);
             let outcome = if functions == fill.functions {
-                interpreter.default_value(&fill.expression, &fill.settings)
+                let interrupt = &self.snapshot.reader.interrupt;
+                interpreter.default_value(&fill.expression, &fill.settings, interrupt)
             } else {
                 Err(error!(
                     INVALID_FUNCTION_DEFINITION,

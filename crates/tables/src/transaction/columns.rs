@@ -132,7 +132,7 @@ impl Transaction {
             seen: self.latest().stored,
             kind,
         };
-        let tick = self.connection.0.take_tick();
+        let tick = self.connection.0.take_tick(0);
         self.state.lock().sweeps.push((tick, sweep));
     }
 }

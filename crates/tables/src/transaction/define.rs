@@ -11,6 +11,7 @@ use super::Transaction;
 use crate::catalog::identity::{self, Heading, cell_id, is_temporary};
 use crate::catalog::stored::{self, Cells};
 use crate::catalog::*;
+use crate::connection::definition_bytes;
 use crate::errors::vanished;
 use crate::locks::{Mode, Subject, TableLock, Wait};
 
@@ -111,7 +112,7 @@ impl Transaction {
             );
         }
         self.stage(oid, cells);
-        Ok(())
+        self.connection.0.check_memory()
     }
 
     fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
@@ -172,7 +173,7 @@ impl Transaction {
                 .with_addition(oid, &cells)
                 .unwrap_or_else(|| catalog.with([(oid, &cells)])),
         );
-        let tick = self.connection.0.take_tick();
+        let tick = self.connection.0.take_tick(definition_bytes(&cells));
         self.forget_parents();
         let mut state = self.state.lock();
         state.definitions.push((tick, oid, cells));

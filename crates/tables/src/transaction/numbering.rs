@@ -29,6 +29,7 @@ impl Transaction {
 
     /// RESTART. Other transactions see it once it is committed. A temporary sequence is restarted for good.
     pub fn restart_sequence(&self, sequence: Oid, value: i64) -> Result<()> {
+        self.connection.0.check_memory()?;
         let position = Position {
             last: value,
             is_called: false,
@@ -76,7 +77,7 @@ impl Transaction {
             let mut warning = None;
             if is_restart {
                 let restart = sequences.restart(subject, position, &keys)?;
-                let tick = self.connection.0.take_tick();
+                let tick = self.connection.0.take_tick(0);
                 self.state.lock().restarts.push((tick, oid, restart));
             } else {
                 warning = sequences.set(subject, position, &keys)?;

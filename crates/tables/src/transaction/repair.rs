@@ -60,7 +60,7 @@ impl Transaction {
         let Some(remedy) = remedy else {
             return Ok(has_accepted_parent);
         };
-        let tick = self.connection.0.take_tick();
+        let tick = self.connection.0.take_tick(0);
         self.state
             .lock()
             .dismissed

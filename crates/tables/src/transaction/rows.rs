@@ -173,10 +173,10 @@ impl Transaction {
             .table(table)
             .cloned()
             .ok_or_else(|| vanished(table))?;
-        let tick = self
-            .connection
+        self.connection
             .0
             .write(&table, |log, tick| log.truncate(tick))?;
+        let tick = self.connection.0.take_tick(0);
         self.forget_parents();
         let seen = self.latest().stored;
         let mut state = self.state.lock();

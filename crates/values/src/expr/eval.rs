@@ -22,7 +22,8 @@ impl Expr {
                 &self.ty,
                 *explicit,
                 context,
-            ),
+            )
+            .and_then(|value| noted(value, context)),
             Call {
                 function,
                 arguments,
@@ -182,8 +183,8 @@ impl Expr {
                 )
             }
             _ if function.strict && values.iter().any(Value::is_null) => Ok(Value::Null),
-            Body::Scalar(body) => body(&call),
-            Body::Host => context.call_host(&call),
+            Body::Scalar(body) => noted(body(&call)?, context),
+            Body::Host => noted(context.call_host(&call)?, context),
             _ => Err(Error::internal(format_args!(
                 "{} cannot be called on its own",
                 function.name
@@ -377,6 +378,15 @@ impl Expr {
             _ => Err(Error::internal("a placeholder was left in an expression")),
         }
     }
+}
+
+/// Passes on a value that has just been made, if there is room for it.
+#[inline(always)]
+fn noted(value: Value, context: &dyn Context) -> Result<Value> {
+    if value.may_be_large() {
+        context.note_large_value(&value)?;
+    }
+    Ok(value)
 }
 
 fn eval_all(items: &[Expr], row: &[Value], context: &dyn Context) -> Result<Vec<Value>> {

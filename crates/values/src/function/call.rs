@@ -128,13 +128,11 @@ impl<'a> Call<'a> {
 
     /// The result of a set-returning function whose rows are all at hand.
     pub fn rows<T: Into<Value>>(&self, rows: impl IntoIterator<Item = T>) -> Result<Rows> {
-        Ok(Box::new(
-            rows.into_iter()
-                .map(Into::into)
-                .collect::<Vec<_>>()
-                .into_iter()
-                .map(Ok),
-        ))
+        // As one array, they count against the memory limit for as long as they are kept.
+        let all = Value::array(rows.into_iter().map(Into::into).collect::<Vec<_>>());
+        self.context.note_large_value(&all)?;
+        let row = move |index: usize| all.as_array()?.elements().get(index).cloned().map(Ok);
+        Ok(Box::new((0..).map_while(row)))
     }
 
     #[cold]
