@@ -19,7 +19,7 @@ mod report;
 mod site;
 mod soak;
 mod steady_writer;
-mod stopped_node;
+pub(crate) mod stopped_node;
 mod strict;
 mod tablet_return;
 

@@ -1,4 +1,4 @@
-//! What benchmarks do to a stopped node's data directory, and no node ever would.
+//! What benchmarks and fault runs do to a stopped node's data directory, and no node ever would.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -48,7 +48,10 @@ pub(super) fn add_past_writers(data: &Path, count: u64) -> Result<()> {
 }
 
 /// Runs `work` on a thread whose stack is large enough to read the schema.
-fn with_store(data: &Path, work: impl FnOnce(&Store) -> Result<()> + Send) -> Result<()> {
+pub(crate) fn with_store(
+    data: &Path,
+    work: impl FnOnce(&Store) -> Result<()> + Send,
+) -> Result<()> {
     let open_and_work = || {
         work(&Store::open(
             data,

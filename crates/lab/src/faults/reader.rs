@@ -30,7 +30,7 @@ const PROBES: [&str; 6] = [
 ];
 
 /// Nodes that hold the same regions must answer these alike, the order of rows included.
-const CLOSING_QUERIES: [&str; 14] = [
+const CLOSING_QUERIES: [&str; 15] = [
     "SELECT _row_id, * FROM marks",
     "SELECT _row_id, * FROM cells",
     "SELECT _row_id, * FROM tags",
@@ -41,6 +41,7 @@ const CLOSING_QUERIES: [&str; 14] = [
     "SELECT _row_id, * FROM tickets",
     "SELECT _row_id, * FROM halves",
     "SELECT _row_id, * FROM unrelated",
+    "SELECT _row_id, * FROM forged",
     "SELECT sites.code, count(*) FROM sites JOIN visits ON visits.site = sites.made GROUP BY sites.code",
     "SELECT * FROM siding.conflicts",
     "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'",

@@ -18,6 +18,9 @@ CREATE SEQUENCE vouchers AS int INCREMENT 4096;
 CREATE TABLE halves (region int NOT NULL, other int NOT NULL);
 -- What a tablet inserts while it is held back for such a half.
 CREATE TABLE unrelated (region int NOT NULL);
+-- One row, whose version is forged.
+CREATE TABLE forged (n bigint);
+INSERT INTO forged VALUES (0);
 
 CREATE INDEX ON cells (a);
 CREATE INDEX ON cells (b, a);

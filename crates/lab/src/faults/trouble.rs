@@ -2,6 +2,7 @@
 
 mod disks;
 mod folders;
+mod forgery;
 mod links;
 mod members;
 
@@ -53,6 +54,8 @@ pub enum Fault {
     ClockStep,
     /// The clock is out by 1 to 10 s for a while, mostly slow.
     Skew,
+    /// A tablet announces a cell with the greatest version that its peers will take.
+    ForgedVersion,
     /// The folder is replaced with a copy from a few seconds before.
     OldFolder,
     /// The folder is deleted, and the node joins again under its name.
@@ -190,6 +193,7 @@ fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool
         }
         Fault::FullAtStart => !machine.is_damaged && node != STRICT,
         Fault::FullWithBacklog => suits(Fault::Revoke, fleet, node, machine) && !machine.is_damaged,
+        Fault::ForgedVersion => !machine.is_damaged && node >= ORIGINAL,
         Fault::CrewReturns => node >= ORIGINAL,
         Fault::LostHalf => {
             has_mate(node) && node + 1 < fleet.clone_index() && fleet.has_safe_peers(node)
@@ -236,6 +240,7 @@ impl Victim<'_> {
             Fault::StrictAlone => self.cut_one_link(),
             Fault::ClockStep => self.step_clock().map(|()| true)?,
             Fault::Skew => self.skew_clock().map(|()| true)?,
+            Fault::ForgedVersion => self.forge_version()?,
             Fault::OldFolder => self.put_back_old_folder()?,
             Fault::EmptyFolder => self.empty_folder()?,
             Fault::Revoke => self.revoke()?,
