@@ -53,3 +53,10 @@ A restored node can still settle while it lacks what others have collected; [the
 An emptied depot did the same, without 50,000 rows: it has a new key, so no peer remembers its starts. It now knows itself by an earlier
 member of its name, and a greeting says whether the caller is strict. Waiting for *every* caller was only reasoned about: after a night
 it would keep a depot closed until all of its tablets had delivered.
+
+## A writer that has given the scope up
+
+A peer that was left with a copy dropped it after one sync with the writer. The simulation found a writer that had handed the scope to another depot
+by then, so that the sync brought nothing, and a required peer had neither the copy nor the rows. The writer's answer now names its last positions,
+which it remembers when it drops a scope, and the peer keeps the copy until it has those from anybody. Making the writer wait for its strict peers
+before it drops a scope was only reasoned about: one dead peer would have stopped that for good.

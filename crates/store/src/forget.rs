@@ -3,9 +3,41 @@
 use std::collections::BTreeSet;
 
 use crate::changes::Changes;
+use crate::keys::{self, Sink};
 use crate::publish::Publisher;
 use crate::store::{Size, Terms};
-use crate::{Document, Error, Holdings, Place, Result, RowKey, Snapshot, Store, Version, WriterId};
+use crate::{
+    Document, Error, Holdings, Need, Place, Result, RowKey, ScopeId, Snapshot, Store, Version,
+    WriterId,
+};
+
+/// The local key under which the last position of one of this node's own writers outlives its scope.
+fn dropped_head_key(writer: WriterId, scope: ScopeId) -> Vec<u8> {
+    [&dropped_heads_prefix(writer)[..], &scope.0.to_be_bytes()].concat()
+}
+
+fn dropped_heads_prefix(writer: WriterId) -> Vec<u8> {
+    [&b"store/dropped/"[..], &writer.0.to_be_bytes()].concat()
+}
+
+impl Snapshot {
+    /// How far one of this node's own writers had got in each scope that was then given up.
+    pub fn dropped_heads(&self, writer: WriterId) -> Result<Vec<Need>> {
+        let mut heads = Vec::new();
+        let mut cursor = self.locals(&dropped_heads_prefix(writer));
+        while let Some((key, value)) = cursor.advance()? {
+            let (Some(scope), Some(position)) = (key.last_chunk(), value.first_chunk()) else {
+                return Err(Error::damaged("the head of a scope that was given up"));
+            };
+            heads.push(Need {
+                scope: ScopeId(u64::from_be_bytes(*scope)),
+                writer,
+                position: u64::from_be_bytes(*position),
+            });
+        }
+        Ok(heads)
+    }
+}
 
 impl Store {
     /// Gives up every scope outside `keep`, with its rows and heads, in one step.
@@ -41,6 +73,10 @@ impl Store {
                 for head in now.heads(scope, writers.clone()) {
                     let (writer, head) = head?;
                     out.head((scope, writer), Some(&head), None, 0);
+                    if head.origin.node == self.node() {
+                        let key = keys::prefixed(keys::LOCAL, &dropped_head_key(writer, scope));
+                        out.sink.put(&key, &head.position.to_be_bytes());
+                    }
                 }
             }
             // With their heads gone, our writers would count from 1 again if a scope ever came back.

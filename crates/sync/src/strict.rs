@@ -41,7 +41,7 @@ pub use commit::{Commit, Count, Required, Strict};
 pub use copies::KeptCopy;
 pub use keeper::Keeper;
 
-use crate::error::Error;
+use crate::error::{Error, Result};
 use crate::replica::Replica;
 
 /// Rows with the cells that a transaction writes to them, each an encoded [`Document`](siding_store::Document).
@@ -71,9 +71,11 @@ pub enum Message {
     Discard {
         id: Version,
     },
-    /// It was refused or committed, some time ago. Sync with me, and you need its copy no more.
+    /// It was refused or committed, some time ago. Sync with me, and once your heads meet `reach`,
+    /// you need its copy no more. What I have handed over since must come to you from others.
     Decided {
         id: Version,
+        reach: Vec<Need>,
     },
 
     /// From the peer.
@@ -95,7 +97,7 @@ impl Message {
     }
 }
 
-/// A message from a writer, on its way to the [`Keeper`].
+/// A message that needs the disk, on its way to the [`Keeper`].
 pub struct Request(Message);
 
 /// What a node's channels, keepers and commits share.
@@ -132,11 +134,37 @@ impl Clerk {
     }
 
     /// Whatever is not at the gate is decided, the transactions of earlier runs included.
-    fn answer_when_decided(&self, id: Version, channel: &Arc<Channel>) {
-        match self.undecided.lock().get_mut(&id) {
-            Some(votes) => _ = votes.enquirers.insert(channel),
-            None => channel.send(Message::Decided { id }),
+    fn answer_when_decided(&self, id: Version, channel: &Arc<Channel>) -> Result<()> {
+        if let Some(votes) = self.undecided.lock().get_mut(&id) {
+            votes.enquirers.insert(channel);
+            return Ok(());
         }
+        // The transaction's own positions are forgotten, but its author's last ones are no earlier.
+        let snapshot = self.replica.store.snapshot();
+        let mut reach = snapshot.dropped_heads(id.author)?;
+        for scope in snapshot.scopes()? {
+            if let Some(head) = snapshot.head(scope, id.author)? {
+                reach.push(Need {
+                    scope,
+                    writer: id.author,
+                    position: head.position,
+                });
+            }
+        }
+        self.send_decision(id, &reach, channel);
+        Ok(())
+    }
+
+    /// The peer is told only of the scopes that it holds.
+    fn send_decision(&self, id: Version, reach: &[Need], channel: &Channel) {
+        let rights = self.replica.authority.rights(&channel.peer);
+        let is_held = |need: &Need| {
+            rights
+                .as_ref()
+                .is_some_and(|it| it.read.contains(need.scope))
+        };
+        let reach = reach.iter().copied().filter(is_held).collect();
+        channel.send(Message::Decided { id, reach });
     }
 }
 

@@ -72,7 +72,7 @@ impl Channel {
     }
 
     /// Takes a frame from the peer, without reading the disk. What it returns is for the [`Keeper`](super::Keeper).
-    pub fn receive(self: &Arc<Self>, frame: &[u8]) -> Result<Option<Request>> {
+    pub fn receive(&self, frame: &[u8]) -> Result<Option<Request>> {
         self.check_queue()?;
         match postcard::from_bytes(frame).map_err(|_| malformed("it cannot be read"))? {
             Message::Stored { id } => self
@@ -81,7 +81,6 @@ impl Channel {
             Message::Shown { id } => self
                 .clerk
                 .note(id, |votes| _ = votes.shown.insert(self.peer)),
-            Message::Enquire { id } => self.clerk.answer_when_decided(id, self),
             request => return Ok(Some(Request(request))),
         }
         Ok(None)

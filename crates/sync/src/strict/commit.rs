@@ -268,10 +268,13 @@ impl Drop for Commit {
                 .iter()
                 .for_each(|channel| channel.send(Message::Discard { id }));
         }
-        votes
-            .iter()
-            .flat_map(|votes| votes.enquirers.iter())
-            .for_each(|channel| channel.send(Message::Decided { id }));
+        let reach = match &self.phase {
+            Phase::Storing { .. } => &[][..],
+            Phase::Confirming { reach } => reach,
+        };
+        for channel in votes.iter().flat_map(|votes| votes.enquirers.iter()) {
+            self.clerk.send_decision(id, reach, &channel);
+        }
     }
 }
 

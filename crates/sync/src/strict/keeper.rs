@@ -27,8 +27,8 @@ enum Wait {
     Before(Vec<Need>),
     /// These heads, to answer "shown".
     Reach(Vec<Need>),
-    /// A sync with the writer, which brings the transaction if it was committed.
-    Sync(Ticket),
+    /// A sync with the writer, and these heads, which bring the transaction if it was committed.
+    Sync(Ticket, Vec<Need>),
 }
 
 #[derive(Default)]
@@ -140,20 +140,23 @@ impl Keeper {
             }
             Message::Confirm { id, reach } => (id, 0, Wait::Reach(reach)),
             // A confirmation that is under way will remove the copy itself.
-            Message::Decided { id }
+            Message::Decided { id, reach }
                 if self
                     .open
                     .get(&id)
                     .is_some_and(|open| matches!(open.wait, Wait::Writer)) =>
             {
-                (id, 0, Wait::Sync(session.ask()))
+                (id, 0, Wait::Sync(session.ask(), reach))
             }
             Message::Decided { .. } => return Ok(()),
             Message::Discard { id } => {
                 ended.push(id);
                 (id, 0, Wait::Writer)
             }
-            Message::Stored { .. } | Message::Shown { .. } | Message::Enquire { .. } => {
+            Message::Enquire { id } => {
+                return self.channel.clerk.answer_when_decided(id, &self.channel);
+            }
+            Message::Stored { .. } | Message::Shown { .. } => {
                 return Err(malformed("it is out of turn"));
             }
         };
@@ -164,8 +167,8 @@ impl Keeper {
 
     fn check_limits(&self) -> Result<()> {
         let conditions = self.open.values().map(|open| match &open.wait {
-            Wait::Before(needs) | Wait::Reach(needs) => needs.len(),
-            Wait::Writer | Wait::Sync(_) => 0,
+            Wait::Before(needs) | Wait::Reach(needs) | Wait::Sync(_, needs) => needs.len(),
+            Wait::Writer => 0,
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
         if self.open.len() > MOST_OPEN
@@ -199,7 +202,12 @@ impl Keeper {
                 }
                 // The scope has been taken from this node, which will never show the transaction.
                 Wait::Reach(needs) if needs.iter().any(is_lost) => ended.push(id),
-                Wait::Sync(ticket) if session.is_answered(*ticket) => ended.push(id),
+                Wait::Sync(ticket, needs) if session.is_answered(*ticket) => {
+                    let kept = Vec::from_iter(needs.iter().copied().filter(|need| !is_lost(need)));
+                    if is_met(&snapshot, &kept)? {
+                        ended.push(id);
+                    }
+                }
                 _ => {}
             }
         }

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use siding_store::{Holdings, Proposal, ScopeId, Version};
+use siding_store::{Holdings, Location, Proposal, RowKey, ScopeId, Version};
 use siding_sync::strict::{Commit, Count, Required, Strict};
 
-use crate::fleet::{Fleet, Positions, Tuning, scope};
+use crate::fleet::{Fleet, Positions, TABLE, Tuning, VALUE, scope};
 use crate::ledger::{Ledger, SCOPES, Transaction};
 
 /// A tablet and a node with two scopes, each with its peers.
@@ -394,4 +394,50 @@ fn a_copy_that_an_old_link_stores_after_a_new_one_has_begun_does_not_stay() {
     drop(commit);
     fleet.settle();
     assert_eq!(fleet.nodes[&1].clerk.copies().unwrap().len(), 0);
+}
+
+/// A sync with the writer cannot bring the transaction then, so it is no reason to drop the copy.
+#[test]
+fn a_copy_stays_until_its_transaction_has_come_although_its_writer_has_given_the_scope_up() {
+    let (writer, keeper, heir) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["ab", "all", "all"]);
+    let link = fleet.connect(writer, keeper);
+    fleet.settle();
+    let store = fleet.store(writer);
+    let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope('a')));
+    let mut draft = store.draft(&store.snapshot());
+    draft
+        .insert(key, Location::of(scope('a')), [(VALUE, b"strict")])
+        .unwrap();
+    let proposal = store.propose(draft).unwrap();
+    let clerk = &fleet.nodes[&writer].clerk;
+    let mut commit = Commit::begin(
+        clerk,
+        Strict::default(),
+        &proposal,
+        Box::new(|| {}),
+        fleet.now,
+    )
+    .unwrap();
+    commit
+        .poll(&[required(&fleet, writer, keeper)], fleet.now)
+        .unwrap();
+    fleet.settle();
+    fleet.links.remove(&link);
+    let receipt = fleet.store(writer).decide(proposal).unwrap();
+    commit.committed(&receipt, fleet.now);
+    drop(commit);
+
+    fleet.set_scopes(writer, "b");
+    (0..3).for_each(|node| fleet.inform(node));
+    fleet.sync(writer, heir);
+    assert_eq!((fleet.rows(writer), fleet.rows(heir)), (0, 1));
+    fleet.restart(writer);
+
+    let copies = |fleet: &Fleet| fleet.nodes[&keeper].clerk.copies().unwrap().len();
+    fleet.connect(writer, keeper);
+    fleet.settle();
+    assert_eq!((fleet.rows(keeper), copies(&fleet)), (0, 1));
+    fleet.sync(keeper, heir);
+    assert_eq!((fleet.rows(keeper), copies(&fleet)), (1, 0));
 }
