@@ -220,7 +220,7 @@ impl Simulation {
             self.collect_everything();
         }
         self.assert_converged();
-        self.assert_thefts_converged();
+        self.move_in_with_thief();
     }
 
     fn undertake(&mut self) {

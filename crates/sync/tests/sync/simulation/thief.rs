@@ -9,14 +9,14 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use siding_store::{
-    Cell, CellValue, ColumnId, Document, Draft, Heads, Link, Location, Place, Publication, RowId,
-    RowKey, ScopeId, Snapshot, TableId, Time, Version, WriterId,
+    Cell, CellValue, ColumnId, Document, Draft, Heads, Holdings, Link, Location, Place,
+    Publication, RowId, RowKey, ScopeId, Snapshot, TableId, Time, Version, WriterId,
 };
 use siding_sync::Error;
 
 use super::{NODES, Simulation, run_seeds};
 use crate::fleet::{Node, TABLE, VALUE, holdings, scope};
-use crate::ledger::SCOPES;
+use crate::ledger::{SCOPES, query, visible_rows};
 use crate::link::Step;
 
 const THIEF: usize = NODES.len();
@@ -65,13 +65,16 @@ impl Simulation {
         }
         let is_refusable = self.random.random_bool(0.2);
         if is_refusable {
-            forgeries.extend(self.forge_link());
+            forgeries.extend(match self.random.random_bool(0.5) {
+                true => self.forge_link(),
+                false => self.redirect_link(),
+            });
         }
         self.trace(|| format!("the thief forges {forgeries:?}"));
         for (key, change) in forgeries {
             self.commit_as_thief(|draft| draft.adopt(key, change).unwrap());
         }
-        self.adopt_orphan();
+        self.plant_row();
 
         let victim = self.random.random_range(0..NODES.len());
         self.visit(victim);
@@ -123,28 +126,20 @@ impl Simulation {
             (ColumnId::ROOTLESS, CellValue::new()),
             (VALUE, GRAFFITI.into()),
         ];
-        let micros = 1_900_000_000_000_000 + random.random_range(0..1_000_000);
         let mut cells = Vec::new();
-        for (column, value) in choices.into_iter().filter(|_| random.random_bool(0.5)) {
-            cells.push(Cell {
-                scope: own,
-                column,
-                version: Version {
-                    time: Time::at(micros),
-                    author: FORGER,
-                },
-                place: Place::MIN,
-                erased: false,
-                value,
-                seal: None,
-            });
+        for (column, value) in choices {
+            if self.random.random_bool(0.5) {
+                cells.push(self.forged_cell(own, column, value));
+            }
         }
         // The row's real links are good anywhere, and prove nothing about the thief's scopes.
         for link in real.cells().iter().filter(|cell| Link::of(cell).is_some()) {
-            cells.extend(random.random_bool(0.3).then(|| Cell {
-                scope: own,
-                ..link.clone()
-            }));
+            if self.random.random_bool(0.3) {
+                cells.push(Cell {
+                    scope: own,
+                    ..link.clone()
+                });
+            }
         }
         (key, Document::from_cells(cells))
     }
@@ -181,8 +176,25 @@ impl Simulation {
         Some((key, Document::from_cells(cells)))
     }
 
-    /// Inserts a row of its own that names an honest one as its parent, to be dragged there.
-    fn adopt_orphan(&mut self) {
+    /// An honest node's signed move, with `z` for its destination.
+    fn redirect_link(&mut self) -> Option<(RowKey, Document)> {
+        let cells = all_cells(&self.fleet.store(0).snapshot()).into_iter();
+        let links = cells.filter(|(key, cell)| key.table == TABLE && Link::of(cell).is_some());
+        let (key, mut link) = links.choose(&mut self.random)?;
+        let target = link.value.last_chunk_mut()?;
+        *target = scope('z').0.to_be_bytes();
+        (link.scope, link.column) = (scope('z'), ColumnId::link(scope('z')));
+        let claim = self.forged_cell(
+            scope('z'),
+            ColumnId::RELOCATION,
+            Location::of(scope('z')).encode(),
+        );
+        Some((key, Document::from_cells(vec![link, claim])))
+    }
+
+    /// Inserts a row of its own, and tries to get it into an honest scope: by naming a row there as
+    /// its parent, or by saying that it has moved or began there.
+    fn plant_row(&mut self) {
         let location = Location {
             scope: scope('z'),
             parent: Some(self.choose_target().0),
@@ -190,6 +202,32 @@ impl Simulation {
         let id = self.fleet.store(THIEF).new_row_id(OWN_TABLE, scope('z'));
         let key = RowKey::new(OWN_TABLE, id);
         self.commit_as_thief(|draft| draft.insert(key, location, [(VALUE, GRAFFITI)]).unwrap());
+        let elsewhere = Location::of(scope(*['a', 'b', 'c'].choose(&mut self.random).unwrap()));
+        for column in [ColumnId::LOCATION, ColumnId::RELOCATION] {
+            if self.random.random_bool(0.3) {
+                let cells = vec![self.forged_cell(scope('z'), column, elsewhere.encode())];
+                self.commit_as_thief(|draft| {
+                    draft.adopt(key, Document::from_cells(cells)).unwrap()
+                });
+            }
+        }
+    }
+
+    /// A cell that beats every honest one.
+    fn forged_cell(&mut self, scope: ScopeId, column: ColumnId, value: CellValue) -> Cell {
+        let micros = 1_900_000_000_000_000 + self.random.random_range(0..1_000_000);
+        Cell {
+            scope,
+            column,
+            version: Version {
+                time: Time::at(micros),
+                author: FORGER,
+            },
+            place: Place::MIN,
+            erased: false,
+            value,
+            seal: None,
+        }
     }
 
     /// Syncs with a node until there is nothing more to say or the node hangs up.
@@ -214,8 +252,40 @@ impl Simulation {
         self.fleet.links.remove(&link);
     }
 
+    /// Long after the theft, all rows are moved to `z`. What the thief has left for them there must
+    /// not come to count.
+    pub(super) fn move_in_with_thief(&mut self) {
+        if self.thief.take().is_none() {
+            return;
+        }
+        self.assert_thefts_converged();
+        self.ledger.shuns_global_scope = false;
+        let values = |snapshot: &Snapshot| {
+            let rows = query(snapshot, &Holdings::Everything).into_iter();
+            Vec::from_iter(rows.map(|(key, _, values)| (key, values)))
+        };
+        let before = self.fleet.store(0).snapshot();
+        let mut draft = self.fleet.store(0).draft(&before);
+        for (key, seen) in visible_rows(&before) {
+            if seen.location().unwrap().parent.is_none() {
+                let location = Location::of(scope('z'));
+                draft.update::<&[u8]>(key, &seen, location, []).unwrap();
+            }
+        }
+        self.fleet.store(0).commit(draft).unwrap();
+        self.fleet.settle();
+        self.assert_thefts_converged();
+        let after = self.fleet.store(0).snapshot();
+        assert_eq!(values(&after), values(&before));
+        for node in 1..NODES.len() {
+            let snapshot = self.fleet.store(node).snapshot();
+            let held = snapshot.holdings();
+            assert_eq!(query(&snapshot, held), query(&after, held), "node {node}");
+        }
+    }
+
     /// The honest nodes agree even on what the thief has left in its scopes.
-    pub(super) fn assert_thefts_converged(&self) {
+    fn assert_thefts_converged(&self) {
         for node in 1..NODES.len() {
             let holds_it = self
                 .fleet
