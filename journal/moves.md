@@ -17,9 +17,9 @@ scope was entitled to, but they take space.
 
 **Scoping a table that has rows** would that way leave all of it on every tablet, and was refused at first. Deleting and inserting the rows
 again would lose offline edits and leave as many graves. So this one kind of move does erase, which is safe because the copies in the new
-scope are *conversions*: they beat the erasure and no other write. A stub for each row remains, except on a node that has never had a peer,
-which forgets them. A column that another depot dropped at the same time came back as a late write, so a drop now erases the
-conversions of what it saw as well.
+scope are *conversions*: they beat the erasure and no other write. A stub for each row remains. A column that another depot dropped at the
+same time came back as a late write, so a drop now erases the conversions of what it saw as well. A node that has never had a peer has no
+offline edits to lose, and [does delete and insert](#what-signing-needed-elsewhere).
 
 **Children.** Giving a dragged child a fresh version was our first idea, and is wrong twice over: two depots would write different
 cells for the same drag, and a drag could beat a real change of parent, leaving the child in a scope that its foreign key does not
@@ -43,38 +43,88 @@ thread, to see that they are with their parents. Receiving a move of 620,000 row
 **A row that outgrew a frame.** Three writes of 40 MB made a row that a move copied as one item, which no peer would take, so sync stopped for good.
 The placer now starts a new item at 64 MB.
 
+## A row that has visited many scopes
+
+**Problem.** Each fragment had a link to every other, and every move told every fragment. So a row had k² cells after k scopes, and several
+loops over its cells were quadratic too.
+
+**Choice.** A link is written only where the row leaves and where it arrives. A fragment that already says that the row has left is not told
+where it goes next. If a node that holds only stale fragments wrongly brings the row into one of them, that fragment then says that the row
+is there, and the next depot tells it. A move now writes the same heads, items and cells at the 40th scope as at the third. The row still
+keeps its old values in each fragment, so reading and rewriting it is linear.
+
+| a parent and 500 children, timed with `psql` on a busy machine | first move | 10th | 20th | 40th |
+| --- | --- | --- | --- | --- |
+| before | 65 ms | 207 ms | 632 ms | 3,878 ms |
+| after | 69 ms | 108 ms | 143 ms | 186 ms |
+
 ## A move is a way into another scope
 
 Found by reading, while asking what a stolen tablet could do. Sync stops it from writing outside its scopes, but it could write a
 fragment *in its own scope* for a row that lives in another. A depot would then forward those cells into the real row, or, if the
 fragment claimed the newest location, forward the real row to the thief.
 
-- *Putting the scope of birth into the row id* would give every node the same answer, but a node that lacks that scope has nothing
-  to check against, and the id has no spare bits.
-- *Judging by the location cell* fails on honest races: a -> c can overwrite the only trace of a -> b.
-- **Links** (`smuggling.rs`): a move leaves a cell in each fragment that names the other, and is never overwritten. A new fragment
-  from a sender that does not hold everything is believed only if what is already stored links to it. And since a row that does
-  not exist yet has no links to check, row ids are now made from a secret for each run and scope, so they cannot be foretold.
+**The first design** left unsigned links in both fragments of a move, and believed a tablet's new fragment only if what was stored linked to it.
+That depended on the sender and on the order of arrival, and each gap needed a mechanism: batches were *doubted*, heads named *proofs* so that a
+batch waited for its links, proofs were given up when their depot was lost, and a release *excused* one peer. A row that had not arrived had no
+links, and was protected only by a secret in its id. One moved row gave that secret away, and two attempts found no mend.
 
-What remains: a tablet can edit, or fetch back, a row that once lived in its scope. That is exactly what an honest late edit does.
+| option | why not; all but the last were only reasoned about |
+| --- | --- |
+| The scope of birth in the id, and refuse a first fragment from any other | Refuses honest rows: one that the receiver has lost, and one whose scope changed in the inserting transaction. |
+| The same with unsigned links, keeping what is not yet linked | A regional depot with scopes A and B cannot tell which is true if both say that the row came from C. |
+| A secret for each row that travels with it | A node without the scope of birth can check it only by a signature or a Merkle path for each row, and the secrets need distributing. |
+| One signature for all rows of a move | Each row needs the list or a Merkle path, which is no smaller than its own signature. As a row of its own, it makes one row's merge depend on another. |
+| **The scope of birth in the id, and a signature for each moved row** | Chosen (`provenance.rs`). |
 
-### A second look
+Whether a fragment counts is now a function of the row's own cells. Doubt, proofs and excuses are gone. What was refused is now kept aside
+instead, so that the nodes of the thief's scope agree on its fingerprint, and an honest edit to a lost row survives.
 
-Every fragment of a row that has no location here is believed, since believing only one lost an edit. That gives a thief nothing new.
-It can send fragments only in scopes where it may write; a location that leads anywhere else is still taken away; and a row that is
-stored with a location cannot be brought to have none. For a row that is not here at all, its one fragment was believed already.
+**What it costs.** `return` is unchanged: four runs each at `--scale 0.2 --table-scale 0.005` gave 16.71 to 16.80 bytes for each changed row before,
+and 16.76 to 16.78 after. Moves pay. One of 101,000 rows sent 167 bytes for each row to a node with both scopes, where it had sent 33, and its
+commit took 2.8 s, where it had taken 1.7. A depot that got it from a tablet took 11.3 s, where it had taken 2.2, since it checks each half's signature
+on one thread. A depot's batches are not checked again. The times are single runs on an overloaded machine.
 
-The review found two other ways through:
+### What signing needed elsewhere
 
-- **A release excused everybody.** A batch that `siding.release` lets through lacks the proof of its moves, so it is not checked. But
-  any head can claim to need what was released, and the excuse covered all pieces that were published with it. It now covers only
-  the peer that the release names. Our first mend left the other pieces in the group and doubted them. Doubt goes by scope, so it
-  fell on the released move too, and the simulation failed in 2 seeds of 1,500. The others are now published afterwards.
-- **Ids can be foretold after all, and this is not mended.** A row that moves to the thief's scope shows it the series of the run
-  that inserted it. The thief can claim that run's next ids before their rows arrive. We reasoned about marking each id with its scope
-  of birth and refusing a first fragment from any other. That refuses honest rows too: one whose scope changed in the transaction
-  that inserted it, and one that the receiver has lost. Losing a row seemed worse than this attack, which needs a stolen tablet that
-  is not revoked yet.
+- **A new row must be born where it is committed.** Otherwise its first scope could claim it for good. The commit replaces the id's birthmark,
+  and so does the pointer that its children have.
+- **Rows that a lone node gives scopes** were born in the global scope, which every later tablet holds, and importing and then scoping is the usual way in.
+  A signed "this row starts here" would have cost each row 100 bytes for good. They are deleted and inserted again under their new birthmarks, and the tombstones
+  are collected at once. For 500,000 rows that took 7.7 s, where forgetting the stubs had taken 3.5 s. A copied data directory
+  does not do this: its original may have a fleet by now, whose edits would lose to the deletes.
+- **Rows that a fleet gives scopes** are not signed, for the same 100 bytes. They have been on every tablet, and any tablet may still have an edit for them.
+- **A signer's rights can lapse.** A depot takes news with such a signature only from a node that could have signed it itself, as with the schema.
+
+### What remains
+
+A tablet can edit, or fetch back, a row that once lived in its scope, and the children that the row has had since then follow it. An honest
+tablet does the same when it changes a row's parent or scope offline, and the merge rule says that the later write wins. Refusing that would
+change the rule, so it stays. [security.md](../docs/security.md#rows-that-change-scope) has the full list.
+
+### A wrong guess
+
+We first let unproven cells count from whenever their proof arrived. A thief could then leave a delete for each id that it could guess, and be
+revoked, and each row would vanish when it was handed to that scope months later. Having the mover sign a list of void cells would have added a
+column and a rule to the join. Instead each node discards the cells that it had before the row first entered their scope. That is not a join, but
+if nodes differ, repair brings the cells back to all, and they were then written at about the time of the move.
+
+### Can the thief's simulation fail?
+
+`simulation/thief.rs` adds to the mixed runs a thief that knows every id and link, and at the end moves all rows into its scope. Rules were broken
+one at a time, and seeds 0 to 47 run again:
+
+| broken | seeds that fail |
+| --- | --- |
+| unproven fragments do not count | 48 |
+| a row is not forwarded into a scope without proof | 48 |
+| a child is dragged only from a scope where its parent has lived | 47 |
+| signatures are checked | 31 |
+| signers' rights are checked | 24 |
+| a root and a chain must start in the scope of birth; the sieve ignores unproven cells | 0 each; the store's `moves.rs` has tests aimed at both |
+
+The second and the fourth were at first caught by no seed, until the thief also pushed rows of its own and redirected honest links.
+Seed 1342 found [a bug in strict mode](strict-mode.md#a-writer-that-has-given-the-scope-up) that has nothing to do with thieves.
 
 ## Forwarding that is lost with its depot
 
@@ -82,15 +132,9 @@ The review found two other ways through:
 then lost, that tablet was held back everywhere until `siding.release`, although no client had written across scopes. The fault run met this.
 
 - *No needs at all* tears the transaction that a cell was copied from.
-- *Needing only the places that were copied from* is enough for late edits, since any depot can forward them again. A drag also writes
-  links, though, and a depot that gets the new fragment from a tablet without them takes it for smuggling. `forwarding.rs` shows both.
-- *Giving up on links after a while*, reasoned about only, would let a tablet choose a moment at which its moves are believed.
-- **The places that were copied from are needs, and the links are *proofs***. A proof is waited for like a need, except from a depot, or when
-  the depot that wrote it is known to have lost it: it is this very node, this node has joined under its name, or it has been revoked.
+- **Needing only the places that were copied from** is enough, since any depot can forward the rest again. Each half of a drag has the signed
+  link, so either can redo the other. Before moves were signed, a batch also had to wait for the links in the other half.
 
-**What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's. And a depot's
-batch that left out what a tablet's held batch had brought waited for that batch's proofs, for ever; once more so after the head that named them
-had been published by another way.
+**What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's.
 
-**Limits.** A tablet that goes to *another* depot is held there until the lost one is back or revoked. A head names at most about 64 places that
-were copied from; the merge after that is placed like a transaction, and starts the count again.
+**Limits.** A head names at most about 64 places that were copied from; the merge after that is placed like a transaction, and starts the count again.

@@ -19,6 +19,11 @@ is unique.
 Applications lean on insertion order more than they should, and 45% of a week's changes are updates, whose id is a large part of
 what is sent. The last form serves both. Counters are handed to tables in blocks of 1,024, so one table's ids are nearly dense.
 
+**The scope of birth.** The secret was meant to keep ids from being foretold, and did not ([moves.md](moves.md#a-move-is-a-way-into-another-scope)).
+Its 64 bits are now a 40-bit nonce and a 24-bit *birthmark*, a hash of the series and the scope of the insert. Two runs that start in the same second
+share a series once in 10^12 times. The birthmark comes after the counter, so that a commit can replace it without changing the rows' order.
+The link does not notice, since a chunk spells out everything but the counter once. On disk, 500,000 narrow rows took 78.2 bytes each, where they had taken 78.1.
+
 **A writer is one run of one node**, made from the node's key and a random number. A counter kept on disk would be repeated by a
 folder that was restored or cloned, and two different writes would share a stamp. The hash also lets anybody check whose writer
 it is without a register of millions of writers.

@@ -245,10 +245,11 @@ impl<'a> Sieve<'a> {
         }
     }
 
+    /// Readies `change` to be joined into `stored`.
     pub(crate) fn sift(
         &mut self,
         key: RowKey,
-        stored: &Document,
+        stored: &mut Document,
         change: &mut Document,
     ) -> Result<()> {
         if change.retain(|cell| !is_forged(key, cell)) {
@@ -260,6 +261,7 @@ impl<'a> Sieve<'a> {
         }
         // What follows writes cells of its own, and must not do so on an unproven fragment's word.
         change.review_fragments_with(key, stored);
+        stored.discard_premature_cells(change, |cell| self.is_new(cell))?;
         if self.is_open && !change.has_root() && tombstone::scope_of(key, stored).is_some() {
             overrule(stored, change);
         }
@@ -292,15 +294,19 @@ impl<'a> Sieve<'a> {
         let mut news = Vec::new();
         let unproven = change.unproven_part();
         for cell in std::mem::take(change).into_cells() {
-            if cell.place == Place::PENDING
-                || cell.place.position > self.head(cell.scope, cell.place.writer)?.0
-            {
+            if self.is_new(&cell)? {
                 news.push(cell);
             }
         }
         *change = Document::from_cells(news);
         change.join(unproven);
         Ok(())
+    }
+
+    /// Whether the cell is past this node's heads.
+    fn is_new(&mut self, cell: &Cell) -> Result<bool> {
+        Ok(cell.place == Place::PENDING
+            || cell.place.position > self.head(cell.scope, cell.place.writer)?.0)
     }
 
     /// The scope and place of the insert in `change`, if it is [another node's announcement](Horizon::has_outlived).

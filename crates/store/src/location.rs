@@ -191,6 +191,10 @@ pub(crate) fn drag(
     if from.scope == to.scope || !child.is_here() || !parent.is_here() {
         return None;
     }
+    // The fragments of the node's own tables need no proof, so they must not lead anywhere.
+    if key.table < TableId::FIRST_USER || from.parent?.table < TableId::FIRST_USER {
+        return None;
+    }
     // Otherwise naming any row as its parent would put a child into that row's scope.
     let is_shared = |fragment: &[Cell]| parent.has_fragment(fragment[0].scope);
     if !child.fragments().any(is_shared) {

@@ -17,8 +17,9 @@
 //!
 //! Nothing depends on who sent the cells, on the order of their arrival or on the scopes that this
 //! node holds. Unproven cells are not refused, because they may be an honest edit to a row that
-//! this node has lost. They are stored and synced like any others, and count from the moment that
-//! their proof is here. Until then no query sees them, and nothing is copied from or to them.
+//! this node has lost. They are stored and synced like any others, but no query sees them, and
+//! nothing is copied from or to them. They count once repair brings their proof back. If instead the
+//! row enters their scope only now, they were written too early to be honest, and are discarded.
 //!
 //! Sync checks the signatures and the signers' rights as links arrive, so every stored link is good.
 
@@ -28,7 +29,7 @@ use crate::bytes::Reader;
 use crate::ids::digest;
 use crate::{
     Cell, CellValue, ColumnId, Document, FleetId, Holdings, Location, NodeId, NodeKey, Place,
-    RowKey, ScopeId, Signature, TableId, Time, Version, WriterId,
+    Result, RowKey, ScopeId, Signature, TableId, Time, Version, WriterId,
 };
 
 const SCOPE_LEN: usize = 8;
@@ -199,6 +200,55 @@ impl Document {
         let mut linked = SmallVec::<[ScopeId; 8]>::from_iter(links.map(Link::target));
         linked.sort_unstable();
         self.partition(|scope| linked.binary_search(&scope).is_ok() || needs_no_link(key, scope));
+    }
+
+    /// Removes the unproven cells in each scope that `change` is the first to move the row to. They
+    /// would otherwise start to count, perhaps long after their thief was revoked. `is_new` tells
+    /// the change's cells that this node has never had from those that it has lost.
+    ///
+    /// If some node gets such cells only after the move, repair brings them back to all. They then
+    /// do no more than their thief could have done at that time.
+    pub(crate) fn discard_premature_cells(
+        &mut self,
+        change: &Self,
+        mut is_new: impl FnMut(&Cell) -> Result<bool>,
+    ) -> Result<()> {
+        if !self.has_unproven_cells() {
+            return Ok(());
+        }
+        for cell in change.cells() {
+            let Some(link) = Link::of(cell).filter(|link| link.is_signed()) else {
+                continue;
+            };
+            let scope = link.target();
+            if self.has_fragment(scope) || !is_new(cell)? {
+                continue;
+            }
+            // A row that was lost here may be coming back to a scope where it had honest edits. It
+            // then has no root, and only its first entry would bring a copy of that.
+            let is_first_entry = self.has_root()
+                || match change.cell_in(scope, ColumnId::LOCATION) {
+                    Some(root) => is_new(root)?,
+                    None => false,
+                };
+            if is_first_entry {
+                self.retain(|cell| cell.scope != scope);
+            }
+        }
+        Ok(())
+    }
+
+    /// Joins two versions of a row that have both come from `base`. A plain join would bring back
+    /// the premature cells that only one of them has discarded.
+    pub(crate) fn join_since(&mut self, mut other: Self, base: &Self) {
+        for old in base.unproven_part().all_cells() {
+            let is_kept = |row: &Self| row.fragment(old.scope).contains(old);
+            if !is_kept(self) || !is_kept(&other) {
+                self.retain(|cell| cell != old);
+                other.retain(|cell| cell != old);
+            }
+        }
+        self.join(other);
     }
 
     /// Whether the row's cells may be copied into `scope`. Otherwise a tablet could put its rows

@@ -498,8 +498,8 @@ fn merge_chunk(
     let mut sieve = Sieve::new(basis, plan.mends);
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
         let old = old?;
-        sieve.sift(key, &old, &mut change)?;
         let mut new = old.clone();
+        sieve.sift(key, &mut new, &mut change)?;
         if new.join(change) | plan.strip(key, &mut new) {
             let sources = forward(key, &mut new, &plan.holdings);
             if sources.is_empty() && new.all_cells().all(|cell| cell.place != Place::PENDING) {

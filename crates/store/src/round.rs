@@ -123,7 +123,7 @@ impl<'a> Round<'a> {
         sieve: &mut Sieve<'_>,
         placer: &mut Placer,
     ) -> Result<()> {
-        let stored = &self.load(key)?.new;
+        let stored = &mut self.load(key)?.new;
         sieve.sift(key, stored, &mut change)?;
         self.merge(key, change, placer)
     }
@@ -201,6 +201,8 @@ impl<'a> Round<'a> {
                 .filter(|_| child.is_visible())
                 .and_then(|parent| drag(key, child, self.peek(parent), mover));
             if let Some(change) = dragged {
+                let child = &mut self.load(key)?.new;
+                child.discard_premature_cells(&change, |_| Ok(true))?;
                 self.merge(key, change, placer)?;
                 // It is with its parent now, which looks for it again if it moves on.
                 self.to_follow.children.remove(&key);
@@ -296,11 +298,9 @@ impl<'a> Round<'a> {
         for (key, stored) in keys.into_iter().zip(stored) {
             let (mut new, prepared) = (stored.clone(), prepared.next().flatten());
             if let Some(staged) = self.staged {
-                new.join(
-                    prepared
-                        .as_ref()
-                        .map_or_else(Document::default, |prepared| prepared.document.clone()),
-                );
+                if let Some(Prepared { document, base }) = &prepared {
+                    new.join_since(document.clone(), base);
+                }
                 staged.plan.strip(key, &mut new);
             }
             bytes += value_bytes(&new);

@@ -2,6 +2,7 @@
 
 use siding_fleet::{Link, Node};
 
+use crate::copied_folders::copy;
 use crate::support::{SCOPED_SCHEMA, Sql, assert_identical, assert_sound, enrol, fleet, found};
 
 const ROWS: &str = "SELECT region, note, value FROM defects LEFT JOIN readings ON defect = defects.id ORDER BY value";
@@ -201,4 +202,54 @@ fn a_row_that_tablets_hand_on_is_believed_by_all() {
     uplink.heal();
     third.eventually(ROWS, &["3|crack|11"]);
     sync(&[&first, &second, &third, &depot]);
+}
+
+#[test]
+fn a_new_child_keeps_its_row_id_although_its_parent_was_locked() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE sites (id int PRIMARY KEY, region int);
+        CREATE TABLE visits (site int REFERENCES sites DEFERRABLE INITIALLY DEFERRED);
+        SELECT siding.set_scope_column('sites', 'region'), siding.set_scope_parent('visits', 'site');
+        INSERT INTO sites VALUES (1, 1)",
+    );
+    let [mut locker, mut writer] = [(); 2].map(|()| depot.connect().unwrap());
+    locker
+        .batch_execute("BEGIN; SELECT FROM sites FOR UPDATE")
+        .unwrap();
+    writer.batch_execute("BEGIN").unwrap();
+    let inserted = writer.query_one("INSERT INTO visits VALUES (1) RETURNING _row_id::text", &[]);
+    locker.batch_execute("COMMIT").unwrap();
+    writer.batch_execute("COMMIT").unwrap();
+    depot.expect("SELECT _row_id FROM visits", &[inserted.unwrap().get(0)]);
+}
+
+/// The copy takes itself to be alone, and must not replace the rows that the fleet has edited and deleted.
+#[test]
+fn a_copy_from_before_the_first_peer_can_give_a_table_its_scope() {
+    let fleet = fleet();
+    let mut depot = found(
+        &fleet,
+        "CREATE TABLE sites (id int PRIMARY KEY, region int, note text);
+        INSERT INTO sites VALUES (1, 1, 'old'), (2, 1, 'old')",
+    );
+    let backup = depot.data().with_extension("copy");
+    depot.stop().unwrap();
+    copy(depot.data(), &backup);
+    depot.restart().unwrap();
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    other.run("UPDATE sites SET note = 'new'; DELETE FROM sites WHERE id = 2");
+    sync(&[&other]);
+
+    link.cut();
+    depot.stop().unwrap();
+    copy(&backup, depot.data());
+    depot.restart().unwrap();
+    depot.run("SELECT siding.set_scope_column('sites', 'region')");
+    link.heal();
+    sync(&[&other]);
+    for node in [&depot, &other] {
+        node.eventually("SELECT id, note FROM sites", &["1|new"]);
+    }
 }

@@ -418,3 +418,144 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
     }
     assert_eq!(costs[38], costs[1], "{costs:?}");
 }
+
+/// Publishes cells in scope A as a tablet's next item, with no head. Links' signatures are for sync
+/// to check, so any bytes will do for those.
+fn publish_forgery(depot: &Node, key: RowKey, cells: &[(ColumnId, Version, &[u8])]) {
+    let known = depot.store.snapshot().items(A, Place::MIN..=Place::MAX);
+    let place = Place::new(WriterId(666), known.count() as u64 + 1);
+    let cells = cells.iter().map(|(column, version, value)| Cell {
+        scope: A,
+        column: *column,
+        version: *version,
+        place,
+        erased: false,
+        value: CellValue::from_slice(value),
+        seal: None,
+    });
+    let item = Item {
+        key,
+        scope: A,
+        place,
+        cells: cells.collect(),
+    };
+    let mut batch = depot.store.batch();
+    batch.add(item).unwrap();
+    let publication = Publication::new(vec![batch], Heads::new());
+    depot.store.publish(publication).unwrap();
+}
+
+fn version_at(micros: u64) -> Version {
+    Version {
+        time: Time::at(micros),
+        author: WriterId::MIN,
+    }
+}
+
+#[test]
+fn a_chain_of_moves_counts_only_if_it_starts_where_the_row_was_born() {
+    for small_rows in [0, 512] {
+        let depot = Node::new(Holdings::Everything, small_rows);
+        let birthplace = ScopeId(10);
+        let key = depot.insert(Location::of(birthplace), 1)[0];
+        let claim = Location::of(A).encode();
+        let chain =
+            |start: ScopeId| [&start.0.to_be_bytes()[..], &[0; 96], &A.0.to_be_bytes()].concat();
+        for start in [A, ScopeId::GLOBAL, ScopeId(11), birthplace] {
+            let cells = [
+                (ColumnId::RELOCATION, version_at(9), &claim[..]),
+                (ColumnId::link(A), version_at(2), &chain(start)),
+            ];
+            publish_forgery(&depot, key, &cells);
+            assert_eq!(depot.rows()[&key].0 == A, start == birthplace);
+        }
+
+        // Nor can a proof be overwritten with a link that has none.
+        let unsigned = A.0.to_be_bytes();
+        publish_forgery(
+            &depot,
+            key,
+            &[(ColumnId::link(A), version_at(9), &unsigned)],
+        );
+        let row = depot.store.snapshot().document(key).unwrap();
+        let link = row
+            .cells()
+            .iter()
+            .find(|cell| (cell.scope, cell.column) == (A, ColumnId::link(A)));
+        assert_eq!(link.unwrap().value[..], chain(birthplace));
+        depot.assert_sound();
+    }
+}
+
+#[test]
+fn a_claim_neither_keeps_a_deleted_row_from_being_collected_nor_brings_it_back() {
+    for small_rows in [0, 512] {
+        let depot = Node::new(Holdings::Everything, small_rows);
+        let keys = depot.insert(Location::of(B), 2);
+        let row = depot.store.snapshot().document(keys[0]).unwrap();
+        let root = row.cell(ColumnId::LOCATION).unwrap();
+        let here = Location::of(A).encode();
+        let claim = [
+            (ColumnId::LOCATION, root.version, &root.value[..]),
+            (ColumnId::RELOCATION, version_at(9), &here),
+        ];
+        publish_forgery(&depot, keys[0], &claim);
+        keys.iter().for_each(|key| depot.delete(*key));
+        let cutoffs = depot.store.snapshot().cutoffs().unwrap();
+        assert_eq!(depot.store.collect(&cutoffs).unwrap(), 2);
+        publish_forgery(&depot, keys[1], &claim);
+
+        let snapshot = depot.store.snapshot();
+        assert_eq!(snapshot.items(B, Place::MIN..=Place::MAX).count(), 0);
+        assert!(
+            keys.iter()
+                .all(|key| snapshot.document(*key).unwrap().is_empty())
+        );
+        depot.assert_sound();
+    }
+}
+
+#[test]
+fn an_edit_to_a_moved_row_that_was_lost_here_is_kept_until_its_proof_is_back() {
+    let (depot, tablet) = (Node::depot(), Node::new(Holdings::only([B]), 512));
+    let key = depot.insert(Location::of(A), 1)[0];
+    depot.relocate(key, Location::of(B));
+    tablet.pull(&depot);
+    let whole = depot.store.snapshot().document(key).unwrap();
+    depot.store.lose_rows([key].into()).unwrap();
+    tablet.set(&[key], LEFT, 7);
+    depot.pull(&tablet);
+    let depot = depot.restart();
+
+    let mut batch = depot.store.batch();
+    batch.add_row(key, whole).unwrap();
+    let mut repair = Publication::new(vec![batch], Heads::new());
+    repair.mends = Some(depot.store.snapshot().sequence());
+    depot.store.publish(repair).unwrap();
+    assert_eq!(depot.rows(), [(key, (B, 7, 0))].into());
+    depot.assert_sound();
+}
+
+#[test]
+fn what_a_thief_has_left_for_a_row_does_not_count_when_the_row_comes_to_its_scope() {
+    for small_rows in [0, 512] {
+        let depot = Node::new(Holdings::Everything, small_rows);
+        let mate = Node::new(Holdings::only([A]), small_rows);
+        let parent = depot.insert(Location::of(B), 1)[0];
+        let child = depot.insert(child_of(parent, B), 1)[0];
+        let future = version_at(system_clock() + 1_000_000_000);
+        for node in [&depot, &mate] {
+            publish_forgery(node, parent, &[(LEFT, future, &9u64.to_be_bytes())]);
+            publish_forgery(node, child, &[(ColumnId::DELETED, future, &[])]);
+        }
+        depot.relocate(parent, Location::of(A));
+        mate.pull(&depot);
+        for node in [&depot, &mate] {
+            assert_eq!(
+                node.rows(),
+                [(parent, (A, 0, 0)), (child, (A, 0, 0))].into()
+            );
+            node.assert_sound();
+        }
+    }
+}

@@ -181,7 +181,7 @@ impl Transaction {
             },
         );
         locator.rescoped = rescoped.to_vec();
-        locator.is_alone = !rescoped.is_empty() && is_alone(&latest.stored);
+        locator.is_alone = !rescoped.is_empty() && is_alone(self.database().store())?;
         let mut writer = RowWriter {
             draft,
             locator,

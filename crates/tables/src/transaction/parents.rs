@@ -79,7 +79,8 @@ impl Transaction {
         }
     }
 
-    /// The scope of a new row's parent, if that can be had at once. It only goes into the row's id.
+    /// The scope of a new row's parent, if it has one yet. It only goes into the row's id, which
+    /// changes at the commit if this turns out to be wrong.
     pub(super) fn likely_scope(&self, table: &Arc<Table>, values: &[Value]) -> Result<ScopeId> {
         const UNKNOWN: ScopeId = ScopeId(1);
         let (catalog, mut key) = (self.catalog(), Vec::with_capacity(32));
@@ -95,11 +96,16 @@ impl Transaction {
         if let Some(Some(location)) = self.state.lock().parents.get(&key) {
             return Ok(location.scope);
         }
-        let parent = self.hold_parent(&link, &key, Wait::Skip)?;
-        let Some(parent) = parent.filter(|_| {
+        let held = self.hold_parent(&link, &key, Wait::Skip)?.filter(|_| {
             self.sees_parent(&link, &key)
                 .is_ok_and(|it| it != Some(false))
-        }) else {
+        });
+        // A parent that another transaction has locked is still likely to stay where it is.
+        let parent = match held {
+            Some(parent) => Some(parent),
+            None => self.latest().parent(&link, &key)?,
+        };
+        let Some(parent) = parent else {
             return Ok(UNKNOWN);
         };
         // If the parent has no place yet, the commit will say why.
@@ -108,7 +114,9 @@ impl Transaction {
         else {
             return Ok(UNKNOWN);
         };
-        self.remember_parent(key, Some(location));
+        if held.is_some() {
+            self.remember_parent(key, Some(location));
+        }
         Ok(location.scope)
     }
 

@@ -10,13 +10,13 @@
 
 use std::sync::Arc;
 
-use siding_members::Roster;
-use siding_store::{Holdings, Snapshot};
+use siding_members::{Lineage, Roster};
+use siding_store::{Holdings, Store};
 use siding_values::{Result, error};
 
 use super::Transaction;
 use crate::catalog::{Catalog, Definition, Oid, ScopeRule, Table, TableDefinition, stored};
-use crate::errors::{Violation, vanished};
+use crate::errors::{Violation, from_members, vanished};
 use crate::locks::{TableLock, Wait};
 use crate::scopes::{self, lineage};
 
@@ -106,7 +106,7 @@ impl Transaction {
         let store = self.database().store();
         let now = store.snapshot();
         if !tables.is_empty()
-            && is_alone(&now)
+            && is_alone(store).unwrap_or(false)
             && let Err(error) = now.cutoffs().and_then(|cutoffs| store.collect(&cutoffs))
         {
             tracing::warn!("the rows that were given scopes have left tombstones: {error}");
@@ -127,7 +127,11 @@ fn views_leaving_tablets<'a>(
     })
 }
 
-/// Whether the node has never had a peer.
-pub(super) fn is_alone(snapshot: &Snapshot) -> bool {
-    !Roster::new(snapshot).is_larger_than(1)
+/// Whether the node has never had a peer. A copy of a data directory cannot know, since its original
+/// may have founded a fleet after the copy was made.
+pub(super) fn is_alone(store: &Store) -> Result<bool> {
+    if Roster::new(&store.snapshot()).is_larger_than(1) {
+        return Ok(false);
+    }
+    Ok(Lineage::of(store).map_err(from_members)?.generation == 0)
 }
