@@ -8,6 +8,7 @@ mod handshake;
 mod link;
 mod meter;
 mod tls;
+mod token;
 
 pub use endpoint::{Dialler, Listener};
 pub use handshake::HANDSHAKE_LIMIT;

@@ -18,6 +18,7 @@ use super::handshake::{ASSUMED_ROUND_TRIP, Doorman, HANDSHAKE_LIMIT, Interest, S
 use super::link::Link;
 use super::meter::Meters;
 use super::tls;
+use super::token::Tokens;
 
 /// What a peer may send that we have not yet read, and what we keep for it until it is acknowledged. Enough for
 /// 200 Mbit/s at 20 ms, and for 5 Mbit/s at 200 ms while a packet is lost three times over.
@@ -37,6 +38,7 @@ impl Listener {
                 .with_io(io_for(socket, 4 << 20)?)?
                 .with_limits(limits()?)?
                 .with_endpoint_limits(Doorman)?
+                .with_address_token(Tokens::new())?
                 .with_congestion_controller(Controllers)?
                 .with_connection_id(connection_ids())?
                 .with_event((Meters, Supervisor))?

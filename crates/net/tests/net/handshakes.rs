@@ -1,9 +1,9 @@
-//! Single attempts at a handshake, with chosen packets lost.
+//! Single attempts at a handshake, with chosen packets lost or a crowd in the way.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use siding_fleet::Direction;
+use siding_fleet::{Direction, Link, Profile};
 use siding_net::transport::{Dialler, Listener};
 use siding_store::NodeKey;
 use tokio::net::UdpSocket;
@@ -81,4 +81,40 @@ async fn an_attempt_that_was_dropped_sends_no_more() {
     for _ in 0..2 {
         assert_eq!(next_attempt(&socket).await, kept);
     }
+}
+
+/// Begins handshakes whose answers go unheard, until the listener asks for proof of an address.
+async fn crowd(listener: SocketAddr) {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = socket.local_addr().unwrap();
+    let dialler = Dialler::new(address, &key()).unwrap();
+    let mut packet = [0; 2048];
+    loop {
+        let attempt = tokio::spawn(dialler.clone().dial(address));
+        let (length, from) = socket.recv_from(&mut packet).await.unwrap();
+        attempt.abort();
+        let is_retry = packet[0] & 0xf0 == 0xf0;
+        if from != listener {
+            socket.send_to(&packet[..length], listener).await.unwrap();
+        } else if is_retry {
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_caller_with_a_long_round_trip_can_prove_its_address() {
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = socket.local_addr().unwrap();
+    let mut listener = Listener::new(socket, &key()).unwrap();
+    crowd(address).await;
+
+    let profile = Profile {
+        round_trip: Duration::from_secs(4),
+        ..Profile::PERFECT
+    };
+    let slow = Link::start(address, profile, 1).unwrap();
+    let dialler = Dialler::new(slow.address(), &key()).unwrap();
+    let _link = dialler.dial(slow.address()).await.unwrap();
+    timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
 }
