@@ -84,6 +84,7 @@ impl fmt::Display for Tally {
 pub fn compare(options: &Options) -> Result<Tally> {
     let node = Fleet::temporary(&options.binary)?.node("node").start()?;
     let postgres = Postgres::start(&["fsync=off", "jit=off"])?;
+    let minor_release = postgres.minor_release()?;
     let progress = Progress::start("comparing statements", options.statements);
     let tallies = parallel::map(
         0..options.statements.div_ceil(ROUND_STATEMENTS),
@@ -94,6 +95,7 @@ pub fn compare(options: &Options) -> Result<Tally> {
                 options,
                 number,
                 clients,
+                minor_release,
                 script: Vec::new(),
                 tally: Tally::default(),
             };
@@ -124,6 +126,8 @@ struct Round<'a> {
     options: &'a Options,
     number: u64,
     clients: [Client; 2],
+    /// PostgreSQL's.
+    minor_release: u32,
     /// The statements that made the tables what they are.
     script: Vec<String>,
     tally: Tally,
@@ -178,7 +182,7 @@ impl Round<'_> {
 
     fn judge(&mut self, statement: &Statement, count: u64) -> Result<()> {
         self.on_both("DEALLOCATE ALL; SAVEPOINT attempt")?;
-        let theirs = answer(&mut self.clients[1], statement, TIME_LIMITS[1])?;
+        let mut theirs = answer(&mut self.clients[1], statement, TIME_LIMITS[1])?;
         let is_left_out = matches!(&theirs, Err((state, _)) if [TIMED_OUT, "0A000", "XX000"].contains(&state.as_str()));
         let ours = if is_left_out {
             None
@@ -188,6 +192,13 @@ impl Round<'_> {
                     .context(statement.to_string())?,
             )
         };
+        // PostgreSQL 15.0 counts the rows that MERGE does nothing to. The tables are still compared.
+        let is_miscounted = self.minor_release < 3
+            && statement.sql.starts_with("MERGE")
+            && statement.sql.contains("DO NOTHING");
+        if is_miscounted && let (Some(Ok(ours)), Ok(theirs)) = (&ours, &mut theirs) {
+            theirs.count = theirs.count.min(ours.count);
+        }
         let is_data_error =
             |failure: &Failure| failure.0.starts_with("22") || failure.0.starts_with("21");
         match (&ours, &theirs) {
