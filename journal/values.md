@@ -65,7 +65,7 @@ they exposed:
 - That abbreviations such as MSK are fixed offsets.
 - That all releases of PostgreSQL 15 give the same answers. Three tests that passed with 15.20 failed with 15.18, in which
   `right(text, -2147483648)` overflows, `@?` and `@@` accept an undefined variable, and an upsert through a view can update a
-  row that the view hides. 15.0, 15.3, 15.8 and 15.14 showed nine more such bugs between them. Leaving those cases out would
+  row that the view hides. 15.0, 15.3, 15.8 and 15.14 showed ten more such bugs between them. Leaving those cases out would
   have stopped testing them. Instead 15.20's answers are written down, in `corrections.tsv` and in the scripts. Siding must
   give them whichever release is installed, and a server that is new enough must give them too. A later release that changes
   an answer will fail a test, as it should: Siding then differs from PostgreSQL.
