@@ -272,6 +272,8 @@ impl Simulation {
     }
 
     fn collect_everything(&mut self) {
+        // Otherwise chance could take most of the depot's turns away, which no real node does.
+        self.undertaker.as_mut().unwrap().keeps_calling = true;
         for _ in 0..16 {
             self.fleet.pass(Duration::from_secs(5));
             self.settle_and_collect();

@@ -16,6 +16,8 @@ pub struct Undertaker {
     pub random: StdRng,
     /// Nodes sometimes collect all that they have at once, as they would if every answer to a roll call were a lie.
     is_hasty: bool,
+    /// Whether a node that does so still takes its turn at the roll calls.
+    pub keeps_calling: bool,
     memories: BTreeMap<usize, Memory>,
 }
 
@@ -33,6 +35,7 @@ impl Undertaker {
         let mut random = StdRng::seed_from_u64(!seed);
         Self {
             is_hasty: random.random_bool(0.7) && may_lie,
+            keeps_calling: false,
             random,
             memories: BTreeMap::new(),
         }
@@ -42,7 +45,11 @@ impl Undertaker {
     pub fn collect(&mut self, fleet: &Fleet, node: usize, is_orderly: bool) -> u64 {
         let store = fleet.store(node);
         if self.is_hasty && self.random.random_bool(0.3) {
-            return store.collect(&store.snapshot().cutoffs().unwrap()).unwrap();
+            let mut count = store.collect(&store.snapshot().cutoffs().unwrap()).unwrap();
+            if self.keeps_calling {
+                count += fleet.nodes[&node].replica.collect(INTERVAL).unwrap();
+            }
+            return count;
         }
         let count = fleet.nodes[&node].replica.collect(INTERVAL).unwrap();
         if count > 0 && is_orderly && !self.is_hasty {
