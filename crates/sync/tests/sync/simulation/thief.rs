@@ -10,12 +10,12 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use siding_store::{
     Cell, CellValue, ColumnId, Document, Draft, Heads, Holdings, Link, Location, Place,
-    Publication, RowId, RowKey, ScopeId, Snapshot, TableId, Time, Version, WriterId,
+    Publication, RowId, RowKey, ScopeId, Snapshot, Store, TableId, Time, Version, WriterId,
 };
 use siding_sync::Error;
 
 use super::{NODES, Simulation, run_seeds};
-use crate::fleet::{Node, TABLE, VALUE, holdings, scope};
+use crate::fleet::{Fleet, Node, TABLE, Tuning, VALUE, holdings, scope};
 use crate::ledger::{SCOPES, query, visible_rows};
 use crate::link::Step;
 
@@ -87,10 +87,7 @@ impl Simulation {
     }
 
     fn commit_as_thief(&self, write: impl FnOnce(&mut Draft)) {
-        let store = self.fleet.store(THIEF);
-        let mut draft = store.draft(&store.snapshot());
-        write(&mut draft);
-        store.commit(draft).unwrap();
+        commit(self.fleet.store(THIEF), write);
     }
 
     /// A row that some node has, has collected, or is yet to insert, and what that node has of it.
@@ -144,8 +141,7 @@ impl Simulation {
         (key, Document::from_cells(cells))
     }
 
-    /// A move to `z` that the thief has signed, for this row or for another, by pretending to have
-    /// more scopes. Its store is put back afterwards.
+    /// A move to `z` that the thief has signed, for this row or for another.
     fn forge_link(&mut self) -> Option<(RowKey, Document)> {
         let (key, _) = self.choose_target();
         let mut birthplaces = SCOPES.chars().map(scope);
@@ -156,24 +152,11 @@ impl Simulation {
             let id = self.fleet.store(THIEF).new_row_id(TABLE, ScopeId::GLOBAL);
             (RowKey::new(TABLE, id), ScopeId::GLOBAL)
         };
-        self.fleet.restore(THIEF);
-        let pretended = holdings(["all", "abcz"].choose(&mut self.random).unwrap());
-        let mut gain = Publication::new(Vec::new(), Heads::new());
-        gain.gained = Some(pretended.clone());
-        self.fleet.store(THIEF).publish(gain).unwrap();
-        self.fleet.store(THIEF).set_writable(pretended);
-        let seen = || self.fleet.store(THIEF).snapshot().document(signed).unwrap();
-        for to in [from, scope('z')] {
-            let location = Location::of(to);
-            self.commit_as_thief(|it| it.update::<&[u8]>(signed, &seen(), location, []).unwrap());
-        }
-        let mut cells = seen().into_cells();
-        cells.retain(|cell| cell.scope == scope('z') && cell.column != ColumnId::LOCATION);
-        for cell in cells.iter_mut().filter(|cell| Link::of(cell).is_none()) {
-            cell.version.author = FORGER;
-        }
-        self.fleet.restore(THIEF);
-        Some((key, Document::from_cells(cells)))
+        let pretended = ["all", "abcz"].choose(&mut self.random).unwrap();
+        Some((
+            key,
+            sign_move(&mut self.fleet, THIEF, signed, from, pretended),
+        ))
     }
 
     /// An honest node's signed move, with `z` for its destination.
@@ -298,6 +281,43 @@ impl Simulation {
     }
 }
 
+fn commit(store: &Store, write: impl FnOnce(&mut Draft)) {
+    let mut draft = store.draft(&store.snapshot());
+    write(&mut draft);
+    store.commit(draft).unwrap();
+}
+
+/// The cells in `z` of a move that `thief` signs by pretending to have more scopes. Its store is put
+/// back from its backup before and after.
+fn sign_move(
+    fleet: &mut Fleet,
+    thief: usize,
+    key: RowKey,
+    from: ScopeId,
+    pretended: &str,
+) -> Document {
+    fleet.restore(thief);
+    let store = fleet.store(thief);
+    let mut gain = Publication::new(Vec::new(), Heads::new());
+    gain.gained = Some(holdings(pretended));
+    store.publish(gain).unwrap();
+    store.set_writable(holdings(pretended));
+    let seen = || store.snapshot().document(key).unwrap();
+    for to in [from, scope('z')] {
+        let location = Location::of(to);
+        commit(store, |draft| {
+            draft.update::<&[u8]>(key, &seen(), location, []).unwrap()
+        });
+    }
+    let mut cells = seen().into_cells();
+    cells.retain(|cell| cell.scope == scope('z') && cell.column != ColumnId::LOCATION);
+    for cell in cells.iter_mut().filter(|cell| Link::of(cell).is_none()) {
+        cell.version.author = FORGER;
+    }
+    fleet.restore(thief);
+    Document::from_cells(cells)
+}
+
 fn all_cells(snapshot: &Snapshot) -> Vec<(RowKey, Cell)> {
     let mut cells = Vec::new();
     for row in snapshot.all_documents() {
@@ -354,4 +374,38 @@ fn the_thiefs_forgeries_meet_real_rows() {
         }
     }
     assert!(met.len() >= 20, "{}", met.len());
+}
+
+/// The signers of a staged batch are reviewed only when it is published, which chance seldom puts
+/// after a restart, or after the batch could have been relayed.
+#[test]
+fn a_forged_move_is_neither_relayed_nor_published_after_a_restart() {
+    let (depot, thief, mate) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "z", "az"]);
+    fleet.back_up(thief);
+    let key = fleet.insert(depot, "a", 1)[0];
+    let forgery = sign_move(&mut fleet, thief, key, scope('a'), "az");
+    for node in [thief, mate] {
+        fleet.sync(node, depot);
+        fleet.insert(node, "z", 1000);
+    }
+    commit(fleet.store(thief), |draft| {
+        draft.adopt(key, forgery).unwrap()
+    });
+
+    for node in [thief, mate] {
+        fleet.connect(node, depot);
+    }
+    while fleet.exchange().unwrap() {}
+    // This is where the depot chooses its relays.
+    drop(fleet.nodes[&depot].replica.next_publication(fleet.now));
+    while fleet.exchange().unwrap() {}
+    let counts = [depot, thief, mate].map(|node| fleet.staging_files(node).len());
+    assert_eq!(counts, [2, 1, 0], "only the honest batch is relayed");
+
+    fleet.restart(depot);
+    while fleet.publish() {}
+    assert_eq!(fleet.rows(depot), 1 + 1000);
+    let row = fleet.store(depot).snapshot().document(key).unwrap();
+    assert!(row.all_cells().all(|cell| cell.scope == scope('a')));
 }
