@@ -27,6 +27,9 @@ author still had. With the tablet as the writer, that cannot happen, and the row
 
 Reissued cells are what a [settled copy's](collection.md#copies-that-are-settled-late) are, so the same rules keep them from bringing a row back.
 
+A commit that takes values from a sequence now and then notes that in a row of the node's own. That tied unrelated transactions together, so such
+bookkeeping is left out of the footprint.
+
 **What it costs.** While a batch is held, the rows that pass it cross the link twice. Each run of a tablet that reissues leaves one more head in each
 scope concerned, and another if its link breaks in the middle of an answer.
 

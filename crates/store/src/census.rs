@@ -229,6 +229,8 @@ fn overrule(stored: &Document, change: &mut Document) {
 pub(crate) struct Sieve<'a> {
     snapshot: &'a Snapshot,
     is_open: bool,
+    /// For a local commit, the snapshot of when it was drafted, if rows have been collected since.
+    drafted_at: Option<&'a Snapshot>,
     /// The position and horizon of each head that was looked up.
     heads: foldhash::HashMap<(ScopeId, WriterId), (Position, Horizon)>,
 }
@@ -236,11 +238,17 @@ pub(crate) struct Sieve<'a> {
 impl<'a> Sieve<'a> {
     /// A repair is let through if nothing was collected since the snapshot `mends`. The sender had the same heads as that
     /// one, so it knew of every delete.
-    pub(crate) fn new(snapshot: &'a Snapshot, mends: Option<u64>) -> Self {
-        let is_open = mends.is_some_and(|sequence| snapshot.facts().last_collection <= sequence);
+    pub(crate) fn new(
+        snapshot: &'a Snapshot,
+        mends: Option<u64>,
+        drafted_at: Option<&'a Snapshot>,
+    ) -> Self {
+        let last_collection = snapshot.facts().last_collection;
+        let is_open = mends.is_some_and(|sequence| last_collection <= sequence);
         Self {
             snapshot,
             is_open,
+            drafted_at: drafted_at.filter(|then| then.sequence() < last_collection),
             heads: Default::default(),
         }
     }
@@ -270,6 +278,15 @@ impl<'a> Sieve<'a> {
         }
         if self.is_open || key.table < TableId::FIRST_USER || stored.has_root() {
             return Ok(());
+        }
+        // The row may have been collected while the commit waited, which at strict mode's gate is
+        // for seconds. Its update is then listed under the key that the row had.
+        if let Some(then) = self.drafted_at {
+            let key_columns = self.snapshot.schema().key_columns(key.table);
+            let gone = then.document(key)?;
+            if gone.has_root() && change.cell(ColumnId::DELETED).is_none() {
+                change.join(epitaph(&gone, change, &key_columns));
+            }
         }
         let is_local = change
             .cells()

@@ -68,8 +68,10 @@ pub struct Draft {
     pub(crate) is_gated: bool,
     /// How long the transaction has waited for others, for the [`Gate`](crate::Gate) to know.
     pub waited: Duration,
-    /// The newest snapshot, if rows were collected while the transaction ran.
-    thinned: Option<Snapshot>,
+    /// The newest snapshot when the draft was begun.
+    pub(crate) drafted_at: Snapshot,
+    /// Whether rows were collected before that, while the transaction ran.
+    is_thinned: bool,
     /// `None` on a node that holds everything, and once the transaction cannot have one.
     pub(crate) footprint: Option<Footprint>,
 }
@@ -77,10 +79,10 @@ pub struct Draft {
 impl Draft {
     pub(crate) fn new(shared: Arc<Shared>, checked_at: u64) -> Self {
         let (local, unsigned, scopes, replaces, waited) = Default::default();
-        let thinned =
-            Some(shared.snapshot()).filter(|now| now.facts().last_collection > checked_at);
+        let drafted_at = shared.snapshot();
+        let is_thinned = drafted_at.facts().last_collection > checked_at;
         let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
-        let is_depot = *shared.snapshot().holdings() == Holdings::Everything;
+        let is_depot = *drafted_at.holdings() == Holdings::Everything;
         Self {
             footprint: (!is_depot).then(Footprint::default),
             began: Clock::round((shared.options.clock)()),
@@ -94,7 +96,8 @@ impl Draft {
             checked_at,
             is_gated: true,
             waited,
-            thinned,
+            drafted_at,
+            is_thinned,
         }
     }
 
@@ -222,6 +225,15 @@ impl Draft {
         }
     }
 
+    /// Has `write` add bookkeeping that the transaction is whole without. To share such a row does
+    /// not make one transaction depend on another.
+    pub fn aside<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {
+        let footprint = self.footprint.take();
+        let outcome = write(self);
+        self.footprint = footprint;
+        outcome
+    }
+
     fn note_replaced(&mut self, cell: &Cell) {
         if let Some(footprint) = &mut self.footprint {
             footprint.note_replaced(cell);
@@ -266,12 +278,11 @@ impl Draft {
     /// The row may have been deleted and collected since the transaction saw it. Only `seen` then has the key under which
     /// its update is to be listed.
     fn delete_if_collected(&mut self, key: RowKey, seen: &Document) -> Result<()> {
-        match &self.thinned {
-            Some(now) if !seen.is_empty() && !now.document(key)?.has_root() => {
-                self.delete(key, seen, &now.schema().key_columns(key.table))
-            }
-            _ => Ok(()),
+        if !self.is_thinned || seen.is_empty() || self.drafted_at.document(key)?.has_root() {
+            return Ok(());
         }
+        let key_columns = self.drafted_at.schema().key_columns(key.table);
+        self.delete(key, seen, &key_columns)
     }
 
     /// The link that proves a move of the row to the scope `to`.

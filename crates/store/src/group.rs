@@ -142,7 +142,7 @@ fn write_together(
         };
         tables.extend(changes.iter().map(|(key, _)| key.table));
         terms.begin(&mut placer);
-        let mut sieve = Sieve::new(&now, terms.mends);
+        let mut sieve = Sieve::new(&now, terms.mends, terms.drafted_at.as_ref());
         for (key, change) in changes {
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }

@@ -495,7 +495,7 @@ fn merge_chunk(
         Ok(())
     };
     let (mut unplaced, mut bytes) = (Vec::new(), 0);
-    let mut sieve = Sieve::new(basis, plan.mends);
+    let mut sieve = Sieve::new(basis, plan.mends, plan.drafted_at.as_ref());
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
         let old = old?;
         let mut new = old.clone();

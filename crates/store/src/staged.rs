@@ -31,6 +31,7 @@ pub(crate) struct Plan {
     /// As in a [`Publication`](crate::Publication).
     pub(crate) censuses: Vec<Census>,
     pub(crate) mends: Option<u64>,
+    pub(crate) drafted_at: Option<Snapshot>,
 }
 
 /// The tables whose every row has its keys written anew.
@@ -51,6 +52,7 @@ impl Plan {
             lost,
             censuses,
             mends,
+            drafted_at: None,
         }
     }
 

@@ -71,6 +71,8 @@ pub(crate) struct Terms {
     pub(crate) scopes: BTreeSet<ScopeId>,
     /// As in a [`Publication`].
     pub(crate) mends: Option<u64>,
+    /// For a local commit, the newest snapshot when its draft was begun.
+    pub(crate) drafted_at: Option<Snapshot>,
     pub(crate) local: LocalWrites,
 }
 
@@ -478,6 +480,7 @@ impl Store {
             is_gated,
             waited,
             footprint,
+            drafted_at,
             ..
         } = draft;
         let mut clock = self.clock.lock();
@@ -518,7 +521,7 @@ impl Store {
             .iter_mut()
             .for_each(|(_, change)| stamp(change, version));
         // A peer that announced an insert with an old time could have it taken for a collected one.
-        let footprint = footprint.filter(|_| is_gated && ticket.is_latest);
+        let footprint = footprint.filter(|_| ticket.is_latest && !scopes.is_empty());
         let footprint = footprint.map(|footprint| footprint.encode());
         if let Some(footprint) = &footprint {
             let bytes = footprint.len() as u64 + outbox::ENTRY_OVERHEAD;
@@ -539,6 +542,7 @@ impl Store {
             terms: Terms {
                 source,
                 scopes,
+                drafted_at: Some(drafted_at),
                 local,
                 ..Terms::default()
             },
@@ -563,6 +567,11 @@ impl Store {
             return self.queue.submit(&self.shared, listed, terms);
         }
         let mut publisher = Publisher::begin(&self.shared, size);
+        publisher
+            .staged
+            .plan
+            .drafted_at
+            .clone_from(&terms.drafted_at);
         publisher.merge(&runs, version)?;
         drop(runs);
         publisher.finish(terms, |_, _| Ok(()))
@@ -629,6 +638,7 @@ impl Store {
             source: Source::Peer { heads },
             scopes,
             mends,
+            drafted_at: None,
             local,
         };
 

@@ -433,3 +433,23 @@ fn answer(mut source: Source, early: Early) -> Cut {
     };
     Cut::whole(source)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_can_name_only_its_own_places_in_its_own_scopes_as_early() {
+        let (honest, thief, scope) = (NodeId([1; 32]), NodeId([2; 32]), ScopeId(7));
+        let origin = Origin {
+            node: honest,
+            nonce: 5,
+        };
+        let mut early = Early::default();
+        early.places.insert_range((scope, origin.writer()), 0, 3);
+        early.nonces.insert(origin.nonce);
+        assert!(early.may_come_from(honest, &Holdings::only([scope])));
+        assert!(!early.may_come_from(thief, &Holdings::only([scope])));
+        assert!(!early.may_come_from(honest, &Holdings::only([ScopeId(8)])));
+    }
+}

@@ -147,3 +147,29 @@ fn a_tablet_and_a_table_that_the_backup_lacks_come_back_while_the_half_is_held()
     depot.eventually("TABLE later", &["1"]);
     depot.expect(HALF, &["0"]);
 }
+
+/// Now and then a commit also notes which values of a sequence have been used, always in one row.
+#[test]
+fn transactions_are_not_related_by_taking_values_from_one_sequence() {
+    let fleet = fleet();
+    let mut depot = depot_with_rows(&fleet);
+    let [tablet, absent] = [("tablet", "1"), ("absent", "2")]
+        .map(|(name, region)| enrol(&fleet, name, &depot, &[region]));
+    back_up(&depot);
+    depot.run("INSERT INTO defects VALUES (5, 1, 'half', 9), (6, 2, 'half', 9)");
+    sync(&[&tablet, &absent]);
+    absent.1.cut();
+    restore(&mut depot);
+
+    tablet.0.run("INSERT INTO readings (defect) VALUES (5)");
+    tablet
+        .0
+        .run("INSERT INTO readings (defect) SELECT 1 FROM generate_series(1, 3000)");
+    depot.eventually("SELECT count(*) FROM readings", &["3000"]);
+
+    absent.1.heal();
+    tablet.0.wait_for_sync().unwrap();
+    depot.expect("SELECT count(*) FROM readings", &["3001"]);
+    let fingerprint = "SELECT siding.fingerprint('1')";
+    assert_eq!(depot.value(fingerprint), tablet.0.value(fingerprint));
+}

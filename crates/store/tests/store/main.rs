@@ -5,5 +5,6 @@ mod commits;
 mod damage;
 mod moves;
 mod node;
+mod outbox;
 mod pages;
 mod publishing;

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{Location, RowKey};
+use siding_store::{ColumnId, Location, RowKey};
 
 use crate::fleet::{Fleet, Tuning, VALUE, scope};
+use crate::ledger::lost_updates;
 use crate::membership::release;
 use crate::undertaker::{INTERVAL, assert_covers_horizons, tombstones};
 
@@ -310,4 +311,42 @@ fn a_scope_that_is_handed_over_brings_no_row_back_even_by_a_move() {
         remains.was_seen_by_delete(remains.cell(VALUE).unwrap()),
         "what the move only copied would be listed"
     );
+}
+
+/// A strict commit waits at the gate between the two halves of a commit.
+#[test]
+fn an_update_whose_row_is_collected_while_it_waits_is_listed_with_the_key() {
+    const NOTE: ColumnId = ColumnId(VALUE.0 + 1);
+
+    // The second is too large for a group commit.
+    for count in [1, 600] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all"]);
+        let keys = fleet.insert(0, "a", count);
+        fleet.sync(1, 0);
+        let (store, snapshot) = (fleet.store(1), fleet.store(1).snapshot());
+        let key_value = snapshot.document(keys[0]).unwrap().cell(VALUE).cloned();
+        let mut draft = store.draft(&snapshot);
+        for key in &keys {
+            let seen = snapshot.document(*key).unwrap();
+            let location = seen.location().unwrap();
+            draft
+                .update(*key, &seen, location, [(NOTE, b"late")])
+                .unwrap();
+        }
+        let proposal = store.propose(draft).unwrap();
+
+        delete(&mut fleet, 0, &keys);
+        fleet.sync(1, 0);
+        collect_hastily(&fleet, 0);
+        collect_hastily(&fleet, 1);
+        fleet.store(1).decide(proposal).unwrap();
+        fleet.sync(1, 0);
+        for node in 0..2 {
+            let row = fleet.store(node).snapshot().document(keys[0]).unwrap();
+            assert!(row.is_deleted());
+            assert_eq!(row.value(VALUE), key_value.as_ref().map(|it| &it.value[..]));
+            let listed = lost_updates(&row).filter(|cell| !row.was_seen_by_delete(cell));
+            assert_eq!(Vec::from_iter(listed.map(|cell| cell.column)), [NOTE]);
+        }
+    }
 }

@@ -74,8 +74,9 @@ impl Mark {
         let seen = snapshot.document(key).map_err(from_store)?;
         let column =
             records::column_for(&(self.run.directory, self.run.id % CELLS, self.layout_id));
+        let values = [(column, to_bytes(self))];
         draft
-            .update(key, &seen, Location::of(scope), [(column, to_bytes(self))])
+            .aside(|draft| draft.update(key, &seen, Location::of(scope), values))
             .map_err(from_store)
     }
 }
