@@ -353,19 +353,8 @@ fn choose(pending: &[Pending], size: u64, found: &mut Separable) {
 }
 
 impl Store {
-    /// Removes the oldest footprints if there are too many, and sees to it that new ones are left.
-    /// It is cheap to call often.
-    pub fn tend_outbox(&self) -> Result<()> {
-        // A writer leaves none while its times are below those that it has used, which after a
-        // wrong clock can be for years.
-        if self.undecided.is_behind() && *self.snapshot().holdings() != Holdings::Everything {
-            self.renew_writers();
-            self.undecided.start_afresh();
-        }
-        self.trim_outbox()
-    }
-
-    fn trim_outbox(&self) -> Result<()> {
+    /// Removes the oldest footprints if there are too many. It is cheap to call often.
+    pub fn trim_outbox(&self) -> Result<()> {
         const KEYS_AT_ONCE: usize = 4096;
 
         let added = &self.shared.outbox_bytes_added;

@@ -247,7 +247,7 @@ pub struct Store {
     pub(crate) shared: Arc<Shared>,
     queue: Queue,
     clock: Mutex<Clock>,
-    pub(crate) undecided: Undecided,
+    undecided: Undecided,
     row_ids: Mutex<RowIds>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
     sequel: OnceLock<Sequel>,
@@ -520,8 +520,7 @@ impl Store {
         listed
             .iter_mut()
             .for_each(|(_, change)| stamp(change, version));
-        // A peer that announced an insert with an old time could have it taken for a collected one.
-        let footprint = footprint.filter(|_| ticket.is_latest && !scopes.is_empty());
+        let footprint = footprint.filter(|_| !scopes.is_empty());
         let footprint = footprint.map(|footprint| footprint.encode());
         if let Some(footprint) = &footprint {
             let bytes = footprint.len() as u64 + outbox::ENTRY_OVERHEAD;

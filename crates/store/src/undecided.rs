@@ -18,7 +18,6 @@ pub(crate) struct Undecided(Arc<Mutex<Times>>);
 struct Times {
     open: BTreeSet<u64>,
     last_opened: u64,
-    latest_opened: u64,
     latest_committed: u64,
 }
 
@@ -28,8 +27,6 @@ pub(crate) struct Ticket {
     micros: u64,
     /// Whether the clock was set back since the transaction before it.
     pub(crate) is_out_of_order: bool,
-    /// Whether its time is later than that of every transaction before it.
-    pub(crate) is_latest: bool,
 }
 
 impl Undecided {
@@ -38,30 +35,15 @@ impl Undecided {
         let mut times = self.0.lock();
         times.open.insert(micros);
         let is_out_of_order = micros <= times.last_opened;
-        let is_latest = micros > times.latest_opened;
         if is_out_of_order {
             times.latest_committed = 0;
         }
         times.last_opened = micros;
-        times.latest_opened = times.latest_opened.max(micros);
         Ticket {
             times: self.0.clone(),
             micros,
             is_out_of_order,
-            is_latest,
         }
-    }
-
-    /// Whether the clock has been set back, and has yet to pass the times that it had given out.
-    pub(crate) fn is_behind(&self) -> bool {
-        let times = self.0.lock();
-        times.last_opened < times.latest_opened
-    }
-
-    /// Takes in that there are new writers, which have none of those times.
-    pub(crate) fn start_afresh(&self) {
-        let mut times = self.0.lock();
-        times.latest_opened = times.last_opened;
     }
 }
 

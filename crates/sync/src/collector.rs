@@ -95,7 +95,7 @@ impl Replica {
             (self.wake)();
         }
         self.save_roll_calls()?;
-        self.store.tend_outbox()?;
+        self.store.trim_outbox()?;
         Ok(count)
     }
 

@@ -1,7 +1,6 @@
 //! The record of which rows a tablet's transactions wrote: that it is kept, and not for ever.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 
 use siding_store::*;
 
@@ -49,20 +48,6 @@ fn the_oldest_footprints_go_once_there_are_too_many() {
     let last = node.insert(Location::GLOBAL, 1)[0];
     assert!(is_separable(&node, parents[0]));
 
-    node.store.tend_outbox().unwrap();
+    node.store.trim_outbox().unwrap();
     assert!(!is_separable(&node, parents[0]) && is_separable(&node, last));
-}
-
-#[test]
-fn a_clock_that_was_years_ahead_keeps_footprints_from_being_left_only_for_a_moment() {
-    const YEAR: i64 = 365 * 86_400_000_000;
-
-    let node = tablet();
-    node.skew.store(YEAR, Ordering::Relaxed);
-    node.insert(Location::GLOBAL, 1);
-    node.skew.store(0, Ordering::Relaxed);
-    let behind = node.insert(Location::GLOBAL, 1)[0];
-    node.store.tend_outbox().unwrap();
-    let later = node.insert(Location::GLOBAL, 1)[0];
-    assert!(!is_separable(&node, behind) && is_separable(&node, later));
 }
