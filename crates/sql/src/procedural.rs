@@ -1,6 +1,6 @@
 //! Runs users' code: functions in SQL and PL/pgSQL, procedures, triggers and DO blocks.
 //!
-//! A body is parsed once for each session, and each statement in it keeps its own plan. Variables reach a statement as
+//! A body is parsed once for each session and schema, and each statement in it keeps its own plan. Variables reach a statement as
 //! named parameters, so the binder and executor know nothing of procedures.
 
 mod cursors;
@@ -13,7 +13,7 @@ mod sql;
 mod tokens;
 mod trigger;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -38,6 +38,8 @@ use crate::statement::{Inputs, Results};
 #[derive(Default)]
 pub struct RoutineCache {
     bodies: RefCell<BTreeMap<(Oid, Oid), Cached<Function, Body>>>,
+    /// The schema for which `bodies` was last used.
+    catalog_version: Cell<u64>,
     conditions: trigger::Conditions,
 }
 
@@ -258,18 +260,20 @@ impl Runner {
     }
 
     fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
-        let bodies = &self.session.routines.bodies;
+        let RoutineCache {
+            bodies,
+            catalog_version,
+            ..
+        } = &self.session.routines;
+        // Each plan keeps the schema that it was made for, and its function may be gone.
+        let version = self.catalog().version();
+        if catalog_version.replace(version) != version {
+            bodies.take();
+        }
         if let Some((known, body)) = bodies.borrow().get(&(function.oid, trigger))
             && (Arc::ptr_eq(known, function) || known == function)
         {
             return Ok(Rc::clone(body));
-        }
-        // Those of functions that have been dropped would otherwise stay for as long as the session.
-        let catalog = self.catalog();
-        if bodies.borrow().len().is_power_of_two() {
-            bodies
-                .borrow_mut()
-                .retain(|(oid, _), _| catalog.function(*oid).is_some());
         }
         let _memory = Budget::to_parse(&self.session, &function.routine.body)?;
         let body = Rc::new(match function.routine.language.as_str() {

@@ -56,11 +56,17 @@ fn what_functions_and_sessions_keep_counts_too() {
              END $$;
          CREATE FUNCTION waits(n int) RETURNS int LANGUAGE sql AS $$
              SELECT length(repeat('x', 1000000 + n) || CASE WHEN n > 0 THEN waits(n - 1) ELSE 0 END) $$;
+         CREATE FUNCTION parses(n int) RETURNS int LANGUAGE plpgsql AS $$
+             BEGIN
+                 IF n = 0 THEN RETURN 0; END IF;
+                 EXECUTE format('SELECT parses(%s) + cardinality(ARRAY[%s1])', n - 1, repeat('1,', 5000)) INTO n;
+                 RETURN n;
+             END $$;
          CREATE FUNCTION hashes(n int) RETURNS bigint LANGUAGE sql AS $$
              SELECT count(DISTINCT CASE WHEN i < 700 OR n = 0 THEN repeat('x', 1000) || i ELSE hashes(n - 1)::text END)
              FROM generate_series(1, 700) i $$",
     );
-    // Each takes 100 MB or more if nothing stops it.
+    // Each ends if nothing stops it, having taken several times the limit.
     let repeatedly = |count: u32, statement: &str| {
         format!(
             "DO $$ BEGIN FOR i IN 1..{count} LOOP EXECUTE format($f${statement}$f$, i); END LOOP; END $$"
@@ -75,6 +81,7 @@ fn what_functions_and_sessions_keep_counts_too() {
         "SELECT passes(100, text, 'x') FROM t".to_owned(),
         "SELECT waits(100)".to_owned(),
         "SELECT hashes(150)".to_owned(),
+        "SELECT parses(100)".to_owned(),
         format!("SELECT {} FROM t", columns.join(", ")),
         repeatedly(100, "SELECT set_config('app.n%s', text, false) FROM t"),
         repeatedly(

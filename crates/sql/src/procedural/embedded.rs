@@ -300,7 +300,9 @@ impl Frame<'_> {
                 let (values, types): (Vec<Value>, Vec<Type>) = arguments.collect::<Result<_>>()?;
                 // Each byte of a statement takes about as long to parse and plan as a step takes.
                 self.runner.take_steps(100 + text.len() as u64)?;
-                let _memory = Budget::to_parse(&self.runner.session, text)?;
+                // The statement goes on running after this returns.
+                self.dynamic_memory = None;
+                self.dynamic_memory = Some(Budget::to_parse(&self.runner.session, text)?);
                 let mut statements = siding_syntax::parse(text)?;
                 let last = statements
                     .pop()

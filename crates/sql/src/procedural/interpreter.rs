@@ -27,6 +27,8 @@ pub struct Frame<'a> {
     pub row_count: u64,
     /// The error that the innermost running handler caught.
     pub caught: Option<Error>,
+    /// For the statement that the last EXECUTE was given.
+    pub dynamic_memory: Option<Budget>,
     name: String,
     wanted: Wanted<'a>,
     outputs: Vec<Slot>,
@@ -105,6 +107,7 @@ impl<'a> Frame<'a> {
             types: vec![Type::RECORD; program.variables.len()],
             row_count: 0,
             caught: None,
+            dynamic_memory: None,
             name,
             wanted,
             outputs: Vec::new(),
