@@ -89,23 +89,28 @@ fn check_alarms(history: &History<'_>, read: &Read, verdict: &mut Verdict) {
     }
 }
 
-/// Whether the node with this name was cloned and emptied, so that two keys really do run under it.
+/// Whether the node with this name was emptied while its clone still had its first key, so that two
+/// keys really did run under the name.
 fn lives_on_as_clone(history: &History<'_>, name: &str) -> bool {
-    let is_meant = |node: usize| history.members[node].name == name;
-    let mut was_cloned = false;
-    let mut was_emptied = false;
+    let mut clone = None;
     for event in history.events {
-        match event {
-            Event::Clone { original, .. } => was_cloned |= is_meant(*original),
-            Event::Rewind {
-                node,
-                is_copy: false,
-                ..
-            } => was_emptied |= is_meant(*node),
+        match *event {
+            Event::Clone { node, original } if history.members[original].name == name => {
+                clone = Some(node);
+            }
+            // A node that only loses the end of its log keeps its key.
+            Event::Rewind { node, to: 0, .. } if clone.is_some() => {
+                if history.members[node].name == name {
+                    return true;
+                }
+                if clone == Some(node) {
+                    return false;
+                }
+            }
             _ => {}
         }
     }
-    was_cloned && was_emptied
+    false
 }
 
 /// How the nodes' last reads differ, if they do. The first node is a depot.
