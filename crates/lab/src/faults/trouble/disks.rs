@@ -12,7 +12,7 @@ use siding_fleet::wait_until;
 use super::Victim;
 use crate::faults::Fault;
 use crate::faults::hardware::Switch;
-use crate::faults::machines::DEPOTS;
+use crate::faults::machines::{DEPOTS, FOUNDER};
 use crate::faults::record::{Event, Micros};
 use crate::faults::writer::Work;
 
@@ -175,7 +175,7 @@ impl Victim<'_> {
             _ => [".sst", ".sst", "MANIFEST", "CURRENT"][self.random.random_range(0..4)],
         };
         let (files, to) = (self.files_of_kind(kind), self.now());
-        if !self.clients.syncs(self.node) {
+        if !self.has_handed_over_everything() {
             return Ok(false);
         }
         self.fleet
@@ -216,6 +216,15 @@ impl Victim<'_> {
             .routes_of(self.node)
             .for_each(|route| route.unbar());
         Ok(file.is_some())
+    }
+
+    /// The founder calls nobody, so it is in sync with its peers even when none is connected. A depot
+    /// that calls it must confirm that.
+    fn has_handed_over_everything(&self) -> bool {
+        if !self.clients.syncs(self.node) {
+            return false;
+        }
+        self.node != FOUNDER || self.clients.syncs(FOUNDER + 1)
     }
 
     /// Each with the length of what has been written to it, which for a log leaves out the zeros at its end.
