@@ -12,9 +12,10 @@ use postgres::{Client, NoTls};
 use rand::prelude::*;
 
 use super::check::disagreement;
-use super::machines::DEPOTS;
+use super::machines::{DEPOTS, FOUNDER, ORIGINAL};
 use super::reader;
 use super::record::{Event, Member, Read, Recorder, Write, micros};
+use super::sql::texts;
 use super::writer::{Transaction, Work};
 use crate::parallel;
 
@@ -160,6 +161,7 @@ impl Clients {
             clients.on_every_node(|node| clients.write_at_last(node, limit));
             clients.converge(limit);
             if awaits_collection {
+                clients.revoke_abandoned_key();
                 clients.on_every_node(|node| clients.await_collection(node, limit));
             }
         });
@@ -184,6 +186,30 @@ impl Clients {
                 )));
             }
             thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    /// The cloned tablet's first key can run beside its second, and then be lost with the clone's
+    /// folder. The clone joins again under another name, so only an operator knows that the key will
+    /// never answer. Any other former key must be passed over without help.
+    fn revoke_abandoned_key(&self) {
+        let keys = |node, condition: &str| {
+            let sql = format!("SELECT key FROM siding.nodes WHERE {condition}");
+            Some(texts(&mut self.connect(node)?, &sql).ok()?.concat())
+        };
+        let mut in_use = Vec::new();
+        for node in 0..self.members.len() {
+            match keys(node, "is_local") {
+                Some(own) => in_use.extend(own),
+                None => return,
+            }
+        }
+        let name = &self.members[ORIGINAL].name;
+        let shared = keys(FOUNDER, &format!("shares_name AND name = '{name}'"));
+        for key in shared.unwrap_or_default() {
+            if !in_use.contains(&key) {
+                self.run(FOUNDER, &format!("SELECT siding.revoke('{key}')"));
+            }
         }
     }
 
