@@ -6,6 +6,7 @@
 
 mod clocks;
 mod copies;
+mod derived;
 mod durability;
 mod ending;
 mod order;
@@ -37,6 +38,8 @@ enum Promise {
     ConflictsListed,
     Indexes,
     SerialKeys,
+    Conversions,
+    MaterializedViews,
     Convergence,
     KeepsRunning,
 }
@@ -275,6 +278,7 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
     }
     copies::check(&history, &mut verdict);
     order::check(&history, &mut verdict);
+    derived::check(&history, &mut verdict);
     ending::check(&history, &mut verdict);
     Ok(verdict)
 }
@@ -314,6 +318,13 @@ fn check_health(history: &History<'_>, verdict: &mut Verdict) {
                 end,
                 failure,
             } => Some((*node, (*start, *end), failure, false)),
+            Event::FailedDerived {
+                node,
+                start,
+                end,
+                is_write,
+                failure,
+            } => Some((*node, (*start, *end), failure, *is_write)),
             _ => None,
         };
         if let Some((node, span, failure, is_write)) = failed

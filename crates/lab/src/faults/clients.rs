@@ -2,6 +2,8 @@
 //!
 //! They know nothing of the faults. One that loses its connection makes another.
 
+mod derived;
+
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
@@ -97,6 +99,11 @@ impl Clients {
         repeat(HEAVY_PAUSE, Box::new(Self::load));
         repeat(HEAVY_PAUSE, Box::new(Self::change_schema));
         repeat(HEAVY_PAUSE / 2, Box::new(Self::add_extra_load));
+        repeat(HEAVY_PAUSE / 2, Box::new(Self::convert_gauges));
+        // There are two, since a node that is paused keeps one waiting.
+        for _ in 0..2 {
+            repeat(RETRY_PAUSE, Box::new(Self::use_derived_values));
+        }
         threads
     }
 

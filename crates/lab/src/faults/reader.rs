@@ -30,7 +30,7 @@ const PROBES: [&str; 6] = [
 ];
 
 /// Nodes that hold the same regions must answer these alike, the order of rows included.
-const CLOSING_QUERIES: [&str; 15] = [
+const CLOSING_QUERIES: [&str; 17] = [
     "SELECT _row_id, * FROM marks",
     "SELECT _row_id, * FROM cells",
     "SELECT _row_id, * FROM tags",
@@ -42,6 +42,8 @@ const CLOSING_QUERIES: [&str; 15] = [
     "SELECT _row_id, * FROM halves",
     "SELECT _row_id, * FROM unrelated",
     "SELECT _row_id, * FROM forged",
+    "SELECT _row_id, * FROM gauges",
+    "SELECT * FROM totals",
     "SELECT sites.code, count(*) FROM sites JOIN visits ON visits.site = sites.made GROUP BY sites.code",
     "SELECT * FROM siding.conflicts",
     "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'",

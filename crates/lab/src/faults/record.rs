@@ -30,6 +30,10 @@ pub const CELLS: u32 = FIRST_ROAMER + 40;
 /// The columns of `cells` that hold the number of their last writer.
 pub const COLUMNS: [&str; 3] = ["a", "b", "mover"];
 pub const MOVER: usize = 2;
+/// Each region starts with this many rows of `gauges`, which are the ones that have a `level`.
+pub const GAUGES_PER_REGION: u32 = 10;
+/// What is written to a gauge's `level` is a multiple of this, plus the gauge's `steps`.
+pub const LEVEL_UNIT: i64 = 100_000;
 
 /// One line of the record.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +48,15 @@ pub enum Event {
         node: usize,
         start: Micros,
         end: Micros,
+        failure: Failure,
+    },
+    Derived(Derived),
+    /// A statement about gauges or about the materialized view has failed.
+    FailedDerived {
+        node: usize,
+        start: Micros,
+        end: Micros,
+        is_write: bool,
         failure: Failure,
     },
     Fault {
@@ -233,6 +246,17 @@ pub struct Read {
     pub probes: Vec<(String, String)>,
     /// Only in each node's last read.
     pub closing: Option<Closing>,
+}
+
+/// What a node showed of the converted columns and of the materialized view.
+#[derive(Serialize, Deserialize)]
+pub struct Derived {
+    pub node: usize,
+    pub end: Micros,
+    /// Each distinct `steps`, what `level` has beyond that, and 1 if a `level` is missing.
+    pub gauges: Vec<Vec<i64>>,
+    /// Each region and its number of cells.
+    pub totals: Vec<Vec<i64>>,
 }
 
 /// What is too slow to read all the time.

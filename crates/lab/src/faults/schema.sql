@@ -21,7 +21,10 @@ CREATE TABLE unrelated (region int NOT NULL);
 -- One row, whose version is forged.
 CREATE TABLE forged (n bigint);
 INSERT INTO forged VALUES (0);
+-- Its last two columns keep changing their type.
+CREATE TABLE gauges (region int NOT NULL, number int, steps bigint DEFAULT 0, level bigint);
 
+CREATE INDEX ON gauges (level);
 CREATE INDEX ON cells (a);
 CREATE INDEX ON cells (b, a);
 CREATE INDEX ON visits (site);
@@ -36,3 +39,4 @@ SELECT siding.set_scope_column('loads', 'region');
 SELECT siding.set_scope_column('tickets', 'region');
 SELECT siding.set_scope_column('halves', 'region');
 SELECT siding.set_scope_column('unrelated', 'region');
+SELECT siding.set_scope_column('gauges', 'region');

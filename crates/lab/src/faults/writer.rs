@@ -5,7 +5,7 @@ use rand::prelude::*;
 
 use super::machines::FOUNDER;
 use super::record::{CELLS, COLUMNS, FIRST_ROAMER, MOVER, REGIONS, SETTLED_PER_REGION, UNSCOPED};
-use super::record::{Failure, Id, Member, Region, Thing, Update, Write};
+use super::record::{Failure, GAUGES_PER_REGION, Id, Member, Region, Thing, Update, Write};
 use super::sql::numbers;
 
 /// The rows of each region that the smallest transactions fight over.
@@ -42,7 +42,11 @@ pub fn create_tables(client: &mut Client) -> Result<(), postgres::Error> {
     client.batch_execute(&format!(
         "INSERT INTO cells (id, region)
          SELECT id, CASE WHEN id < {FIRST_ROAMER} THEN id / {SETTLED_PER_REGION} ELSE id % {REGIONS} END
-         FROM generate_series(0, {CELLS} - 1) AS id"
+         FROM generate_series(0, {CELLS} - 1) AS id;
+         INSERT INTO gauges (region, number, level)
+         SELECT region, number, 0
+         FROM generate_series(0, {REGIONS} - 1) AS region, generate_series(0, {GAUGES_PER_REGION} - 1) AS number;
+         CREATE MATERIALIZED VIEW totals AS SELECT region, count(*) AS cells FROM cells GROUP BY region"
     ))
 }
 
