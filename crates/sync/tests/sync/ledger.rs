@@ -396,6 +396,19 @@ impl Ledger {
         if let Some(found) = columns.find(|(_, cell)| !is_committed(cell)) {
             return Some(format!("{found:?} was never committed"));
         }
+        // A cell's floors decide what it beats, so they too must be those that it was written with.
+        for (key, row) in &rows {
+            for cell in row.columns().filter(|cell| !cell.erased) {
+                let (_, writes) = &self.transactions[&cell.version.transaction()];
+                let is_altered = |write: &Write| {
+                    (write.key, write.column) == (*key, cell.column)
+                        && write.version != cell.version
+                };
+                if writes.iter().any(is_altered) {
+                    return Some(format!("{key:?} has {cell:?} with altered floors"));
+                }
+            }
+        }
         let is_partial = |row: &Document| row.is_visible() && row.columns().count() < COLUMNS.len();
         let partial = rows
             .iter()
