@@ -68,7 +68,8 @@ they exposed:
   row that the view hides. 15.0, 15.3, 15.8 and 15.14 showed ten more such bugs between them. Leaving those cases out would
   have stopped testing them. Instead 15.20's answers are written down, in `corrections.tsv` and in the scripts. Siding must
   give them whichever release is installed, and a server that is new enough must give them too. A later release that changes
-  an answer will fail a test, as it should: Siding then differs from PostgreSQL.
+  an answer will fail a test, as it should: Siding then differs from PostgreSQL. Mixing releases found a bug of ours too:
+  15.18's `pg_dump` copies 15.20's internal column option `pg_attver`, which made every import fail. It is now ignored.
 
 ## Huge values
 

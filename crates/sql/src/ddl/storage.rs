@@ -76,6 +76,8 @@ pub fn parameters(method: &str, options: &[NamedOption]) -> Result<Vec<(String, 
             "true"
         };
         let is_valid = match values_of(method, name) {
+            // PostgreSQL 15.20 keeps this on every column for itself, and an older pg_dump copies it.
+            None if method == "column" && name == "pg_attver" => continue,
             None if name == "oids" && parse_boolean(text) == Some(false) => continue,
             None if name == "oids" => bail!(
                 FEATURE_NOT_SUPPORTED,

@@ -1,0 +1,15 @@
+-- Needs PostgreSQL 15.20: it keeps this option on every column, and an older pg_dump writes it out.
+CREATE TABLE t (a int, b text);
+> CREATE TABLE
+ALTER TABLE ONLY public.t ALTER COLUMN a SET (pg_attver=22158952);
+> ALTER TABLE
+ALTER TABLE ONLY public.t ALTER COLUMN b SET (pg_attver=22158952, n_distinct=5);
+> ALTER TABLE
+ALTER TABLE ONLY public.t ALTER COLUMN b SET (pg_attver=4294967296000);
+> ALTER TABLE
+CREATE MATERIALIZED VIEW m AS SELECT 1 AS x WITH NO DATA;
+> CREATE MATERIALIZED VIEW
+ALTER TABLE ONLY public.m ALTER COLUMN x SET (pg_attver=22239968);
+> ALTER TABLE
+ALTER TABLE t ALTER COLUMN a SET (pg_other=1);
+> ERROR 22023
