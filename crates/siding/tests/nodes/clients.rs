@@ -9,7 +9,7 @@ use std::process::Command;
 
 use siding_fleet::{Fleet, Node, PASSWORD, Postgres};
 
-use crate::support::{Sql, fleet};
+use crate::support::{Sql, comparable_dump, fleet};
 
 /// Debian's own, which is the one that sees Debian's packages.
 const PYTHON: &str = "/usr/bin/python3";
@@ -81,18 +81,8 @@ fn psql(server: SocketAddr, file: &str) -> String {
     )
 }
 
-/// A plain dump, without the random key that newer versions of `pg_dump` put in it.
 fn dump(server: SocketAddr) -> String {
-    let dump = run(server, Postgres::program("pg_dump"), &[]);
-    let varies = |line: &&str| {
-        ["\\restrict", "\\unrestrict", "-- Dumped from"]
-            .iter()
-            .any(|start| line.starts_with(start))
-    };
-    dump.lines()
-        .filter(|line| !varies(line))
-        .map(|line| format!("{line}\n"))
-        .collect()
+    comparable_dump(&run(server, Postgres::program("pg_dump"), &[]))
 }
 
 #[track_caller]

@@ -227,8 +227,7 @@ fn the_schema_that_the_clients_are_tested_with_dumps_the_same_after_an_import() 
     succeeds(&mut site.import(&[]));
     let dump = |url: String| {
         let dump = succeeds(Command::new(Postgres::program("pg_dump")).args(["--no-owner", &url]));
-        let varies = |line: &&str| line.contains("restrict ") || line.starts_with("-- Dumped from");
-        Vec::from_iter(dump.lines().filter(|line| !varies(line)).map(str::to_owned))
+        comparable_dump(&dump)
     };
     assert_eq!(dump(site.depot.url()), dump(site.postgres.url()));
 }

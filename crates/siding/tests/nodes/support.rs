@@ -103,6 +103,27 @@ pub fn assert_says(text: &str, words: &str) {
     assert!(text.contains(words), "\"{words}\" is not in:\n{text}");
 }
 
+/// A plain dump without what differs between two of the same database: the server's release, the
+/// random key of newer `pg_dump`s, and an option of PostgreSQL 15.20's own that older ones copy.
+pub fn comparable_dump(dump: &str) -> String {
+    const VARYING_LINES: [&str; 3] = ["\\restrict", "\\unrestrict", "-- Dumped from"];
+    let mut kept = String::new();
+    for line in dump.lines() {
+        if VARYING_LINES.iter().any(|start| line.starts_with(start)) {
+            continue;
+        }
+        match line.split_once(" SET (pg_attver=") {
+            None => kept += &format!("{line}\n"),
+            Some((start, rest)) => {
+                if let Some((_, other_options)) = rest.split_once(", ") {
+                    kept += &format!("{start} SET ({other_options}\n");
+                }
+            }
+        }
+    }
+    kept
+}
+
 /// Checks that nodes with the same scopes have the same fingerprint and give the same answers, in the same order, and
 /// that each one's indexes and fingerprints agree with its rows.
 #[track_caller]
