@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{RowId, RowKey, TableId};
+use siding_store::{ColumnId, RowId, RowKey, TableId};
 use siding_values::{Result, Value};
 
 use crate::catalog::{Catalog, Oid, Table};
@@ -254,11 +254,34 @@ impl Snapshot {
         Ok(std::iter::from_fn(move || scan.next(&mut []).transpose()))
     }
 
-    /// The first row that has the key which a child points to.
+    /// A row that has the key which a child points to.
+    ///
+    /// If a merge has left several and the child takes its scope from them, it is the one that was
+    /// inserted first. A tablet then cannot draw another scope's new children to itself by repeating
+    /// their parent's key.
     pub(crate) fn parent(&self, link: &Link, key: &[u8]) -> Result<Option<RowId>> {
-        self.rows_with_key(link.parent, link.index.oid, key)?
-            .next()
-            .transpose()
+        let mut rows = self.rows_with_key(link.parent, link.index.oid, key)?;
+        let Some(mut chosen) = rows.next().transpose()? else {
+            return Ok(None);
+        };
+        let scope_key = link.child.scope_key.as_ref();
+        if scope_key.is_none_or(|it| it.oid != link.constraint.oid) {
+            return Ok(Some(chosen));
+        }
+        for row in rows {
+            let row = row?;
+            if self.inserted_at(link.parent, row)? < self.inserted_at(link.parent, chosen)? {
+                chosen = row;
+            }
+        }
+        Ok(Some(chosen))
+    }
+
+    /// When the row was inserted, by its writer's clock. This transaction's own rows come last.
+    fn inserted_at(&self, table: &Table, row: RowId) -> Result<u64> {
+        let document = self.stored.document(table.key(row)).map_err(from_store)?;
+        let root = document.cell(ColumnId::LOCATION);
+        Ok(root.map_or(u64::MAX, |root| root.version.time.micros))
     }
 
     /// The rows that point to a parent with these referenced values.

@@ -253,3 +253,24 @@ fn a_copy_from_before_the_first_peer_can_give_a_table_its_scope() {
         node.eventually("SELECT id, note FROM sites", &["1|new"]);
     }
 }
+
+/// Otherwise a stolen tablet could collect another scope's new children with plain SQL.
+#[test]
+fn a_tablet_does_not_get_the_children_of_a_row_by_repeating_its_key() {
+    let (mut depot, [(thief, _first), (owner, _second)]) = two_regions();
+    // The ids of a later run are greater, so the thief's row will come first in the index.
+    for _ in 0..2 {
+        depot.stop().unwrap();
+        depot.restart().unwrap();
+    }
+    depot.run("INSERT INTO defects (id, region, note) VALUES (7, 2, 'real')");
+    sync(&[&owner, &thief]);
+    thief.run("INSERT INTO defects (id, region, note) VALUES (7, 1, 'bait')");
+    sync(&[&thief]);
+    depot.expect("SELECT note FROM defects WHERE id = 7", &["bait", "real"]);
+
+    depot.run("INSERT INTO readings (defect, value) VALUES (7, 70)");
+    sync(&[&owner, &thief]);
+    owner.expect("SELECT value FROM readings", &["70"]);
+    thief.expect("SELECT value FROM readings", &["10"]);
+}

@@ -182,9 +182,9 @@ impl Upkeep<'_> {
             return Ok(None);
         }
         let mut locator = Locator::new(catalog, self.snapshot, Default::default());
-        parents
-            .first()
-            .map(|parent| locator.under(link.parent, *parent))
+        self.snapshot
+            .parent(&link, &key)?
+            .map(|parent| locator.under(link.parent, parent))
             .transpose()
     }
 }
