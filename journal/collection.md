@@ -121,7 +121,8 @@ The fault run found two wrong entries in `siding.conflicts`, both where the stal
 child that had only followed its parent was listed with all that the move had copied.
 
 A later fault run found the same for a strict commit whose row was collected while it waited at the gate. A draft looked for collected rows only when it
-was begun. The commit now keeps that snapshot, and takes the key from it when it is written.
+was begun. The commit now keeps that snapshot, and takes the key from it when it is written. Our first mend counted all that the commit had seen as
+seen by the delete, which hid other lost updates in 4 of 1,500 runs with late settling.
 
 **What remains.** A census cannot tell a collected row from one that the sender has lost through a bug, since damage leaves no holes. The
 receiver drops such a row, and repair brings it back from any node that was not behind. It is lost if there is no such node.

@@ -36,6 +36,27 @@ scope concerned, and another if its link breaks in the middle of an answer.
 **What still waits.** Two tablets that each overwrote the other's work on one row, when the depot has neither write, each wait for the other. Together they
 could be shown, but no node has both footprints.
 
+## Figures
+
+One run on a machine that was very busy with other work, on loopback. A tablet had 6,000 transactions of 50 rows, and a tenth of them depended on the half.
+The other 270,000 rows were on the depot 12.7 s after the tablet started, and on its mate after 12.9 s. Counting the held batch, it sent 8.4 MB. Later
+commits reached the mate within a second. Making those transactions took the tablet 10.65 s of CPU, against 10.05 s in release 0.1.0, with many other changes between.
+
+## Can the simulation fail?
+
+`simulation/restored.rs` restores the depot while some tablets stay away. It works out from its own record which transactions are unrelated, and
+demands those on the depot and the mates before anybody returns. Rules were broken one at a time:
+
+| broken | seeds of 0 to 99 that fail |
+| --- | --- |
+| the other cells of a transaction's rows count | 59 |
+| a transaction needs those that it shares rows with | 53 |
+| the cells that it overwrote count | 38 |
+| anything overtakes at all | 26 |
+| reissued scopes need each other | 2 |
+
+With the check widened to the old promise, of all that a transaction could have read in any scope, 6 fail.
+
 ## What a transaction comes with
 
 docs/guarantees.md used to say that a transaction is never visible without the writes that it read. That was false: a depot can read region 2 and write

@@ -279,15 +279,7 @@ impl<'a> Sieve<'a> {
         if self.is_open || key.table < TableId::FIRST_USER || stored.has_root() {
             return Ok(());
         }
-        // The row may have been collected while the commit waited, which at strict mode's gate is
-        // for seconds. Its update is then listed under the key that the row had.
-        if let Some(then) = self.drafted_at {
-            let key_columns = self.snapshot.schema().key_columns(key.table);
-            let gone = then.document(key)?;
-            if gone.has_root() && change.cell(ColumnId::DELETED).is_none() {
-                change.join(epitaph(&gone, change, &key_columns));
-            }
-        }
+        self.add_key_if_collected(key, stored, change)?;
         let is_local = change
             .cells()
             .iter()
@@ -324,6 +316,36 @@ impl<'a> Sieve<'a> {
     fn is_new(&mut self, cell: &Cell) -> Result<bool> {
         Ok(cell.place == Place::PENDING
             || cell.place.position > self.head(cell.scope, cell.place.writer)?.0)
+    }
+
+    /// A row can be collected while a commit waits, which at strict mode's gate is for seconds. Its
+    /// update is then listed under the key that the row had. `stored` has no root.
+    fn add_key_if_collected(
+        &self,
+        key: RowKey,
+        stored: &Document,
+        change: &mut Document,
+    ) -> Result<()> {
+        let Some(then) = self.drafted_at else {
+            return Ok(());
+        };
+        // A census has announced the key already if it left anything.
+        if stored.cell(ColumnId::ROOTLESS).is_some() || change.cell(ColumnId::DELETED).is_some() {
+            return Ok(());
+        }
+        let mut gone = then.document(key)?;
+        if !gone.has_root() {
+            return Ok(());
+        }
+        // A write that is still here was not seen by the delete, and must stay listed.
+        let is_still_here = |cell: &Cell| {
+            let mut late = stored.columns();
+            late.any(|late| late.version.transaction() == cell.version.transaction())
+        };
+        gone.retain(|cell| !cell.column.is_user() || !is_still_here(cell));
+        let key_columns = self.snapshot.schema().key_columns(key.table);
+        change.join(epitaph(&gone, change, &key_columns));
+        Ok(())
     }
 
     /// The scope and place of the insert in `change`, if it is [another node's announcement](Horizon::has_outlived).

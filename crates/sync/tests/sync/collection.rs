@@ -350,3 +350,39 @@ fn an_update_whose_row_is_collected_while_it_waits_is_listed_with_the_key() {
         }
     }
 }
+
+/// The waiting commit saw an earlier update, and the delete did not.
+#[test]
+fn a_commit_that_waits_through_a_census_hides_no_earlier_update() {
+    const EARLIER: ColumnId = ColumnId(VALUE.0 + 1);
+    const LATER: ColumnId = ColumnId(VALUE.0 + 2);
+
+    // Which of two marks is kept depends on the hashes in them.
+    for seed in 0..8 {
+        let mut fleet = Fleet::seeded(seed, Tuning::REAL, &["all", "all"]);
+        let key = fleet.insert(0, "a", 1)[0];
+        fleet.sync(1, 0);
+        let propose = |fleet: &Fleet, column| {
+            let (store, snapshot) = (fleet.store(1), fleet.store(1).snapshot());
+            let (seen, mut draft) = (snapshot.document(key).unwrap(), store.draft(&snapshot));
+            let location = seen.location().unwrap();
+            draft
+                .update(key, &seen, location, [(column, b"late")])
+                .unwrap();
+            store.propose(draft).unwrap()
+        };
+        fleet.store(1).decide(propose(&fleet, EARLIER)).unwrap();
+        let waiting = propose(&fleet, LATER);
+        delete(&mut fleet, 0, &[key]);
+        collect_hastily(&fleet, 0);
+        fleet.sync(1, 0);
+        fleet.store(1).decide(waiting).unwrap();
+
+        let row = fleet.store(1).snapshot().document(key).unwrap();
+        let listed = lost_updates(&row).filter(|cell| !row.was_seen_by_delete(cell));
+        assert_eq!(
+            Vec::from_iter(listed.map(|cell| cell.column)),
+            [EARLIER, LATER]
+        );
+    }
+}
