@@ -235,14 +235,21 @@ impl Node {
             return Ok(());
         }
         let (connections, was_behind) = (self.connections(), state.saved.behind);
-        if !state.has_first_copy
+        let has_copy = !state.has_first_copy
             && self.has_whole_copy(&connections)?
-            && !self.awaits_better_copy(&mut state)
-        {
-            if self.store.needs_salvage() {
-                // Logins are turned away meanwhile, and should not have to wait to be told.
-                MutexGuard::unlocked(&mut state, || self.store.salvage())?;
-            }
+            && !self.awaits_better_copy(&mut state);
+        if has_copy && self.store.needs_salvage() {
+            // In case the node stops before it has handed over what the salvage takes back.
+            local::write(&self.store, local::JOINING, &true)?;
+            let writable = match self.authority.member(self.id) {
+                Some(own) => own.writable(self.authority.now()).clone(),
+                None => Holdings::only([]),
+            };
+            // Logins are turned away meanwhile, and should not have to wait to be told.
+            MutexGuard::unlocked(&mut state, || self.store.salvage(&writable))?;
+            self.wakers.sessions.notify_one();
+        }
+        if has_copy && !self.has_salvaged_scopes_to_hand_over()? {
             // Before any client is let in, so that the first wait for sync covers it.
             self.membership.note_namesakes()?;
             local::write(&self.store, local::JOINING, &false)?;
@@ -299,6 +306,18 @@ impl Node {
         // A salvage vouches for all that the damaged database covered, so a copy of a part would leave holes.
         let will_do = || !self.store.needs_salvage() && self.peers.lock().dials.iter().all(is_done);
         Ok(offered.union(&own.holdings) == offered || will_do())
+    }
+
+    /// Whether a salvage has brought back a scope that this node is no longer to hold. That scope
+    /// is older than the rest, so queries would see transactions in part until it is handed over.
+    fn has_salvaged_scopes_to_hand_over(&self) -> Result<bool> {
+        let snapshot = self.store.snapshot();
+        let Some(own) = self.authority.member(self.id) else {
+            return Ok(false);
+        };
+        let holds_more = own.holdings.union(snapshot.holdings()) != own.holdings;
+        // Nobody takes a stranded scope, so that wait would never end.
+        Ok(holds_more && snapshot.replacement()? != 0 && !self.has_stranded_scopes())
     }
 
     /// What only the damaged database has is salvaged with its holes. Another peer may have those rows whole.

@@ -129,7 +129,10 @@ impl Node {
     /// Returns the number of connections.
     pub fn review(&self) -> Result<usize> {
         let connections = self.connections();
-        if let Some(own) = self.authority.member(self.id) {
+        // A salvage must be able to write in scopes that this node has lost since the damage.
+        if let Some(own) = self.authority.member(self.id)
+            && !self.store.needs_salvage()
+        {
             self.store.set_writable(own.holdings.clone());
             if own.lapses_at.is_none() {
                 self.membership.relinquish()?;

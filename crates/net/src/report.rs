@@ -85,7 +85,7 @@ fn is_cloned(peer: &Peer) -> bool {
 }
 
 impl Node {
-    fn has_stranded_scopes(&self) -> bool {
+    pub fn has_stranded_scopes(&self) -> bool {
         let Some(own) = self
             .authority
             .member(self.id)

@@ -136,7 +136,7 @@ pub fn salvage(options: &Options) -> Result<()> {
         store = open_store(&options.data, SALVAGE_CACHE_BYTES)?;
     }
     eprintln!("Copying what can be read...");
-    let salvaged = store.salvage()?;
+    let salvaged = store.salvage(store.snapshot().holdings())?;
     println!(
         "Kept {} rows. At least {} could not be read.",
         salvaged.rows, salvaged.unreadable

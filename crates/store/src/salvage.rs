@@ -15,7 +15,7 @@
 //! salvaged-N/   salvaged. It is left for the operator to delete, since it may hold what could not be read.
 //! ```
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 
 use crate::engine::{Engine, Writes};
@@ -26,8 +26,8 @@ use crate::rootless::epitaph;
 use crate::snapshot::row_key;
 use crate::wreck::Wreck;
 use crate::{
-    Batch, Cell, ColumnId, Document, Draft, Error, Head, Heads, Item, NodeId, Options, Place,
-    Position, Publication,
+    Batch, Cell, ColumnId, Document, Draft, Error, Head, Heads, Holdings, Item, NodeId, Options,
+    Place, Position, Publication,
 };
 use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
 
@@ -122,7 +122,10 @@ impl Store {
 
     /// Merges all that can be read of the damaged database and that this one does not cover.
     /// Call it once a peer's copy is in, or with none to keep whatever can be kept.
-    pub fn salvage(&self) -> Result<Salvaged> {
+    ///
+    /// The node may have given up a scope since the damage, when the new database had nothing in it
+    /// to hand over. If the scope is `writable` it is held again, or its unsynced writes would be lost.
+    pub fn salvage(&self, writable: &Holdings) -> Result<Salvaged> {
         let (_turn, damaged) = (self.salvage_turn.lock(), self.folder().join(DAMAGED));
         if !self.needs_salvage() {
             return Ok(Salvaged::default());
@@ -132,8 +135,12 @@ impl Store {
             self.snapshot(),
         );
         let (batch, draft) = (self.batch(), self.draft(&snapshot));
+        let regained = scopes_in(&wreck)?.intersection(writable);
+        let holdings = snapshot.holdings().union(&regained);
+        let gained = (holdings != *snapshot.holdings()).then(|| holdings.clone());
         let mut rescue = Rescue {
             snapshot: &snapshot,
+            holdings,
             covered: HashMap::new(),
             heads: Heads::new(),
             batch,
@@ -157,7 +164,10 @@ impl Store {
         } = rescue;
         let has_own_writes =
             !draft.scopes.is_empty() || heads.values().any(|head| head.origin.node == self.node());
-        self.publish(Publication::new(vec![batch], heads))?;
+        self.publish(Publication {
+            gained,
+            ..Publication::new(vec![batch], heads)
+        })?;
         draft.skip_gate();
         self.commit(draft)?;
         self.shared.tally.lock().note_salvage(
@@ -181,9 +191,23 @@ impl Store {
     }
 }
 
+/// The scopes in which the damaged database has a readable head.
+fn scopes_in(wreck: &Wreck) -> Result<Holdings> {
+    let mut scopes = BTreeSet::new();
+    wreck.scan(keys::HEAD, |key, _| {
+        if let Ok((scope, _)) = head_key(key) {
+            scopes.insert(scope);
+        }
+        Ok(())
+    })?;
+    Ok(Holdings::only(scopes))
+}
+
 /// What the damaged database has beyond the new one.
 struct Rescue<'a> {
     snapshot: &'a Snapshot,
+    /// The scopes of either database.
+    holdings: Holdings,
     /// The positions of the new one's heads.
     covered: HashMap<(ScopeId, WriterId), Position>,
     heads: Heads,
@@ -297,11 +321,10 @@ impl Rescue<'_> {
     fn add_epitaph(&mut self, key: RowKey, document: &Document) -> Result<()> {
         let (stored, mut gone, mut late) = (self.snapshot.document(key)?, Vec::new(), Vec::new());
         let is_rooted = |cell: &Cell| stored.cell_in(cell.scope, ColumnId::LOCATION).is_some();
-        for cell in document
-            .cells()
-            .iter()
-            .filter(|cell| self.snapshot.holdings().contains(cell.scope))
-        {
+        for cell in document.cells() {
+            if !self.holdings.contains(cell.scope) {
+                continue;
+            }
             let is_gone = !is_rooted(cell) && !self.is_news(cell.scope, cell.place)?;
             if is_gone { &mut gone } else { &mut late }.push(cell.clone());
         }
@@ -325,6 +348,6 @@ impl Rescue<'_> {
                 .map_or(0, |head| head.position),
         };
         self.covered.insert((scope, place.writer), covered);
-        Ok(place.position > covered && self.snapshot.holdings().contains(scope))
+        Ok(place.position > covered && self.holdings.contains(scope))
     }
 }

@@ -51,6 +51,42 @@ fn a_damaged_node_gives_errors_while_offline_then_mends_itself_and_keeps_its_own
 }
 
 #[test]
+fn a_damaged_tablet_delivers_its_commits_in_a_scope_that_it_has_lost_meanwhile() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE defects (id int PRIMARY KEY, region int);
+         SELECT siding.set_scope_column('defects', 'region');
+         INSERT INTO defects VALUES (1, 3), (2, 4)",
+    );
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3", "4"]);
+    link.cut();
+    tablet.stop().unwrap();
+    tablet.restart().unwrap();
+    tablet.run("INSERT INTO defects VALUES (3, 3), (4, 4)");
+    tablet.run("INSERT INTO defects VALUES (5, 4)");
+    tablet.kill();
+    depot.run("SELECT siding.set_scopes('tablet', ARRAY['3'])");
+    // Only its log is left, so it does not even know which scopes it held.
+    for file in fs::read_dir(tablet.data().join("rows")).unwrap() {
+        let path = file.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "sst") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    link.heal();
+    tablet.restart().unwrap();
+
+    // It answers only once it has given the scope up again.
+    let ids = "SELECT array_agg(id ORDER BY id)::text FROM defects";
+    tablet.expect(ids, &["{1,3}"]);
+    depot.expect(ids, &["{1,2,3,4,5}"]);
+    tablet.eventually("SELECT siding.reached_depot()", &["t"]);
+    assert_sound(&depot);
+    assert_sound(&tablet);
+}
+
+#[test]
 fn a_lone_node_is_salvaged_only_when_the_operator_says_so() {
     let fleet = fleet();
     let mut node = found(&fleet, LOAD);
