@@ -10,6 +10,9 @@ use super::nodes::{self, rows_by_id};
 
 impl Run {
     pub(super) fn judge(&mut self) -> Result<()> {
+        let query = "SELECT concat_ws(' ', 'listed:', kind, table_name, row_data, written_by, written_at) FROM siding.conflicts";
+        let entries = self.nodes.rows("depot", query)?;
+        self.script.extend(entries.into_iter().flatten().flatten());
         self.compare_nodes()?;
         self.compare_items()?;
         self.compare_visits()
