@@ -1,22 +1,23 @@
 # A schema that merges
 
 **The problem.** Depots change the schema while apart, and tablets write for a week under an old one. Sync must never
-stop for it, and no write may vanish unlisted. All options here were only reasoned about; the transcripts and the model
-test in `crates/siding/tests/nodes` check the one that was built.
+stop for it, and no write may vanish unlisted. Options without figures were only reasoned about. The transcripts and the model
+test in `crates/siding/tests/nodes`, and `siding-lab migrations`, check the ones that were built.
 
 **Definitions, not statements.** Replaying DDL needs one order and can fail. So each object is a document, each property
 a cell, and the catalog a total function of them that settles clashes by OID. OIDs are hashes of names, so the same
 migration on two depots makes one table. Dropped objects keep their documents, to name what late writes were for.
 
 **Changing a type.** Rewriting every row gives each cell a new time, which would beat a tablet's earlier update that has
-yet to arrive, and lose it silently. So a cast rewrites nothing: cells say what they hold and are converted as they are
-read. A value is written only where reading would give another than the statement did. After any other `USING`, nobody
-knows what a late value means (pence or pounds?), so the column moves to a new cell and late writes are listed.
+yet to arrive, and lose it silently. So a change of type rewrites nothing, and cells are converted as they are read.
+[Below](#conversions-are-stored-and-replayed) is how, and how the first design went wrong.
 
 **Volatile defaults.** A late row needs a value that all nodes agree on. Deriving it from the row's id would do for
 `gen_random_uuid()` but not for `nextval`. So depots fill it in, with the earliest possible time, so that any real write
 wins. At first the background checker did that, and `siding.wait_for_sync` could return before it had. Now the merge that brings
 such a row does it before it is acknowledged, and other merges pay one look at a shared time.
+It used to run the column's present default, so `ADD COLUMN ... DEFAULT f(); ALTER ... DROP DEFAULT` left late rows NULL. The column now
+keeps the bound expression that it was added with, and a digest of the functions that it may call.
 
 **Scope rules outlive their foreign key.** At first, dropping the key made the table unscoped. Migration tools drop keys
 only to make them again, and new rows would have gone to every tablet from then on. Dropping the parent or its
@@ -26,6 +27,76 @@ rows instead, until its column has a foreign key again.
 **Cost.** `ADD COLUMN` with a constant default took 2.5 ms on 2M rows. Each change rebuilds the catalog's maps of names,
 though it shares the tables that it did not touch: with 1,000 tables, `CREATE TABLE` takes 41 ms. Updating those maps in
 place would be faster, but would be a second way to resolve a catalog that must never differ from the first.
+
+## Conversions are stored and replayed
+
+At first a read cast whatever a cell's bytes looked like to the column's present type, in UTC. That made a committed value depend on what
+came later. Text that was converted to an enum read NULL once its label was renamed. `01/02/2027` was February in the rows that a
+British session had converted, and January in late ones. A chain of two casts was one cast. After any other `USING`, late writes were listed,
+except a NULL, which vanished.
+
+| design | |
+| --- | --- |
+| Convert once: the migration writes every row, and a depot converts each late write | Every row crosses every poor link again. A node with some scopes cannot do it. Of two depots that convert differently, the loser has destroyed the values that the winner needs. |
+| A new cell for each change of type, where the newest cell that a row has wins | It gives "as if written before the migration" exactly, even for a `USING` of several columns. But a write from Monday would beat one from Friday, against the merge rule, and scans do not have versions at hand to mend that. |
+| **The change is stored, a cell names the last change that its writer knew, and reads replay the rest** | Built: `tables/src/type_history.rs`. One cell for each column, so the latest write wins as ever. |
+
+What is stored is the bound expression with the types, labels and inlined SQL functions of its day, the session's settings and its `now()`. So
+reading is still a function of the documents alone. It does rest on the built-in functions and the time zone rules of the release, as generated
+columns and expression indexes do.
+
+One depot and one peer, 500,000 rows, `ALTER price TYPE numeric(8, 2) USING price / 100.0`. The machine was busy with other work, so the
+times are rough, and each is of one run:
+
+| | before | now |
+| --- | --- | --- |
+| Bytes that the change sends to a peer | 652,657 | 687 |
+| Its CPU time | 5.6 s | 1.9 s |
+| CPU time of ten `sum(price)` over the old rows | 0.8 s | 1.7 s |
+| The same over rows written afterwards | 0.7 s | 0.8 s |
+| Bytes to send 500,000 rows written afterwards | 648,104 | 644,030 |
+
+So an old value pays for its `USING` at each read until it is overwritten. A new one has five more bytes on disk, and none on the link, where
+the conversion's id is part of the cell's form. Widening an integer or a string changes no value, and costs neither.
+
+A `USING` that is volatile, calls PL/pgSQL or reads other columns cannot be replayed. It writes each row's value to a new cell, and late
+writes to the old one are listed. The columns that it read get a *fence*, a conversion that changes nothing, so that a late write of one of
+those shows too. A node that lacks some scopes is refused such a change, since the rows that it cannot see would all be listed.
+
+PostgreSQL casts the stored values of a generated column whose type changes, and computes only later rows anew. We store none, so a change
+that would alter a row's value is refused.
+
+## Renumbered keys
+
+A child that is written offline names its parent by a key, and the key may be another row's by the time that it arrives. Storing the parent's row
+id in each child would show that, at a cost to every row of the main job. Comparing times does not work, since a tablet goes on writing after the
+renumbering without knowing of it. So only a parent whose key has changed is marked, and only its children name it (`tables/src/renumbering.rs`).
+Repointing the child would be right under `ON UPDATE CASCADE` alone, and needs a node that holds both parents, so it is listed instead.
+
+The first version gave each former key a cell of its own. A chunk has a column for each cell id, so that would have made a column for each row.
+The second named the parent by its row id, which a commit may still change.
+
+With 5,000 parents and 300,000 children, renumbering all parents by a cascade took 20 s of CPU time, against 5.9 s before. Each child of a
+renumbered parent cost 3.2 more bytes on the link. Children of other parents cost the same bytes as before.
+
+## What random migrations found
+
+`siding-lab migrations` makes the same writes on a fleet and on PostgreSQL, which makes them before each migration. Listing is accepted only
+for a reason that the run has recorded. Once the hand-written transcripts passed, 34 of 400 seeds still failed:
+
+- A listed child was accepted silently by the next migration: by dropping and adding its foreign key, by a cascade that rewrote its key, or
+  because its wrong parent came back to its first key. One conversion of a foreign key also lifted two fences.
+- Two depots rewrote a column, and one had a late NULL. It wrote no cell for that, so the other's conversion of the older value won.
+- Two depots rewrote a column from another, and one had a late write of that other. Either result could win. Giving the result the version
+  of its newest input would have let a conversion beat a real write, so the two now leave a pair of cells that disagree (`witness.rs`).
+- Dropping a column that was listed behind a fence took the entry with it, while the column computed from it stayed wrong.
+- A tablet that updated a row and then deleted it was listed as `update_delete`, against a depot's conversion of the older value.
+- Two depots each gave a late row its volatile default, and the second could replace a value that the first had already converted a column by.
+  The earlier one now wins.
+
+Still open: `DROP COLUMN` on a node that holds only some scopes lists the values of all the others. A fence is lost if another depot
+changes the same column's type at the same time. Children that arrive between a committed `DROP CONSTRAINT` and the next `ADD FOREIGN KEY` are
+taken as they are.
 
 ## A conversion is not a write
 

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Index, KeySource, Table};
 use crate::conflicts::checks::RowCheck;
+use crate::witness::Witness;
 
 /// What is worked out once for each version of a table.
 #[derive(Clone, Debug)]
@@ -23,6 +24,8 @@ pub(crate) struct Layout {
     pub cells: Vec<(ColumnId, usize)>,
     /// The cells of columns that were dropped or rewritten.
     pub retired: Vec<RetiredCell>,
+    /// One for each rewrite of a column that is not dropped.
+    pub witnesses: Vec<Witness>,
     /// What each column reads in a row that has no cell for it.
     pub missing: Vec<Value>,
     /// For each column, whether such a row is listed, since there is no value that it should read.
@@ -64,9 +67,13 @@ impl Layout {
             .collect();
         cells.sort_unstable();
         let mut retired = Vec::new();
+        let mut witnesses = Vec::new();
         for (column, is_dropped) in columns_ever {
             let history = &column.storage.history;
-            for (cell, _) in history.cells(column.oid) {
+            for (cell, rewrite) in history.cells(column.oid) {
+                if rewrite.is_some() && !is_dropped {
+                    witnesses.push(Witness::of(cell));
+                }
                 if cells.iter().all(|(used, _)| *used != cell) {
                     let null_matters = !is_dropped || history.has_fence();
                     retired.push(RetiredCell { cell, null_matters });
@@ -77,6 +84,7 @@ impl Layout {
         Self {
             cells,
             retired,
+            witnesses,
             needs_cell: missing.iter().map(Option::is_none).collect(),
             missing: missing.into_iter().map(Option::unwrap_or_default).collect(),
             indexes: indexes

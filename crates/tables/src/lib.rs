@@ -16,6 +16,7 @@ mod refreshes;
 mod renumbering;
 mod scopes;
 mod type_history;
+mod witness;
 
 // Reading and writing.
 mod connection;

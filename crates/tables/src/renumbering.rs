@@ -29,7 +29,7 @@ use serde::Serialize;
 use siding_store::{Cell, ColumnId, Derived, Direction, Document, RowId, RowKey};
 use siding_values::{NoSession, Result, Value};
 
-use crate::catalog::identity::{COLUMN_CELLS, hash_within, stable_hash};
+use crate::catalog::identity::{ACKNOWLEDGEMENT_CELLS, FORMER_KEY_CELLS, hash_within, stable_hash};
 use crate::catalog::{Oid, Table};
 use crate::conflicts::upkeep::FILLED_AT;
 use crate::errors::from_store;
@@ -42,9 +42,6 @@ use crate::writes::RowVersion;
 /// What the entries of renumbered parents start with. No index has this OID.
 const PREFIX: [u8; 4] = 2_u32.to_be_bytes();
 
-const FORMER_KEY_CELLS: Range<u32> = COLUMN_CELLS.end..1 << 30;
-const ACKNOWLEDGEMENT_CELLS: Range<u32> = FORMER_KEY_CELLS.end..1 << 31;
-
 /// Stands for a key. If two collide, a row is taken for renumbered although it is not, which is safe.
 pub(crate) type KeyHash = u32;
 
@@ -52,11 +49,14 @@ pub(crate) type KeyHash = u32;
 pub(crate) const NO_KEY: KeyHash = 0;
 
 /// What children call a renumbered parent. Its row id will not do, since a commit may still change that.
-type Alias = [u8; 8];
+pub(crate) type Alias = [u8; 8];
+
+/// What a listed child acknowledges when a cascade rewrites its key, so that it stays listed.
+pub(crate) const NO_PARENT: Alias = [0; 8];
 
 /// A row's first key, and the last ones that it has given up.
 pub(crate) struct FormerKeys {
-    alias: Alias,
+    pub alias: Alias,
     hashes: Vec<KeyHash>,
 }
 
@@ -124,7 +124,17 @@ impl<'a> ReferencedKey<'a> {
         cell_within(FORMER_KEY_CELLS, &self.columns())
     }
 
-    /// It is made from the text of the values, which most changes of type keep. `None` if one is NULL.
+    /// How often a `USING` has changed what the key's values mean.
+    pub fn conversions(&self) -> usize {
+        let history = |position: &usize| &self.table.columns[*position].storage.history;
+        self.positions
+            .iter()
+            .map(|it| history(it).formulas().count())
+            .sum()
+    }
+
+    /// It is made from the text of the values, which most casts keep, and differs after any other
+    /// conversion. `None` if one of them is NULL.
     pub fn hash(&self, row: &[Value]) -> Option<KeyHash> {
         let mut texts = Vec::new();
         for &position in &self.positions {
@@ -135,7 +145,7 @@ impl<'a> ReferencedKey<'a> {
             texts.push(row[position].to_text(data_type, &NoSession));
         }
         Some(hash_within(
-            &(self.columns(), texts),
+            &(self.columns(), self.conversions(), texts),
             NO_KEY + 1,
             KeyHash::MAX,
         ))
@@ -260,9 +270,9 @@ impl Link<'_> {
     }
 
     /// What a child's cell holds to say that its foreign key, as it is now, means `parent`.
-    pub fn acknowledgement(&self, child: &RowVersion, parent: &FormerKeys) -> Result<Vec<u8>> {
+    pub fn acknowledgement(&self, child: &RowVersion, parent: Alias) -> Result<Vec<u8>> {
         let seen = child.seen()?;
-        let mut bytes = parent.alias.to_vec();
+        let mut bytes = parent.to_vec();
         for position in &self.key.columns {
             match Write::of(child, &seen, self.child.columns[*position].storage.cell) {
                 Write::Own => bytes.push(0),
@@ -330,7 +340,13 @@ impl Snapshot {
         Ok(best)
     }
 
-    fn parentage_under(&self, link: &Link, child: RowId, parent: RowId) -> Result<Parentage> {
+    /// How a child stands with one row that has its key.
+    pub(crate) fn parentage_under(
+        &self,
+        link: &Link,
+        child: RowId,
+        parent: RowId,
+    ) -> Result<Parentage> {
         let Some(former_keys) = self.former_keys(link, parent)? else {
             return Ok(Parentage::Certain);
         };

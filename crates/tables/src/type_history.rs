@@ -240,10 +240,15 @@ impl TypeHistory {
         self.all().any(|it| it.method == Method::Fence)
     }
 
+    /// The formula of each step that has converted the values by more than a cast.
+    pub fn formulas(&self) -> impl Iterator<Item = Formula> {
+        let converting = self.steps.iter().filter(|it| it.method != Method::Fence);
+        converting.filter_map(|it| it.formula)
+    }
+
     /// How many steps have converted the values by this formula.
     pub fn uses_of(&self, formula: Formula) -> usize {
-        let converting = self.steps.iter().filter(|it| it.method != Method::Fence);
-        converting.filter(|it| it.formula == Some(formula)).count()
+        self.formulas().filter(|it| *it == formula).count()
     }
 
     /// The type of a value as it was written, unless that is the column's only type. `rewrite` made
@@ -275,10 +280,14 @@ impl TypeHistory {
         if converted.is_some() {
             next += 1;
         }
-        for step in &self.steps[next..] {
+        for (place, step) in self.steps.iter().enumerate().skip(next) {
             if let Method::Replay(expression, environment) = &step.method {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
-                converted = Some(cell::to_vec(&expression.eval(&[old], environment)?));
+                let new = expression.eval(&[old], environment)?;
+                if place + 1 == self.steps.len() && data_type.definition().is_none() {
+                    return Ok(new);
+                }
+                converted = Some(cell::to_vec(&new));
             }
         }
         cell::decode(converted.as_deref().unwrap_or(written), data_type)

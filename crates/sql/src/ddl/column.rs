@@ -10,7 +10,9 @@ use siding_tables::catalog::{
     Column, ConstraintKind, Definition, Identity, ObjectKind, Sequence, row_type_oid,
 };
 use siding_tables::{Oid, Table, Using};
-use siding_values::{Category, Coercion, Error, Expr, Result, Type, bail, can_coerce, error};
+use siding_values::{
+    Category, Coercion, Error, Expr, Result, Type, Value, bail, can_coerce, error,
+};
 
 use super::expression::{collation, fields};
 use super::naming;
@@ -436,7 +438,38 @@ impl Runner {
             };
             self.change_sequence(identity.sequence, &options)?;
         }
-        self.rebind_users(table, position)
+        self.rebind_users(table, position)?;
+        self.check_generated_values_kept(old, position)
+    }
+
+    /// PostgreSQL casts the values that a generated column has stored. We store none, and compute them
+    /// anew for the new type, so a row could come to read otherwise than it was committed.
+    fn check_generated_values_kept(&self, old: &Column, position: usize) -> Result<()> {
+        let table = self.table(old.table)?;
+        let new = &table.columns[position];
+        let Some(generated) = &old.generated else {
+            return Ok(());
+        };
+        let cast = generated
+            .bound
+            .clone()
+            .assign_to(&new.name, &new.data_type, self)?;
+        let all = Vec::from_iter(0..table.columns.len());
+        let mut scan = self.transaction.snapshot().scan(&table, &all)?;
+        let mut row = vec![Value::Null; all.len()];
+        while scan.next(&mut row)?.is_some() {
+            if cast
+                .eval(&row, self)
+                .is_ok_and(|value| value != row[position])
+            {
+                let error = Error::unsupported(format_args!(
+                    "a change of type that changes the values of generated column \"{}\"",
+                    new.name
+                ));
+                return Err(error.with_hint("Drop the column, and add it again with the new type."));
+            }
+        }
+        Ok(())
     }
 
     fn check_type_may_change(&self, table: &Table, position: usize, new: &Type) -> Result<()> {

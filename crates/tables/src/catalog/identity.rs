@@ -82,8 +82,13 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
     oid >= FIRST_TEMPORARY_OID
 }
 
-/// The cells of a row that hold its columns. Those above are `renumbering.rs`'s.
+/// The cells of a row that hold its columns.
 pub(crate) const COLUMN_CELLS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
+/// Those of `witness.rs`.
+pub(crate) const WITNESS_CELLS: Range<u32> = COLUMN_CELLS.end..1 << 29;
+/// Those of a parent and of a child in `renumbering.rs`.
+pub(crate) const FORMER_KEY_CELLS: Range<u32> = WITNESS_CELLS.end..1 << 30;
+pub(crate) const ACKNOWLEDGEMENT_CELLS: Range<u32> = FORMER_KEY_CELLS.end..1 << 31;
 
 /// The cell that holds a column after the rewrite with this id, or with 0 before any.
 pub(crate) fn cell_id(column: Oid, rewrite: u32) -> ColumnId {

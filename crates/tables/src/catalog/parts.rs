@@ -5,7 +5,7 @@
 //! - Of two primary keys, the second counts as a unique constraint.
 //! - An expression casts a column whose type has changed back to the type that it was written for.
 
-use siding_values::{Expr, ExprKind, Test, Volatility};
+use siding_values::{Constant, Expr, ExprKind, Test, Volatility, cell};
 
 use super::resolve::free_name;
 use super::stored::map_columns;
@@ -362,6 +362,13 @@ impl Catalog {
     fn fit(&self, expression: &mut Expr, columns: &[Column]) {
         expression.walk_mut(&mut |node| {
             node.ty = self.current(&node.ty);
+            // A constant holds its labels' texts too.
+            if let ExprKind::Constant(Constant(value)) = &mut node.kind
+                && node.ty.definition().is_some()
+                && let Ok(current) = cell::decode(&cell::to_vec(value), &node.ty)
+            {
+                *value = current;
+            }
             let ExprKind::Column(position) = node.kind else {
                 return;
             };

@@ -208,7 +208,7 @@ impl Catalog {
     pub(crate) fn current(&self, stored: &Type) -> Type {
         let current = stored.definition().and_then(|_| {
             self.data_type(stored.oid())
-                .or_else(|| self.dropped_enum(stored))
+                .or_else(|| self.unlisted_type(stored))
         });
         current.map_or_else(
             || stored.clone(),
@@ -216,10 +216,20 @@ impl Catalog {
         )
     }
 
-    /// An enum that was dropped, or an array of one, with the labels that it last had.
-    fn dropped_enum(&self, stored: &Type) -> Option<Type> {
+    /// Brings a type up to date that is not among the catalog's: the row type of a relation, an enum that
+    /// was dropped, or an array of either.
+    fn unlisted_type(&self, stored: &Type) -> Option<Type> {
         if stored.is_array() {
-            return self.dropped_enum(&stored.element()?)?.array().ok();
+            return self.unlisted_type(&stored.element()?)?.array().ok();
+        }
+        if let Some(fields) = stored.fields() {
+            let fields = fields
+                .iter()
+                .map(|it| Field::new(&it.name, self.current(&it.ty)));
+            return Some(Type::new_composite(
+                stored.user_name()?.clone(),
+                fields.collect(),
+            ));
         }
         let Definition::Enum(dropped) = self.objects.any(stored.oid())? else {
             return None;

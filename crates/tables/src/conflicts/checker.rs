@@ -305,10 +305,7 @@ impl Work {
     }
 
     fn upkeep<'a>(&'a self, snapshot: &'a Snapshot) -> Option<Upkeep<'a>> {
-        let upkeep = Upkeep {
-            store: &self.store,
-            snapshot,
-        };
+        let upkeep = Upkeep { snapshot };
         (*snapshot.stored.holdings() == Holdings::Everything).then_some(upkeep)
     }
 

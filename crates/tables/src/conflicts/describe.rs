@@ -136,28 +136,37 @@ impl<'a> Describer<'a> {
                     let name = format!("{}_{}_generated", table.name, column.name);
                     ("check", name, inputs.collect())
                 }
-                Flaw::Unfit(_) | Flaw::BehindFence(_) | Flaw::Retired(_) => continue,
+                Flaw::Unfit(_) | Flaw::BehindFence(_) | Flaw::Retired(_) | Flaw::Disputed(_) => {
+                    continue;
+                }
             };
             self.add(kind, &subject, Some(name), &cells(table, &columns))?;
         }
+        // Each late cell, with the bytes that stand in for it if the row lacks it.
         let mut late = Vec::new();
+        let mut is_disputed = false;
         for flaw in flaws {
-            let (cell, missing) = match flaw {
+            match flaw {
                 Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                     let storage = &table.columns[position].storage;
-                    (storage.cell, storage.missing_cell())
+                    late.push((storage.cell, storage.missing_cell()));
                 }
-                Flaw::Retired(cell) => (cell, None),
-                Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => continue,
-            };
-            late.push(cell);
-            if let Some(bytes) = subject.document.value(cell).or(missing) {
-                subject.data.push(self.as_written(table.oid, cell, bytes));
+                Flaw::Retired(cell) => late.push((cell, None)),
+                Flaw::Disputed(_) => is_disputed = true,
+                Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => {}
             }
         }
-        if late.is_empty() {
+        if late.is_empty() && !is_disputed {
             return Ok(());
         }
+        // Of two cells of one column, the later write is shown.
+        late.sort_by_key(|(cell, _)| subject.document.cell(*cell).map(|it| it.version));
+        for (cell, missing) in &late {
+            if let Some(bytes) = subject.document.value(*cell).or(*missing) {
+                subject.data.push(self.as_written(table.oid, *cell, bytes));
+            }
+        }
+        let late = Vec::from_iter(late.iter().map(|(cell, _)| *cell));
         self.add("schema", &subject, None, &late)
     }
 
@@ -167,9 +176,7 @@ impl<'a> Describer<'a> {
             Some(Loss::WriteToDroppedTable) => "schema",
             None => return Ok(()),
         };
-        let late = document
-            .columns()
-            .filter(|cell| flaws::is_someones_write(&document, cell));
+        let late = flaws::lost_writes(self.catalog, key.table.0, &document);
         let late = Vec::from_iter(late.map(|cell| cell.column));
         // The erased cells that still have a value are the row's key, unless a conversion has taken their place.
         let key_cells = self

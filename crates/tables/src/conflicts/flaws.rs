@@ -8,6 +8,7 @@ use super::upkeep::FILLED_AT;
 use crate::catalog::identity::COLUMN_CELLS;
 use crate::catalog::{Catalog, Expression, Oid};
 use crate::layout::LazyRow;
+use crate::witness::Witness;
 
 /// What is wrong with a row that queries return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +26,8 @@ pub(crate) enum Flaw {
     BehindFence(usize),
     /// The cell has a value, but its column was dropped or rewritten by a node that had not seen it.
     Retired(ColumnId),
+    /// Two nodes have rewritten a column from different values of others.
+    Disputed(Witness),
 }
 
 /// What is wrong with a row that no query returns.
@@ -66,6 +69,11 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
             flaws.push(Flaw::Retired(retired.cell));
         }
     }
+    for witness in &table.layout.witnesses {
+        if witness.disagrees(document) {
+            flaws.push(Flaw::Disputed(*witness));
+        }
+    }
     flaws
 }
 
@@ -96,20 +104,48 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
 }
 
 /// False for a cell that a delete has seen, that only stands in for a default, or that is no column's.
-pub(crate) fn is_someones_write(document: &Document, cell: &Cell) -> bool {
+fn is_someones_write(document: &Document, cell: &Cell) -> bool {
     COLUMN_CELLS.contains(&cell.column.0)
         && !cell.erased
         && cell.version.time != FILLED_AT
         && !document.was_seen_by_delete(cell)
 }
 
+/// The writes that a row which is deleted, or whose table is dropped, has lost.
+pub(crate) fn lost_writes<'a>(
+    catalog: &'a Catalog,
+    table: Oid,
+    document: &'a Document,
+) -> impl Iterator<Item = &'a Cell> {
+    document.columns().filter(move |cell| {
+        is_someones_write(document, cell) && !is_superseded(catalog, table, document, cell)
+    })
+}
+
+/// Whether the delete saw a later write of the same column in another cell. If the column had not been
+/// rewritten meanwhile, that write would have overwritten this one.
+fn is_superseded(catalog: &Catalog, table: Oid, document: &Document, cell: &Cell) -> bool {
+    catalog.columns_ever(table).any(|(column, _)| {
+        let cells = || {
+            column
+                .storage
+                .history
+                .cells(column.oid)
+                .map(|(cell, _)| cell)
+        };
+        let is_later = |other: &Cell| other.erased && other.version.time > cell.version.time;
+        column.storage.retyped
+            && cells().any(|own| own == cell.column)
+            && cells()
+                .filter_map(|other| document.cell(other))
+                .any(is_later)
+    })
+}
+
 /// For a document that is not a visible row of a table that exists.
 pub(crate) fn outside_tables(catalog: &Catalog, table: Oid, document: &Document) -> Option<Loss> {
     if !document.is_here()
-        || document.is_deleted()
-            && !document
-                .columns()
-                .any(|cell| is_someones_write(document, cell))
+        || document.is_deleted() && lost_writes(catalog, table, document).next().is_none()
     {
         return None;
     }

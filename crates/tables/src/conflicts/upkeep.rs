@@ -6,7 +6,8 @@
 //! may, and their writes merge.
 
 use siding_store::{
-    Cell, Document, Draft, Location, Place, RowId, RowKey, ScopeId, Store, Time, Version,
+    Cell, Document, Draft, Location, Place, RowId, RowKey, ScopeId, Time, Version, WriterId,
+    system_clock,
 };
 use siding_values::{Result, SqlState, Value, cell, error};
 
@@ -21,6 +22,17 @@ use crate::type_history::ConversionId;
 
 /// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
 pub(crate) const FILLED_AT: Time = Time::at(1000);
+
+/// The version of a default that is filled in now. Two depots may both fill one in, and the first has
+/// been visible for longer. So in the place of an author it has a number that falls as time passes, with
+/// room for conversions between one millisecond and the next.
+fn version_of_default() -> Version {
+    let milliseconds = system_clock() / 1000;
+    Version {
+        time: FILLED_AT,
+        author: WriterId(!milliseconds << 16),
+    }
+}
 
 /// The columns that a row has yet to be given a default in.
 pub(crate) fn unfilled<'a>(
@@ -44,7 +56,6 @@ fn failed_default() -> Vec<u8> {
 }
 
 pub(super) struct Upkeep<'a> {
-    pub store: &'a Store,
     pub snapshot: &'a Snapshot,
 }
 
@@ -85,10 +96,7 @@ impl Upkeep<'_> {
         else {
             return Ok(());
         };
-        let version = Version {
-            time: FILLED_AT,
-            author: self.store.writers()[0],
-        };
+        let version = version_of_default();
         let mut cells = Vec::new();
         for (column, fill) in unfilled(table, document) {
             let functions = self

@@ -16,6 +16,7 @@ use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Definition, ScopeRule, Table};
 use crate::layout::{CellSource, Decoder};
 use crate::type_history::{Environment, Formula, Method};
+use crate::witness::Witness;
 use crate::writes::RowVersion;
 use crate::{Snapshot, scopes};
 
@@ -69,8 +70,8 @@ impl Transaction {
         if is_stored {
             self.convert_rows(&before, &table, position, &checked, context)?;
         }
-        for input in stored_inputs(&table, &unchecked) {
-            if is_rewrite && input != position {
+        if is_rewrite {
+            for input in other_inputs(&table, position, &unchecked) {
                 self.fence(&table.columns[input], None, context)?;
             }
         }
@@ -112,8 +113,13 @@ impl Transaction {
         let decides_scope = scopes::deciding_columns(&new) == [new_position];
         let mut decoder = Decoder::new(&new, &[new_position]);
         let mut new_row = new.empty_row();
-        let inputs = Vec::from_iter(0..old.columns.len());
-        self.rewrite_rows(before, old, &inputs, |version, old_row, changes| {
+        let (from, to) = (old_column.storage.cell, new_column.storage.cell);
+        let mut witnessed = other_inputs(old, position, convert);
+        if !self.is_shared(old.oid) {
+            witnessed.clear();
+        }
+        let all = Vec::from_iter(0..old.columns.len());
+        self.rewrite_rows(before, old, &all, |version, old_row, changes| {
             // Converting the NULL that stands in for a value would overwrite the value.
             if old_row[position].is_null() && !has_value(old_column, version)? {
                 return Ok(());
@@ -122,10 +128,17 @@ impl Transaction {
             decoder.decode(version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
                 && (!value.is_null() || has_value(new_column, version)?);
-            if !reads_the_same {
-                let from = old_column.storage.cell;
+            // Even so, it must beat what another node makes of an older write of the cell.
+            let has_moved = from != to && version.cell_value(from)?.is_some();
+            if !reads_the_same || has_moved {
                 conversions::push(changes, version, from, new_column, &value);
                 new_row[new_position] = value;
+            }
+            if !witnessed.is_empty() {
+                let read = witnessed.iter().map(|input| &old_row[*input]);
+                for (cell, bytes) in Witness::of(to).cells(read) {
+                    conversions::push_cell(changes, version, (cell, cell), &bytes);
+                }
             }
             if decides_scope {
                 self.locate(&new, &new_row, changes)?;
@@ -256,8 +269,9 @@ fn needs_no_session(expression: &Expr) -> bool {
     expression.volatility() != Volatility::Volatile && !expression.any(needs_session)
 }
 
-/// The columns with cells that an expression reads, directly or through generated columns.
-fn stored_inputs(table: &Table, expression: &Expr) -> Vec<usize> {
+/// The columns with cells that an expression reads, directly or through generated columns, other than
+/// the one at `own`.
+fn other_inputs(table: &Table, own: usize, expression: &Expr) -> Vec<usize> {
     let mut inputs = Vec::new();
     for position in expression.columns() {
         match &table.columns[position].generated {
@@ -265,6 +279,7 @@ fn stored_inputs(table: &Table, expression: &Expr) -> Vec<usize> {
             None => inputs.push(position),
         }
     }
+    inputs.retain(|position| *position != own);
     inputs.sort_unstable();
     inputs.dedup();
     inputs

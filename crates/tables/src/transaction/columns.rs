@@ -9,7 +9,6 @@
 
 use std::sync::Arc;
 
-use siding_store::ColumnId;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
@@ -119,9 +118,10 @@ impl Transaction {
                 &format!("column {}", column.name),
             ));
         }
-        let cells = column.storage.history.cells(column.oid);
-        let cells: Vec<ColumnId> = cells.map(|(cell, _)| cell).collect();
-        self.sweep_at_commit(table, SweepKind::Erase(cells));
+        let position = table
+            .position_of(column.oid)
+            .ok_or_else(|| vanished(column.oid))?;
+        self.sweep_at_commit(table, SweepKind::EraseDropped(position));
         Ok(())
     }
 

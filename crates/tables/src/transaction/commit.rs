@@ -34,21 +34,24 @@ pub(super) struct Sweep {
 #[derive(Clone, PartialEq)]
 pub(super) enum SweepKind {
     Delete,
-    /// Erases these cells, of a column that is dropped.
-    Erase(Vec<ColumnId>),
+    /// Erases every cell of the column at this position. A value behind a fence stays listed, since
+    /// what was computed without it lives on.
+    EraseDropped(usize),
     /// Erases the cell of the column at this position, which was rewritten. A value that is listed stays.
     EraseConverted(usize),
 }
 
 impl Sweep {
     /// The cells that it erases.
-    fn cells(&self) -> &[ColumnId] {
-        match &self.kind {
-            SweepKind::Delete => &[],
-            SweepKind::Erase(cells) => cells,
-            SweepKind::EraseConverted(position) => {
-                std::slice::from_ref(&self.table.columns[*position].storage.cell)
+    fn cells(&self) -> Vec<ColumnId> {
+        match self.kind {
+            SweepKind::Delete => Vec::new(),
+            SweepKind::EraseDropped(position) => {
+                let column = &self.table.columns[position];
+                let cells = column.storage.history.cells(column.oid);
+                cells.map(|(cell, _)| cell).collect()
             }
+            SweepKind::EraseConverted(position) => vec![self.table.columns[position].storage.cell],
         }
     }
 }
@@ -259,20 +262,26 @@ impl Transaction {
 
     fn sweep(&self, sweep: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {
         let Sweep { table, seen, kind } = sweep;
+        let cells = sweep.cells();
         let keep = table.key_cells();
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
             let (key, document) = row.map_err(from_store)?;
-            let is_listed = |column: &Column| {
+            let has = |column: &Column, test: fn(&Column, &[u8]) -> bool| {
                 let bytes = document.value(column.storage.cell);
-                bytes.is_some_and(|bytes| column.is_listed(bytes))
+                bytes.is_some_and(|bytes| test(column, bytes))
             };
             match kind {
                 SweepKind::Delete => draft.delete(key, &document, &keep),
-                SweepKind::EraseConverted(position) if is_listed(&table.columns[*position]) => {
+                SweepKind::EraseConverted(at) if has(&table.columns[*at], Column::is_listed) => {
                     Ok(())
                 }
-                _ => erase(draft, key, &document, sweep.cells()),
+                SweepKind::EraseDropped(at)
+                    if has(&table.columns[*at], Column::is_behind_fence) =>
+                {
+                    Ok(())
+                }
+                _ => erase(draft, key, &document, &cells),
             }
             .map_err(from_store)?;
         }
@@ -367,7 +376,6 @@ impl RowWriter<'_> {
             .iter()
             .filter(|(_, it)| it.table.oid == table.oid)
             .flat_map(|(_, it)| it.cells())
-            .copied()
             .collect()
     }
 

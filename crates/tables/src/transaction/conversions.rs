@@ -29,10 +29,19 @@ pub(super) fn push(
     column: &Column,
     value: &Value,
 ) {
-    let to = column.storage.cell;
     let mut encoded = Vec::new();
     column.encode(value, &mut encoded);
-    push_change(changes, to, |out| out.extend(&encoded));
+    push_cell(changes, row, (from, column.storage.cell), &encoded);
+}
+
+/// The same for any cell `to`, and its bytes.
+pub(super) fn push_cell(
+    changes: &mut Vec<u8>,
+    row: &RowVersion,
+    (from, to): (ColumnId, ColumnId),
+    encoded: &[u8],
+) {
+    push_change(changes, to, |out| out.extend(encoded));
     // What the transaction itself has written is a new write in any form.
     let source = if row.change(from).is_some() {
         source_of(row, from)
@@ -41,7 +50,7 @@ pub(super) fn push(
     };
     if let Some(source) = source {
         push_change(changes, receipt_of(to), |out| {
-            out.extend(source.0.to_le_bytes().iter().chain(&encoded))
+            out.extend(source.0.to_le_bytes().iter().chain(encoded))
         });
     }
 }

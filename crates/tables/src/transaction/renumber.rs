@@ -14,7 +14,9 @@ use crate::catalog::{Catalog, Oid, Table};
 use crate::keys::{Link, Reference};
 use crate::layout::CellSource;
 use crate::locks::{RowLock, Wait};
-use crate::renumbering::{self, FormerKeys, KeyHash, NO_KEY, Parentage, ReferencedKey};
+use crate::renumbering::{
+    self, Alias, FormerKeys, KeyHash, NO_KEY, NO_PARENT, Parentage, ReferencedKey,
+};
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
 
@@ -81,7 +83,7 @@ impl Transaction {
             let key = ReferencedKey::new(table, positions);
             let former = match change.old.and_then(|old| key.hash(old)) {
                 Some(former) => former,
-                None if self.was_given_up(table, key.hash(new))? => NO_KEY,
+                None if self.may_be_given_up(table, &key, new)? => NO_KEY,
                 None => continue,
             };
             let stored = version.cell_value(key.cell())?.unwrap_or_default();
@@ -99,11 +101,15 @@ impl Transaction {
         Ok(version.changed(&mut changes))
     }
 
-    /// Whether a row has given up the key with this hash.
-    fn was_given_up(&self, table: &Table, hash: Option<KeyHash>) -> Result<bool> {
-        let Some(hash) = hash else {
+    /// Whether another row may have given up the key that `row` has.
+    fn may_be_given_up(&self, table: &Table, key: &ReferencedKey, row: &[Value]) -> Result<bool> {
+        let Some(hash) = key.hash(row) else {
             return Ok(false);
         };
+        // The hashes from before a conversion say nothing of the keys after it.
+        if key.conversions() > 0 {
+            return self.has_renumbered_rows(table.oid);
+        }
         let state = self.state.lock();
         if state.renumbered.former_keys.contains(&(table.oid, hash)) {
             return Ok(true);
@@ -147,13 +153,31 @@ impl Transaction {
         else {
             return Ok(());
         };
-        if !self.stays_listed(&latest, link, child, parent)? {
-            return self.write_acknowledgement(link, child);
+        let own_version = latest.own_write(link.child, child).map(|it| it.version);
+        let is_new = own_version.as_ref().is_some_and(|it| it.base.is_none());
+        if is_new || !self.stays_listed(&latest, link, child, parent)? {
+            return match (own_version, latest.former_keys(&link, parent)?) {
+                (Some(version), Some(parent)) => {
+                    self.log_acknowledgement(link, (child, &version), parent.alias)
+                }
+                _ => self.lock_and_acknowledge(link, child),
+            };
         }
         let mut state = self.state.lock();
         state.keeps_notes = true;
         state.renumbered.left_listed.insert((child, parent));
-        Ok(())
+        drop(state);
+        let mut key_cells = link
+            .key
+            .columns
+            .iter()
+            .map(|it| link.child.columns[*it].storage.cell);
+        match own_version {
+            Some(version) if key_cells.any(|cell| version.change(cell).is_some()) => {
+                self.log_acknowledgement(link, (child, &version), NO_PARENT)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether a child was listed, and has come to be under `parent` only by more renumbering.
@@ -174,12 +198,22 @@ impl Transaction {
             return Ok(true);
         }
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
-        let Some(earlier) = committed.catalog().link_by_oid(link.constraint.oid) else {
+        // The transaction may have dropped the constraint and added it again.
+        let catalog = committed.catalog();
+        let mut links = catalog
+            .references_to(link.parent.oid)
+            .iter()
+            .filter_map(|it| catalog.link(it));
+        let Some(earlier) =
+            links.find(|it| it.acknowledgement_cell() == link.acknowledgement_cell())
+        else {
             return Ok(false);
         };
         // A cascade from the wrong parent does not make it the right one.
-        if let Some(found) = parent_of(&committed, earlier, child)? {
-            return Ok(found == (parent, Parentage::Wrong));
+        if let Some((former, parentage)) = parent_of(&committed, earlier, child)? {
+            let is_listed =
+                parentage == Parentage::Wrong || is_behind_fence(&committed, earlier, child)?;
+            return Ok(former == parent && is_listed);
         }
         // Nor is an orphan of one renumbering repaired by the next. It is if its key is changed, or if a
         // row is inserted for it.
@@ -191,9 +225,8 @@ impl Transaction {
             return Ok(false);
         }
         let referenced = link.referenced_key();
-        let values = latest.row(link.parent, parent, &referenced.positions)?;
-        match values.and_then(|values| referenced.hash(&values)) {
-            Some(hash) => renumbering::has_entry(&latest.stored, link.parent.oid, Some(hash)),
+        match latest.row(link.parent, parent, &referenced.positions)? {
+            Some(values) => self.may_be_given_up(link.parent, &referenced, &values),
             None => Ok(false),
         }
     }
@@ -208,14 +241,14 @@ impl Transaction {
             if self.has_renumbered_rows(link.parent.oid)?
                 && let Some((_, Parentage::Wrong)) = parent_of(&self.latest(), link, row)?
             {
-                self.write_acknowledgement(link, row)?;
+                self.lock_and_acknowledge(link, row)?;
                 has_accepted = true;
             }
         }
         Ok(has_accepted)
     }
 
-    fn write_acknowledgement(&self, link: Link, child: RowId) -> Result<()> {
+    fn lock_and_acknowledge(&self, link: Link, child: RowId) -> Result<()> {
         let mode = RowLock::NoKeyUpdate;
         let (Locked::Same(row) | Locked::Changed(row)) =
             self.lock_row(&self.latest(), link.child, child, mode, Wait::Block)?
@@ -227,15 +260,39 @@ impl Transaction {
         if let Some((parent, _)) = parent_of(&latest, link, child)?
             && let Some(parent) = latest.former_keys(&link, parent)?
         {
-            let value = link.acknowledgement(&row.version, &parent)?;
-            let mut changes = Vec::new();
-            push_change(&mut changes, link.acknowledgement_cell(), |out| {
-                out.extend(value)
-            });
-            self.log(link.child, child, row.version.changed(&mut changes), false)?;
+            self.log_acknowledgement(link, (child, &row.version), parent.alias)?;
         }
         Ok(())
     }
+
+    /// For a child that this transaction has locked or written.
+    fn log_acknowledgement(
+        &self,
+        link: Link,
+        (child, version): (RowId, &RowVersion),
+        parent: Alias,
+    ) -> Result<()> {
+        let value = link.acknowledgement(version, parent)?;
+        let mut changes = Vec::new();
+        push_change(&mut changes, link.acknowledgement_cell(), |out| {
+            out.extend(value)
+        });
+        self.log(link.child, child, version.changed(&mut changes), false)?;
+        Ok(())
+    }
+}
+
+/// Whether a child's foreign key was written too late for a conversion of its parent's key.
+fn is_behind_fence(snapshot: &Snapshot, link: Link, child: RowId) -> Result<bool> {
+    let version = snapshot.version(link.child, child)?.unwrap_or_default();
+    for position in &link.key.columns {
+        let column = &link.child.columns[*position];
+        let bytes = version.cell_value(column.storage.cell)?;
+        if bytes.is_some_and(|bytes| column.is_behind_fence(&bytes)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The key in the parent's index that a child points to, if the child exists and points to any.
@@ -252,8 +309,11 @@ fn parent_of(snapshot: &Snapshot, link: Link, child: RowId) -> Result<Option<(Ro
     let Some(key) = key_of(snapshot, link, child)? else {
         return Ok(None);
     };
-    let Some(parent) = snapshot.parent(&link, &key)? else {
-        return Ok(None);
-    };
-    Ok(Some((parent, snapshot.parentage(&link, child, &key)?)))
+    let mut found = None;
+    for parent in snapshot.rows_with_key(link.parent, link.index.oid, &key)? {
+        let parent = parent?;
+        let (_, best) = found.get_or_insert((parent, Parentage::Orphan));
+        *best = snapshot.parentage_under(&link, child, parent)?.max(*best);
+    }
+    Ok(found)
 }

@@ -31,6 +31,9 @@ const ABBREVIATIONS: &str = "\
     VET=America/Caracas VLAST=Asia/Vladivostok VLAT=Asia/Vladivostok VOLT=Europe/Volgograd YAKST=Asia/Yakutsk \
     YAKT=Asia/Yakutsk YEKT=Asia/Yekaterinburg";
 
+/// What a POSIX rule with no name, such as `-03:30`, is called within. Its abbreviation is empty.
+const UNNAMED: &str = "UNNAMED";
+
 pub(super) fn fixed(seconds_east: i32) -> Option<TimeZone> {
     Offset::from_seconds(seconds_east).ok().map(TimeZone::fixed)
 }
@@ -61,7 +64,11 @@ fn named_zone(name: &str) -> Option<TimeZone> {
     let posix = || {
         let rule = name.to_ascii_uppercase();
         let unnamed = !rule.starts_with(|first: char| first.is_ascii_alphabetic() || first == '<');
-        let rule = if unnamed { format!("UTC{rule}") } else { rule };
+        let rule = if unnamed {
+            format!("{UNNAMED}{rule}")
+        } else {
+            rule
+        };
         // A rule that names a summer time but no dates has those of the United States.
         TimeZone::posix(&rule)
             .or_else(|_| TimeZone::posix(&format!("{rule},M3.2.0,M11.1.0")))
@@ -132,7 +139,10 @@ pub(crate) fn offset_at(utc: i64, zone: &TimeZone) -> i32 {
 }
 
 pub(crate) fn abbreviation_at(utc: i64, zone: &TimeZone) -> String {
-    zone.to_offset_info(instant(utc)).abbreviation().to_owned()
+    match zone.to_offset_info(instant(utc)).abbreviation() {
+        UNNAMED => String::new(),
+        abbreviation => abbreviation.to_owned(),
+    }
 }
 
 /// Seconds east of Greenwich at a local time. A time that a change of clocks skips has the offset from before the

@@ -32,3 +32,20 @@ TABLE chain;
 --> 1.6 | 7 | 2027-07-01 00:00:00
 SELECT count(*) FROM siding.conflicts;
 --> 0
+
+-- A label follows its renames in a generated column's constant, and within a table's row type.
+CREATE TYPE state AS ENUM ('open', 'shut');
+CREATE TABLE gates (state state, opposite state GENERATED ALWAYS AS (CASE state WHEN 'shut' THEN 'open'::state END) STORED);
+CREATE TABLE copies (gate gates);
+INSERT INTO gates VALUES ('shut'); INSERT INTO copies SELECT gates FROM gates;
+ALTER TYPE state RENAME VALUE 'open' TO 'ajar';
+SELECT opposite, gate FROM gates, copies;
+--> ajar | (shut,ajar)
+
+-- A generated column's type may change as long as its values do not.
+CREATE TABLE thirds (n int, third numeric(4, 1) GENERATED ALWAYS AS (n / 3.0) STORED); INSERT INTO thirds VALUES (1);
+ALTER TABLE thirds ALTER third TYPE numeric;
+--> ERROR 0A000
+ALTER TABLE thirds ALTER third TYPE numeric(9, 1);
+TABLE thirds;
+--> 1 | 0.3

@@ -130,3 +130,26 @@ SELECT * FROM fares ORDER BY id;
 --> 3 | £3.00 | outer | NULL
 SELECT row_data->'id', row_data->'code' FROM siding.conflicts;
 --> 3 | 3
+
+-- Two depots rewrite a column, and only one of them has some of the writes.
+SELECT siding.dismiss(row_id) FROM siding.conflicts;
+CREATE TABLE loads (id int PRIMARY KEY, word text, amount int, factor int);
+INSERT INTO loads SELECT n, 'old', 1, 2 FROM generate_series(1, 4) n;
+-- @sync
+-- @depot
+UPDATE loads SET word = NULL WHERE id = 1; UPDATE loads SET factor = 1 WHERE id = 2;
+ALTER TABLE loads ALTER word TYPE text USING shout(word), ALTER amount TYPE bigint USING amount * factor;
+-- @depot2
+ALTER TABLE loads ALTER word TYPE text USING shout(word), ALTER amount TYPE bigint USING amount * factor;
+-- The delete of a row that was first updated has lost nothing to them.
+-- @tablet
+UPDATE loads SET word = 'new' WHERE id = 4; DELETE FROM loads WHERE id = 4;
+-- @sync
+SELECT id, word FROM loads ORDER BY id;
+--> 1 | NULL
+--> 2 | OLD
+--> 3 | OLD
+SELECT kind, row_data->'id', row_data->'factor', siding.dismiss(row_id) FROM siding.conflicts;
+--> schema | 2 | 1 | t
+SELECT count(*) FROM siding.conflicts;
+--> 0
