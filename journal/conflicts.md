@@ -82,3 +82,16 @@ therefore carries four bytes of the followed row's id, which the check compares 
 The model test of scopes then found that a deleted row does not follow its parent, so where *its* orphans live depends on the order
 of the syncs. All nodes agree on the outcome, and dragging graves would make a move cost as much as all children there ever were,
 so it stays.
+
+## A function that never ends
+
+A CHECK's function can loop for a merged row that no node ever had. Every read of `siding.conflicts` then hung, and so did the checker. A late row's default
+could hang a merge in the same way. The options were reasoned about, and only the last was built.
+
+- A time-out gives another list on a slower node, or on one that was paused.
+- Counting the row as met, as for a function that reads tables, hides a row that nobody can update.
+- **Counting steps**, at the places that already look for a cancel request, and listing the row as for any other error.
+
+The count must be the same on every node. So a plan is not kept if working out its constants took steps, and a check has its own fixed amount of memory.
+A loop around `md5(repeat(...))` has few steps and much work, so steps count for more once large values are about. Listing one row evaluates its check
+up to nine times, so evaluations that ran out are remembered by a digest of their inputs.

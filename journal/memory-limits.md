@@ -20,5 +20,25 @@ stopped at 147-250 MB, and an endless `INSERT` at 277 MB.
 We had guessed that only those needed limits. A loop of `RAISE NOTICE` reached 8.2 GB, since notices were limited by their number; it now
 stays at 119 MB. Advisory locks reached 733 MB in 25 s, and now stop at 78 MB. Notifications had no limit either.
 
-**Still not counted.** Single values can have 256 MB each, and three of them took 759 MB. A loop of `set_config` with ever new names took
-1.5 GB in 12 s. Functions' variables and prepared statements have no limit.
+## What had escaped
+
+Functions' variables, settings and single values were not counted, and a loop of `set_config` took 1.5 GB in 12 s. We tried some 35 further ways to
+take memory on the same node, and found more: each nested statement and each cursor had a free first megabyte, a cursor's kept rows were counted only
+while they were read, and prepared statements, savepoints, channels, uncommitted DDL and the parser had no limit. Parsing takes 335 to 460 bytes for each
+literal, so 40 MB of text could kill the node. Each cached plan of a function also kept the whole schema that it was made for.
+
+| option | verdict |
+| --- | --- |
+| Count each thread's allocations in the allocator | It would catch everything. But caches and commits are allocated on one thread and freed on another, so a long session's count drifts. Only reasoned about. |
+| Fail statements when the process is large | It blames whoever comes next. Only reasoned about. |
+| Add up each call's variables | A value that is passed down 100 calls counts 100 times, and half-evaluated expressions not at all. Only reasoned about. |
+| One budget for a session, and a list of its large values | Built. |
+
+Values are shared and have no one owner. So the session keeps a clone of each large one that a function returns or a variable is given, and frees it when
+that clone is the last. With a limit of 160 MB, runaway recursion, settings, prepared statements and cursors now stop with the node at 80 to 220 MB.
+
+**What it costs.** Arrays and JSON are measured when they are made. In one run on a busy machine, a query of only JSON and array functions took a third more
+CPU, and a loop that assigns to the elements of one array twice as much. Integers and short texts showed no difference.
+
+**Still loose.** A value is counted once it exists: doubling a text reached 548 MB, and splitting a 140 MB text 777 MB. Definitions are underestimated, and
+loops that create views or functions of 1 MB each reached 700 to 790 MB.

@@ -14,22 +14,69 @@ under a newer stamp, and finding them took 0.4-1.6 MB of descent against 2.4 KB.
 
 ## Beating a value from the future
 
-**Problem.** A write must beat the value that it saw, and a tablet whose clock says 2037 must not drag the fleet along. These
-options were reasoned about; only the last was built.
+**Problem.** A write must beat the value that it saw, and a tablet whose clock says 2037 must not drag the fleet along.
 
-| | what goes wrong |
+The first design was a counter above the time, the *era*. A transaction that replaced a value more than 5 s ahead of its own clock took that
+value's era plus one. We had thought only of fast clocks. To a tablet that is 10 s *slow*, every recent value is from the future, so it opened
+eras all the time. An era never ended, and each transaction carried it to all the cells that it wrote. From then on an earlier edit beat a later one
+between correct nodes. The fault run missed this because, after any step of a clock, it excused every pair of writes.
+
+| option | verdict |
 | --- | --- |
-| A classic hybrid clock, which adopts every time it sees | One bad tablet moves every node to 2037 for good. |
-| Refuse times that are too far ahead | Data is refused, and sync stops. |
-| Each cell gets its own time, one more than what it replaces | Two overlapping transactions can each win some of the cells, which no order of the two explains. |
-| The transaction gets one more than the newest value that it replaces | Its other cells are now in 2037 too. Among them, concurrent writes tie and the writer's id decides instead of real time. |
-| **A counter above the time: the era** | See below. |
+| A classic hybrid clock, which adopts every time it sees | One bad tablet moves every node to 2037 for good. Only reasoned about. |
+| Refuse times that are too far ahead | Data is refused, and sync stops. Only reasoned about. |
+| The transaction gets one more than the newest value that it replaces | Its other cells are now in 2037 too, and among them the writer's id decides. Only reasoned about. |
+| Eras | Built, and replaced. |
+| An era for each cell | A slow clock still leaves a mark that never ends. Only reasoned about. |
+| Keep concurrent losers, as a multi-value register does | The only exact answer, see below. Every cell needs to say what it saw. Only reasoned about. |
+| **A floor for each cell** | Built. |
 
-A transaction that replaces a value more than 5 s ahead of its own clock takes that value's era plus one, and keeps its real time.
-Later writes to those cells inherit the era and are ordered by real time again. No clock adopts anything.
+A write keeps its own clock's time, and each cell whose old time was in the future keeps that time as a *floor* in front of it. Times sort like the
+numbers of sections: `2037 < 2037.Monday < 2037.Tuesday < 2038`. A floor is a time, so it ends by itself. The floor that a slow clock leaves has passed
+already, and so changes nothing.
 
-**What it costs.** A transaction in a higher era beats a concurrent one in a lower era on every cell that they share, even if it
-was earlier. That needs a wrong clock to have touched one of its cells at some time, and the outcome is still the same on all nodes.
+**What no order of versions can do.** W has a fast clock. A sees W's write and replaces it. B, later, has seen neither. A must beat W, and W's time
+beats B's, so A beats B. To let B win, the node where B and W first meet would have to keep B in case A turns up. So this case remains, for that one
+cell and until W's time has come.
+
+**Two floors.** The exact rule needs a floor for each ever less wrong clock that writes a cell, and a version has room for two. A third raises the
+second by one, which acts as an era did, in that cell and until the floor has passed.
+
+**What it costs.** A transaction no longer always wins or loses as a whole: it can win the cell that has a floor and lose the others. The merge rule
+is about columns, so we chose that. To keep transactions whole where clocks are as good as clocks get, a time that is under 10 ms ahead is counted on
+from by the whole transaction. Cells without floors take no more bytes on the link or the disk. `return` with `--table-scale 0.02` sent 15.51 to 15.53 bytes
+for each row before (three runs), and 15.51 and 15.52 after.
+
+**A clock that is set back.** A node used to count on from its last time if that was under 5 s ahead, which kept it wrong after its clock was right.
+When we made it follow the clock at once, the simulation failed 8 of 3,000 seeds. One was a slip in the new check, and two others that we read lacked a
+row that a strict node had inserted: whether a row was collected is told by its time, so a writer's times must not go back. Using another part of each
+millisecond, which we had tried, kept times distinct but not in order. A node now takes new writers instead, and all 3,000 passed.
+
+## Telling which writes a delete saw
+
+A delete keeps four bytes for each write that it saw, so that another node's conversion of that write is not listed as a lost update. The four bytes
+were the time XOR the author, and a conversion is found by subtracting a little from the author. A slow tablet's quick edits had times one apart, so for
+half of all authors the second edit looked like a conversion of the first: only 14 of 24 lost updates were listed. Now the author is hashed, and the digests
+are not asked about a write that is still as its author announced it, since the delete would have erased it. Hashing the time as well cost a little: 15.57 bytes
+for each row in one such run.
+
+## No greatest version
+
+A peer could send the greatest era, and no write could beat that. Any finite set of versions has a greatest, so this cannot be cured by a wider number.
+All of these but the last were only reasoned about.
+
+| option | verdict |
+| --- | --- |
+| Refuse above a fixed limit | The thief sends the limit, and the honest write over it is refused. |
+| Numbers of any length | The size of a frame is then the limit. |
+| Clamp what is too great | The clamped value is the greatest. |
+| Allow only a step beyond what is stored | A restored depot refuses honest nodes for ever. |
+| A list of retired versions in the row | Merging is no longer a join, since the losers are gone. |
+| **A ceiling beyond all clocks that rises with the receiver's** | Built. |
+
+What the thief got in at one moment is under everybody's ceiling a moment later, together with the writes over it. Wrong clocks upset that, so a depot's
+times have a far higher ceiling, and a time just above what the row already has is always taken. [One case remains](../docs/security.md#forged-times).
+The greatest author is harmless, because a conversion carries from the author into the time.
 
 ## Versions before positions
 

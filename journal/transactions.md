@@ -16,6 +16,12 @@ the row's deleter, or a transaction that deletes a key and inserts it again woul
 only against those that have committed. That needs no shared structure while they run. PostgreSQL sometimes fails a
 transaction earlier, or the other of the two.
 
+A committed transaction must be remembered for as long as one that began before its end is running. They were kept in one list that each commit read
+through, so one idle transaction slowed all others without limit: over four rounds of 15,000 reading transactions the node's CPU for each rose from 83 to
+689 µs. They are now in the order of their ends, so a commit looks only at those that ran beside it, and the same rounds took 77, 52, 64 and 72 µs (one run each, on
+a busy machine). Beyond 4,096 or 16 MB the oldest are folded into one summary, as PostgreSQL does. Failing the idle transaction outright would have been
+simpler, but would also fail a long report on other tables (only reasoned about). The rows that were updated without a change had no limit either.
+
 **Bulk loads.** Loading 2M of the Harrowgate rows took this much of the node's CPU, in one run each on a shared machine
 with a load of 70 to 120 on 32 cores:
 
