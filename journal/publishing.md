@@ -12,7 +12,7 @@ concurrent merges or effects across rows.
 - *Concurrent merges.* Large ones take turns and are merged as one when they wait together. Small ones join the group commit, and
   to a large publish they look like any other commit. So a tablet with one row does not queue behind a week.
 - *A new index* is built inside the publish that brings it, for local DDL too. There is no state in which an index exists but is
-  incomplete. The price: other large publishes wait while it is built. Commits and small merges do not.
+  incomplete. The price: other large publishes wait while it is built. Small and medium commits, and small merges, do not.
 - *Conflicts* are not looked for during the publish at all. That would have meant two to four index probes for each inserted row,
   and tracking keys as well as rows between rounds. The publish stores notes, and the tables look into them afterwards.
 - *Large local transactions* take the same path, so a COPY does not stall commits either.
@@ -38,3 +38,58 @@ the same publish take 88 s on a tablet. Children are now listed with one scan fo
 **Many large rows.** Memory was bounded by the size of the *changes*. Updating, moving and deleting 600 rows of 500 kB on a depot took a tablet with a 256 MB cache
 to 1,516 MB, since a chunk's rows were all read at once, and a merge of runs held a block of each. Rows that turn out to be large are now read one by one,
 and a block only when its turn comes: 397 MB. A transaction on the tablet itself still holds the rows that it writes.
+
+## Medium commits
+
+**Problem.** Large changes took turns, and every commit of over 512 rows or 1 MB counted as large. So a commit of 513 rows waited for a whole merge.
+No benchmark showed it, since their writers committed three rows at a time.
+
+| option | |
+| --- | --- |
+| Raise the limit of a group commit | Reasoned only. A group is merged and written under the commit lock, so a single row would wait for 20,000. |
+| Let any two publishes run side by side, each catching up with the other | Reasoned only. The commit would have to take in a million merged rows, and perhaps a new schema. |
+| Have the commit start again if a merge lands first | Reasoned only. It does the work twice, and again for each merge of a rush. |
+| **A third size, which passes a merge as a group commit does** | The merge already caught up with rows that were written meanwhile. It now takes the medium commits' turn for its last steps, so that it never lands in the middle of one. |
+
+A medium commit has up to 51,200 rows and 64 MB, counting the children that it moves, and a writer of its own. It goes through the same code as a merge,
+so small commits pass it in turn. Three things had to follow:
+
+- *Catching up* had been written for a few hundred rows: it read them one by one and held them all. It now goes in waves, with bounded memory.
+- *A stream of commits could outrun it*, since a row that both have written costs more to merge again than to commit. The last round would then
+  have been long, with every medium commit waiting. So while a merge catches up, they may write one row for each two that it takes in.
+- *A few rows can be a lot of work*: a 16 MB value, or a parent whose children are in the merge. So there is always one round outside the commit lock.
+
+**Measured** with `siding-lab commit-sizes` on an otherwise idle virtual machine: a tablet on 2 cores with a 256 MB cache receives and merges
+300,000 rows, and commits to other rows of that table with pauses of 100 ms. Times are whole statements, in milliseconds. Each cell has the
+median of three runs and their range. "Before" is commit `0123d0b` and "after" is `98f1ea8`, which has other changes too.
+
+| commit | idle median, before | idle median, after | slowest during the merge, before | slowest during the merge, after | single rows beside it, after: p99; slowest |
+| --- | --- | --- | --- | --- | --- |
+| 1 row | 1.0 (0.9-1.2) | 0.8 (0.8-1.0) | 4.8 (4.7-6.3) | 7.2 (6.6-8.1) | 5.8; 8.3 |
+| 500 rows | 12 (11-16) | 13 (12-20) | 33 (30-35) | 31 (27-35) | 18; 24 |
+| 513 rows | 11 (10-13) | 11 (11-14) | 1,295 (1,039-1,543) | 39 (35-51) | 14; 23 |
+| 2,000 rows | 47 (45-48) | 48 (45-48) | 1,308 (1,285-1,313) | 87 (82-128) | 19; 23 |
+| 5,000 rows | 136 (115-152) | 117 (112-152) | 1,756 (1,070-1,904) | 308 (282-446) | 14; 27 |
+| 20,000 rows | 419 (398-423) | 422 (410-430) | 1,869 (1,844-2,290) | 778 (605-829) | 12; 35 |
+| 60,000 rows, which is too many | 950 (902-964) | 960 (902-1,075) | 2,112 (1,779-2,172) | 2,024 (1,847-2,113) | 9.3; 17 |
+| 1 MB | 17 (17-19) | 17 (14-19) | 1,193 (1,164-1,362) | 50 (35-62) | 13; 23 |
+| 2 MB | 26 (23-26) | 30 (22-33) | 1,109 (1,094-1,193) | 59 (57-84) | 20; 25 |
+| 16 MB | 205 (198-227) | 429 (232-496) | 1,298 (1,276-1,624) | 814 (447-951) | 20; 33 |
+
+Up to 20,000 rows and 16 MB, 26 of the 27 slowest times are within twice that run's idle time plus 100 ms. The other is 446 ms for 5,000 rows,
+against 404. The tablet showed the merged rows after 1.6-3.2 s, and before after 1.5-2.6 s. Single rows pay a little, since commits are now
+ingested during the merge: their p99 was at most 23 ms, and before at most 20, and the slowest took 43 ms, and before 31.
+
+The idle time of 16 MB doubled in two of the three runs, and we have not found why. On a lone node such a commit takes the same CPU time as before.
+
+With `--same-rows --pause-ms 0`, in one run, the merge still ended, after 2.3-8.8 s. The slowest commits took 103 ms for 513 rows, 279 for 2,000, 379 for 5,000
+and 1,035 for 20,000. Single rows then missed their target: a p99 of up to 34 ms, and 118 ms once beside commits of 16 MB.
+
+**Not done.** A change of the schema is always large, so even a `CREATE TABLE` waits for a running merge, whose index entries were derived
+under the schema before it.
+
+## One request of a group
+
+A read error in one request failed its whole group, as did one request that was too large for the rest of the disk. By then the request may have changed
+rows and taken positions that the group shares. Undoing that would need a log of changes for a case that almost never comes. Nothing has been written at
+that point, so the group is instead tried again, one request at a time. The price is that each change is copied into the group rather than moved.
