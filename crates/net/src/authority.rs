@@ -1,6 +1,6 @@
 //! Answers sync's questions about rights from the membership.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -175,12 +175,16 @@ impl siding_sync::Authority for Authority {
             let invited_at = newest.entry(member.name.clone()).or_default();
             *invited_at = member.invited_at.max(*invited_at);
         }
-        // But a node that is known to run beside its namesake does answer.
-        let shared = roster.shared_names(&members).unwrap_or_default();
+        let is_newest = |member: &Member| member.invited_at == newest[&member.name];
+        let newest_nodes = members.iter().filter(|member| is_newest(member));
+        let newest_nodes = HashSet::<NodeId>::from_iter(newest_nodes.map(|member| member.node));
+        // But a node that has heard of its newest namesake runs beside it, and does answer.
         members.retain(|member| {
-            let sharers = shared.get(&member.name);
-            member.invited_at == newest[&member.name]
-                || sharers.is_some_and(|nodes| nodes.contains(&member.node))
+            is_newest(member)
+                || member
+                    .namesakes
+                    .iter()
+                    .any(|node| newest_nodes.contains(node))
                 || member.node == self.store.node()
         });
         members

@@ -254,6 +254,26 @@ fn an_emptied_node_shares_its_name_with_nobody() {
 }
 
 #[test]
+fn an_emptied_node_holds_up_no_collection_although_its_name_is_shared() {
+    let fleet = fleet();
+    let depot = fleet.node("depot").arguments(["--collect-every-ms", "100"]);
+    let depot = depot.start().unwrap();
+    depot.run("CREATE TABLE t AS SELECT 1 AS n");
+    let _other = join(&fleet, "tablet", "other", &depot, &["1"]);
+    let lost = join(&fleet, "tablet", "lost", &depot, &["1"]);
+    depot.eventually(
+        "SELECT count(*) FROM siding.nodes WHERE shares_name",
+        &["2"],
+    );
+    drop(lost);
+    // Invites are ordered by the second in which they were made.
+    depot.run("SELECT pg_sleep(1)");
+    let _again = join(&fleet, "tablet", "new", &depot, &["1"]);
+    depot.run("DELETE FROM t");
+    depot.eventually("SELECT count(*) FROM siding.collection", &["0"]);
+}
+
+#[test]
 fn copies_of_one_folder_that_run_at_once_are_reported() {
     let fleet = fleet();
     let depot = found(&fleet, SCOPED_SCHEMA);
