@@ -600,6 +600,13 @@ impl Store {
         Ok(())
     }
 
+    /// Stores heads under which this node is sending cells that it already has. Unlike own heads
+    /// that a peer brings, they are no sign of a copied folder.
+    pub fn store_own_heads(&self, heads: Heads) -> Result<()> {
+        assert!(heads.values().all(|head| head.origin.node == self.node()));
+        self.merge(Publication::new(Vec::new(), heads))
+    }
+
     /// How many merges of this run have brought writes of this very node that it lacked. Any at all
     /// show that the data directory was restored, or has a clone.
     pub fn own_merges(&self) -> u64 {

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use siding_store::{
     Error as StoreError, Head, Heads, Item, Need, Origin, PeerView, Place, Places, Position,
-    Publication, ScopeId, Snapshot, Store, WriterId,
+    ScopeId, Snapshot, Store, WriterId,
 };
 
 use crate::error::Result;
@@ -159,7 +159,7 @@ impl Reissuer {
             }
             heads.insert((*scope, writer), lane.head.clone());
         }
-        store.publish(Publication::new(Vec::new(), heads))?;
+        store.store_own_heads(heads)?;
         Ok(Reissue { writer, lanes })
     }
 }

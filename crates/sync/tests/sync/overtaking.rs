@@ -294,4 +294,6 @@ fn a_tablet_that_comes_and_goes_while_it_is_held_back_leaves_no_more_heads_each_
         counts.push(fleet.heads(DEPOT).len());
     }
     assert_eq!(counts, [counts[0]; 5]);
+    // Sequences would take that for the work of a clone, and skip values.
+    assert_eq!(fleet.store(TABLET).own_merges(), 0);
 }
