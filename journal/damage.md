@@ -50,6 +50,7 @@ in the folder. Reading the code with that in mind found these, and 984 seeds of 
 | The first peer to supply a copy might be a mate that was behind, so that rows which a depot had whole were salvaged with holes. | The salvage waits up to 5 s for absent peers and 30 s for those that are sending. |
 | The count of unsynced commits was cleared when the peer confirmed the new copy, before the salvage had brought them, so `siding.reached_depot()` lied. The fault run found this one. | They count from the salvage on. |
 | A tablet whose scope was taken away while it was damaged handed over the new, empty copy of that scope, and the salvage then left out its unsynced commits there. The fault run found this too. | The salvage takes the scope back, and the node answers once it has handed it over. Keeping the scope until the salvage was tried first: the new copy then waits for that scope's part of wider transactions, for ever. |
+| With one table cut short, the salvage of a 65 MB depot refused logins for 129 s. It looked up each key that the table hid, and each look-up tried to open it. | It looks up only those that the new copy lacks. A smaller case, of 300,000 rows, went from 5-6 s to 2 on a busy machine. |
 
 **The watermark** is a file of 28 bytes that says how far the log and the list had got. Syncing it would double the cost of a commit.
 It need not be synced, because it is written after what it names. RocksDB's own `track_and_verify_wals` was only read about: it covers logs

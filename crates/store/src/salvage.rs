@@ -15,6 +15,8 @@
 //! salvaged-N/   salvaged. It is left for the operator to delete, since it may hold what could not be read.
 //! ```
 
+use std::cell::RefCell;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
 
@@ -138,10 +140,14 @@ impl Store {
         let regained = scopes_in(&wreck)?.intersection(writable);
         let holdings = snapshot.holdings().union(&regained);
         let gained = (holdings != *snapshot.holdings()).then(|| holdings.clone());
-        let mut rescue = Rescue {
+        let coverage = Coverage {
             snapshot: &snapshot,
             holdings,
-            covered: HashMap::new(),
+            positions: RefCell::default(),
+        };
+        let mut rescue = Rescue {
+            snapshot: &snapshot,
+            coverage: &coverage,
             heads: Heads::new(),
             batch,
             draft,
@@ -206,10 +212,7 @@ fn scopes_in(wreck: &Wreck) -> Result<Holdings> {
 /// What the damaged database has beyond the new one.
 struct Rescue<'a> {
     snapshot: &'a Snapshot,
-    /// The scopes of either database.
-    holdings: Holdings,
-    /// The positions of the new one's heads.
-    covered: HashMap<(ScopeId, WriterId), Position>,
+    coverage: &'a Coverage<'a>,
     heads: Heads,
     /// The cells that `heads` cover, in their old places.
     batch: Batch,
@@ -219,7 +222,10 @@ struct Rescue<'a> {
 
 impl Rescue<'_> {
     fn add_head(&mut self, (scope, writer): (ScopeId, WriterId), head: Head) -> Result<()> {
-        if self.is_news(scope, Place::new(writer, head.position))? {
+        if self
+            .coverage
+            .is_news(scope, Place::new(writer, head.position))?
+        {
             self.heads
                 .entry((scope, writer))
                 .or_insert_with(|| head.clone())
@@ -234,7 +240,9 @@ impl Rescue<'_> {
         let copied = self.snapshot.scopes()?;
         for ((scope, writer), head) in self.heads.clone() {
             if copied.contains(&scope)
-                && self.is_news(scope, Place::new(writer, head.horizon.position))?
+                && self
+                    .coverage
+                    .is_news(scope, Place::new(writer, head.horizon.position))?
             {
                 self.heads.retain(|(other, _), _| *other != scope);
             }
@@ -252,7 +260,9 @@ impl Rescue<'_> {
                     .get(&(need.scope, need.writer))
                     .map_or(0, |head| head.position);
                 match salvaged < need.position
-                    && self.is_news(need.scope, Place::new(need.writer, need.position))?
+                    && self
+                        .coverage
+                        .is_news(need.scope, Place::new(need.writer, need.position))?
                 {
                     true => head.signature = None,
                     false => head.needs.push(need),
@@ -266,19 +276,22 @@ impl Rescue<'_> {
     /// Damage hides a range of keys from a scan, even those with a sound newer value. So the rows are sought in two ways.
     fn add_rows(&mut self, wreck: &Wreck) -> Result<Salvaged> {
         let mut outcome = Salvaged::default();
+        let coverage = self.coverage;
         for space in [keys::DOCUMENT, keys::GRAVE] {
-            wreck.scan(space, |key, value| {
+            let has_news = |_: &[u8], value: &[u8]| coverage.row_has_news(value);
+            wreck.scan_for(space, has_news, |key, value| {
                 if let (Ok(key), Ok(document)) = (row_key(key), Document::decode(value)) {
                     outcome.rows += u64::from(self.add_row(key, &document)?);
                 }
                 Ok(())
             })?;
         }
-        wreck.scan(keys::ITEM, |key, value| {
+        let is_news = |key: &[u8], _: &[u8]| coverage.item_is_news(key);
+        wreck.scan_for(keys::ITEM, is_news, |key, value| {
             let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else {
                 return Ok(());
             };
-            if self.is_news(scope, place)? {
+            if self.coverage.is_news(scope, place)? {
                 let stored = [keys::DOCUMENT, keys::GRAVE]
                     .into_iter()
                     .find_map(|space| wreck.get(&keys::row(space, key)));
@@ -296,7 +309,7 @@ impl Rescue<'_> {
     fn add_row(&mut self, key: RowKey, document: &Document) -> Result<bool> {
         let mut has_news = false;
         for (scope, place) in document.places() {
-            if !self.is_news(scope, place)? {
+            if !self.coverage.is_news(scope, place)? {
                 continue;
             }
             has_news = true;
@@ -322,10 +335,10 @@ impl Rescue<'_> {
         let (stored, mut gone, mut late) = (self.snapshot.document(key)?, Vec::new(), Vec::new());
         let is_rooted = |cell: &Cell| stored.cell_in(cell.scope, ColumnId::LOCATION).is_some();
         for cell in document.cells() {
-            if !self.holdings.contains(cell.scope) {
+            if !self.coverage.holdings.contains(cell.scope) {
                 continue;
             }
-            let is_gone = !is_rooted(cell) && !self.is_news(cell.scope, cell.place)?;
+            let is_gone = !is_rooted(cell) && !self.coverage.is_news(cell.scope, cell.place)?;
             if is_gone { &mut gone } else { &mut late }.push(cell.clone());
         }
         let key_columns = self.snapshot.schema().key_columns(key.table);
@@ -338,16 +351,42 @@ impl Rescue<'_> {
             ),
         )
     }
+}
 
-    fn is_news(&mut self, scope: ScopeId, place: Place) -> Result<bool> {
-        let covered = match self.covered.get(&(scope, place.writer)) {
-            Some(covered) => *covered,
-            None => self
-                .snapshot
-                .head(scope, place.writer)?
-                .map_or(0, |head| head.position),
+/// Tells which places the new database lacks.
+struct Coverage<'a> {
+    snapshot: &'a Snapshot,
+    /// The scopes of either database.
+    holdings: Holdings,
+    /// The positions of those of the new one's heads that have been looked up.
+    positions: RefCell<HashMap<(ScopeId, WriterId), Position>>,
+}
+
+impl Coverage<'_> {
+    fn is_news(&self, scope: ScopeId, place: Place) -> Result<bool> {
+        let covered = match self.positions.borrow_mut().entry((scope, place.writer)) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(unknown) => {
+                let head = self.snapshot.head(scope, place.writer)?;
+                *unknown.insert(head.map_or(0, |head| head.position))
+            }
         };
-        self.covered.insert((scope, place.writer), covered);
         Ok(place.position > covered && self.holdings.contains(scope))
+    }
+
+    fn row_has_news(&self, stored: &[u8]) -> Result<bool> {
+        let Ok(document) = Document::decode(stored) else {
+            return Ok(false);
+        };
+        for (scope, place) in document.places() {
+            if self.is_news(scope, place)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn item_is_news(&self, key: &[u8]) -> Result<bool> {
+        keys::split_item(key).map_or(Ok(false), |(scope, place)| self.is_news(scope, place))
     }
 }

@@ -68,6 +68,17 @@ impl Wreck {
     pub(crate) fn scan(
         &self,
         space: u8,
+        visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        self.scan_for(space, |_, _| Ok(true), visit)
+    }
+
+    /// The same, but it may leave out what `is_wanted` rejects. Each key that damage hides takes a
+    /// look-up, which is slow if it runs into a file that cannot be opened.
+    pub(crate) fn scan_for(
+        &self,
+        space: u8,
+        is_wanted: impl Fn(&[u8], &[u8]) -> Result<bool>,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
         let gaps = self
@@ -85,7 +96,7 @@ impl Wreck {
         };
         for part in self.parts()? {
             scan(part, space, &mut |key, value| {
-                if !is_hidden(key) {
+                if !is_hidden(key) || !is_wanted(key, value)? {
                     return Ok(());
                 }
                 match self.whole.as_ref().map(|whole| whole.get(key)) {
