@@ -25,7 +25,7 @@ use siding_fleet::Postgres;
 
 use crate::parallel;
 use crate::progress::Progress;
-use ledger::{CellWrite, Ledger, Write};
+use ledger::{Cell, CellWrite, Ledger, Write};
 use nodes::{Name, Nodes, TABLETS, attempt, rows, rows_by_id};
 use schema::{Effect, Schema, Step};
 
@@ -330,26 +330,25 @@ impl Run {
         Ok(Some(sql))
     }
 
-    /// The value is copied with its type, so that it follows the renames of labels.
     fn note_write(&mut self, id: i32, column: usize, region: i32) -> Result<()> {
-        let copy = format!("copy_{id}_{column}");
+        let is_null = self.copy_value((id, column))?;
+        let write = Write::new(region);
+        self.ledger
+            .cells
+            .insert((id, column), CellWrite { write, is_null });
+        Ok(())
+    }
+
+    /// Keeps what a listing of this cell must show, and tells whether that is NULL. The value is copied
+    /// with its type, so that it follows the renames of labels.
+    fn copy_value(&mut self, (id, column): Cell) -> Result<bool> {
         let name = &self.schema.columns[column].name;
         let copying = format!(
-            "DROP TABLE IF EXISTS {copy};
-            CREATE TABLE {copy} AS SELECT {name} AS value FROM items WHERE id = {id};
-            TABLE {copy}"
+            "DROP TABLE IF EXISTS copy_{id}_{column};
+            CREATE TABLE copy_{id}_{column} AS SELECT {name} AS value FROM items WHERE id = {id};
+            TABLE copy_{id}_{column}"
         );
-        let is_null = rows(&mut self.oracle, &copying)? == [[None]];
-        let write = Write::new(region);
-        self.ledger.cells.insert(
-            (id, column),
-            CellWrite {
-                write,
-                is_null,
-                copy,
-            },
-        );
-        Ok(())
+        Ok(rows(&mut self.oracle, &copying)? == [[None]])
     }
 
     fn migrate(&mut self) -> Result<()> {
@@ -442,6 +441,13 @@ impl Run {
             );
         }
         self.ledger.note(step.effect, runners, &unheld);
+        for cell in self.ledger.rewritten_by(step.effect, runners) {
+            let is_null = self.copy_value(cell)?;
+            self.ledger
+                .cells
+                .entry(cell)
+                .and_modify(|it| it.is_null = is_null);
+        }
         if let Effect::Renumber { inserts } = step.effect {
             let mut moved = rows_by_id(&mut self.oracle, keys)?;
             moved.retain(|visit, key| keys_before[visit] != *key);

@@ -22,8 +22,6 @@ pub struct Write {
 pub struct CellWrite {
     pub write: Write,
     pub is_null: bool,
-    /// PostgreSQL's table with a copy of the value.
-    pub copy: String,
 }
 
 #[derive(Default)]
@@ -35,7 +33,7 @@ pub struct Ledger {
     pub excused: BTreeSet<Cell>,
     /// Those of them that PostgreSQL cannot hold either, or that are gone. Their rows must be listed.
     pub lost: BTreeSet<Cell>,
-    /// Those of them whose listing must show what the tablet wrote.
+    /// The cells whose listing must show what the tablet wrote.
     pub late: BTreeSet<Cell>,
     /// The lost cells that were only too large a number for their type.
     too_large: BTreeSet<Cell>,
@@ -132,11 +130,32 @@ impl Ledger {
             if cell.write.is_late_for_any(runners) && (written == column || Some(written) == input)
             {
                 self.excused.insert((row, column));
-                if written == column && cell.write.is_late_for_all(runners) {
-                    self.late.insert((row, column));
+                if cell.write.is_late_for_all(runners) {
+                    self.late.insert((row, written));
                 }
             }
         }
+    }
+
+    /// The writes that a step has seen and stored anew. If one is listed later, it shows the value that
+    /// it was converted to.
+    pub fn rewritten_by(&self, effect: Effect, runners: &[Name]) -> Vec<Cell> {
+        let Effect::Convert {
+            column,
+            input,
+            is_repeatable: false,
+        } = effect
+        else {
+            return Vec::new();
+        };
+        let mut cells = Vec::new();
+        for (cell @ (_, written), write) in &self.cells {
+            let is_read = *written == column || Some(*written) == input;
+            if is_read && !write.write.is_late_for_all(runners) && !self.late.contains(cell) {
+                cells.push(*cell);
+            }
+        }
+        cells
     }
 
     fn note_drop(&mut self, column: usize, runners: &[Name]) {

@@ -112,8 +112,7 @@ impl Run {
         if !self.ledger.late.contains(&cell) {
             return Ok(());
         }
-        let copy = &self.ledger.cells[&cell].copy;
-        let query = format!("SELECT coalesce(to_jsonb(value), 'null') FROM {copy}");
+        let query = format!("SELECT coalesce(to_jsonb(value), 'null') FROM copy_{row}_{column}");
         let written = nodes::rows(&mut self.oracle, &query)?;
         let query = format!(
             "SELECT row_data->'{name}' FROM siding.conflicts
