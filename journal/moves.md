@@ -53,6 +53,10 @@ where it goes next. If a node that holds only stale fragments wrongly brings the
 is there, and the next depot tells it. A move now writes the same heads, items and cells at the 40th scope as at the third. The row still
 keeps its old values in each fragment, so reading and rewriting it is linear.
 
+A move used to need every scope of its row. Needing only the one that each cell was copied from at first tore transactions, which thousands of seeds
+missed and reading found: a writer's own copies look like its original. A copy now needs all places that may be the original. So where one run
+of a node has edited a row and then moved it through many scopes, a move does touch each of their heads, once for all of its rows.
+
 | a parent and 500 children, timed with `psql` on a busy machine | first move | 10th | 20th | 40th |
 | --- | --- | --- | --- | --- |
 | before | 65 ms | 207 ms | 632 ms | 3,878 ms |
@@ -137,6 +141,7 @@ then lost, that tablet was held back everywhere until `siding.release`, although
 - **Needing only the places that were copied from** is enough, since any depot can forward the rest again. Each half of a drag has the signed
   link, so either can redo the other. Before moves were signed, a batch also had to wait for the links in the other half.
 
-**What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's.
+**What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's. And the copy of a
+move needed only one of the two scopes where the move was written, so that a node with the other showed it without the rest of its transaction.
 
 **Limits.** A head names at most about 64 places that were copied from; the merge after that is placed like a transaction, and starts the count again.

@@ -82,7 +82,8 @@ impl Location {
     }
 }
 
-/// The places that [`forward`] copied cells from.
+/// The places that [`forward`] copied cells from. A pending one stands for its scope as a whole, which
+/// only a transaction has to need.
 pub(crate) type Sources = SmallVec<[(ScopeId, Place); 2]>;
 
 /// Brings a document's fragments into line with its location. The copies have no place yet.
@@ -136,11 +137,10 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &Holdings)
             place: Place::PENDING,
             ..cell.clone()
         });
-        let source = source_of(document, cell);
-        if source.1 != Place::PENDING && !sources.contains(&source) {
-            sources.push(source);
-        }
+        sources.extend(sources_of(document, cell));
     }
+    sources.sort_unstable();
+    sources.dedup();
     // The proof goes wherever the location does, so that either half of a move can redo the other.
     if let Some(link) = document.cell(ColumnId::link(home)).and_then(Link::of) {
         for scope in informed {
@@ -159,20 +159,39 @@ fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
     Location::decode(&cell.value).is_some_and(|location| location.scope == scope)
 }
 
-/// Where its author put the write, if that is here. A copy may be lost with the node that made it. A drag has no place
-/// that matters, since any node that has the parent and the child makes the same one.
-fn source_of(document: &Document, cell: &Cell) -> (ScopeId, Place) {
+/// Where its author put the write, if that is here. A copy may be lost with the node that made it.
+///
+/// There can be several places. A move is written in two scopes, and a writer's own copies of its
+/// write look like the original. A node that gets the new copy may hold any one of those scopes.
+/// A drag has no place that matters, since any node that has the parent and the child makes the same one.
+fn sources_of(document: &Document, cell: &Cell) -> Sources {
+    let mut sources = Sources::new();
     if cell.column.is_location() && cell.value.len() > RowKey::LEN + RANK_STEP_LEN {
-        return (cell.scope, Place::PENDING);
+        return sources;
     }
-    let mut alike = document
-        .cells()
-        .iter()
-        .filter(|other| other.column == cell.column && other.compare_writes(cell).is_eq());
-    let original = alike
-        .find(|other| other.place.writer == other.version.author)
-        .unwrap_or(cell);
-    (original.scope, original.place)
+    let is_alike =
+        |other: &&Cell| other.column == cell.column && other.compare_writes(cell).is_eq();
+    for other in document.cells().iter().filter(is_alike) {
+        if other.place.writer == other.version.author {
+            sources.push((other.scope, other.place));
+        }
+    }
+    // What the insert wrote is known to have begun where the row did.
+    if sources.len() > 1
+        && let Some(root) = document.cell(ColumnId::LOCATION)
+        && root.version == cell.version
+        && let Some(&original) = sources.iter().find(|(it, _)| is_location_in(root, *it))
+    {
+        return Sources::from_slice(&[original]);
+    }
+    // A conversion or a settled write has no author's place, and may have begun in any of its scopes.
+    if sources.is_empty() {
+        sources.push((cell.scope, cell.place));
+        for other in document.cells().iter().filter(is_alike) {
+            sources.push((other.scope, Place::PENDING));
+        }
+    }
+    sources
 }
 
 /// Whether the row has ever lived in another scope than it does now. Only such a row can have left children behind.

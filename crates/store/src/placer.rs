@@ -51,7 +51,7 @@ struct Transaction {
     footprint: Option<Vec<u8>>,
     /// Its scopes, and the first position that it has taken in each.
     touched: BTreeMap<ScopeId, Option<Position>>,
-    /// For each scope that cells were forwarded to or from, the places that its rows' were copied from.
+    /// Each scope that cells were forwarded to or from, with the places that those in it were copied from.
     forwarded: BTreeMap<ScopeId, Vec<Need>>,
 }
 
@@ -116,11 +116,11 @@ impl Placer {
         }
         let mut copied_from = Vec::new();
         for &(scope, place) in sources {
-            scopes.insert(scope);
+            self.open.forwarded.entry(scope).or_default();
             let first_own = self.open.touched.get(&scope).copied().flatten();
             let is_of_this_change = place.writer == self.writer
                 && first_own.is_some_and(|first| place.position >= first);
-            if !is_of_this_change {
+            if place != Place::PENDING && !is_of_this_change {
                 copied_from.push(Need {
                     scope,
                     writer: place.writer,

@@ -131,3 +131,74 @@ fn forwarding_in_very_many_scopes_is_cheap_and_holds_no_bystander_back() {
     assert!(fleet.sync(SECOND, FIRST).bytes() < 600_000);
     assert!(keys.iter().all(|key| shows(&fleet, SECOND, *key, b"late")));
 }
+
+/// The move is written in two scopes, and the copy must need both, whichever a node holds.
+#[test]
+fn word_of_a_move_that_won_a_race_waits_for_its_transaction() {
+    let (in_c, regional) = (2, 3);
+    for (from, to) in [('a', 'b'), ('b', 'a')] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "c", &format!("c{from}")]);
+        let keys = fleet.insert(FIRST, &from.to_string(), 2);
+        fleet.sync(SECOND, FIRST);
+        for (depot, destination, edited) in [(FIRST, 'c', &keys[..0]), (SECOND, to, &keys[1..])] {
+            fleet.pass(Duration::from_secs(5));
+            let store = fleet.store(depot);
+            let (snapshot, location) = (store.snapshot(), Location::of(scope(destination)));
+            let mut draft = store.draft(&snapshot);
+            let seen = snapshot.document(keys[0]).unwrap();
+            draft.update::<&[u8]>(keys[0], &seen, location, []).unwrap();
+            for key in edited {
+                let seen = snapshot.document(*key).unwrap();
+                let location = seen.location().unwrap();
+                draft
+                    .update(*key, &seen, location, [(VALUE, b"moved")])
+                    .unwrap();
+            }
+            store.commit(draft).unwrap();
+        }
+        fleet.sync(regional, FIRST);
+        fleet.sync(SECOND, FIRST);
+        fleet.sync(in_c, FIRST);
+
+        for peer in [in_c, FIRST] {
+            fleet.sync(peer, regional);
+            let row = fleet.store(regional).snapshot().document(keys[0]).unwrap();
+            assert_eq!(!row.is_visible(), peer == FIRST);
+            assert_eq!(shows(&fleet, regional, keys[1], b"moved"), peer == FIRST);
+        }
+    }
+}
+
+/// The depot's own copies in the scopes between look like its original write.
+#[test]
+fn a_row_that_its_writer_has_moved_twice_waits_for_the_transaction_that_wrote_it() {
+    let (in_c, regional) = (1, 2);
+    for (first, second, is_edited) in [
+        ('a', 'b', false),
+        ('b', 'a', false),
+        ('a', 'b', true),
+        ('b', 'a', true),
+    ] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", &format!("c{first}")]);
+        let keys = fleet.insert(FIRST, &first.to_string(), 2);
+        if is_edited {
+            fleet.sync(regional, FIRST);
+            fleet.update(FIRST, &keys, b"edited");
+        }
+        let store = fleet.store(FIRST);
+        let written = store.snapshot().document(keys[0]).unwrap();
+        for to in [second, 'c'] {
+            let (snapshot, location) = (store.snapshot(), Location::of(scope(to)));
+            let mut draft = store.draft(&snapshot);
+            let seen = snapshot.document(keys[0]).unwrap();
+            draft.update::<&[u8]>(keys[0], &seen, location, []).unwrap();
+            store.commit(draft).unwrap();
+        }
+        fleet.sync(in_c, FIRST);
+        for peer in [in_c, FIRST] {
+            fleet.sync(peer, regional);
+            let value = written.value(VALUE).unwrap();
+            assert_eq!(shows(&fleet, regional, keys[0], value), peer == FIRST);
+        }
+    }
+}
