@@ -30,6 +30,9 @@ Reissued cells are what a [settled copy's](collection.md#copies-that-are-settled
 A commit that takes values from a sequence now and then notes that in a row of the node's own. That tied unrelated transactions together, so such
 bookkeeping is left out of the footprint.
 
+A fault run found that the cells which a transaction *overwrote* are not enough. It can read a value `FOR UPDATE`, a merge can replace that value, since
+merges take no locks, and the transaction then writes what it made from the first. So the footprint also has the cells of each row as it was when locked.
+
 **What it costs.** While a batch is held, the rows that pass it cross the link twice. Each run of a tablet that reissues leaves one more head in each
 scope concerned, and another if its link breaks in the middle of an answer.
 

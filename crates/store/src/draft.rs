@@ -16,8 +16,8 @@ use crate::round::stored_children;
 use crate::stamp::Clock;
 use crate::store::{Shared, Size};
 use crate::{
-    Cell, CellValue, ColumnId, Document, Error, Holdings, Location, Place, Result, RowKey, ScopeId,
-    Snapshot, TableId, Version,
+    Cell, CellValue, ColumnId, Document, Error, Holdings, Location, Place, Places, Result, RowKey,
+    ScopeId, Snapshot, TableId, Version,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -222,6 +222,13 @@ impl Draft {
     pub fn refer_to(&mut self, parent: RowKey) {
         if let Some(footprint) = &mut self.footprint {
             footprint.note_parent(parent);
+        }
+    }
+
+    /// Says that the transaction has read the cells at `places`, so that it is not sent ahead of them.
+    pub fn depend_on(&mut self, places: &Places) {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_read(places);
         }
     }
 

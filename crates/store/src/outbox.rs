@@ -42,8 +42,8 @@ pub(crate) struct Footprint {
     written: RowList,
     /// The rows that its rows refer to, by a foreign key or for their scope.
     parents: RowList,
-    /// Where the cells were that it overwrote or erased.
-    replaced: Places,
+    /// Where the cells were that it overwrote, erased or read under a lock.
+    seen: Places,
 }
 
 impl Footprint {
@@ -56,12 +56,16 @@ impl Footprint {
     }
 
     pub(crate) fn note_replaced(&mut self, cell: &Cell) {
-        self.replaced.insert(cell.scope, cell.place);
+        self.seen.insert(cell.scope, cell.place);
+    }
+
+    pub(crate) fn note_read(&mut self, places: &Places) {
+        self.seen.insert_all(places);
     }
 
     pub(crate) fn is_too_large(&self) -> bool {
         let rows = self.written.bytes.len() + self.parents.bytes.len();
-        rows + RANGE_BYTES * self.replaced.range_count() > FOOTPRINT_BYTES_MAX
+        rows + RANGE_BYTES * self.seen.range_count() > FOOTPRINT_BYTES_MAX
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -171,7 +175,7 @@ impl Snapshot {
     /// show by themselves. It stops at about `size` positions.
     ///
     /// A transaction can be shown if the peer has, or is given with it, every cell of the rows that
-    /// it wrote, every cell that it overwrote, and the keys of the rows that it refers to. Each of
+    /// it wrote, every cell that it overwrote or locked, and the keys of the rows that it refers to. Each of
     /// its own cells is then either sent, or overwritten by one that is there.
     pub fn separable(&self, peer: &PeerView<'_>, after: u64, size: u64) -> Result<Separable> {
         let mut found = Separable::default();
@@ -274,7 +278,7 @@ impl Snapshot {
         footprint: &Footprint,
         peer: &PeerView<'_>,
     ) -> Result<Option<BTreeMap<(ScopeId, Place), bool>>> {
-        let mut places = BTreeMap::from_iter(footprint.replaced.each().map(|place| (place, true)));
+        let mut places = BTreeMap::from_iter(footprint.seen.each().map(|place| (place, true)));
         let mut require = |cell: &Cell| {
             *places.entry((cell.scope, cell.place)).or_insert(true) &= cell.column.is_plain();
         };

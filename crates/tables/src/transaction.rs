@@ -103,6 +103,8 @@ struct State {
     renumbered: Renumbered,
     /// The stored rows that its foreign keys were found to point to.
     referred_to: Vec<siding_store::RowKey>,
+    /// Where the cells were of the rows that it locked. A merge may have replaced them since.
+    locked_cells: siding_store::Places,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     warnings: Vec<String>,

@@ -3,7 +3,8 @@
 use siding_fleet::{Fleet, Link, Node};
 
 use crate::support::{
-    SCOPED_SCHEMA, Sql, assert_identical, assert_says, enrol, fleet, found, siding, succeeds,
+    SCOPED_SCHEMA, Sql, assert_identical, assert_says, enrol, fleet, found, session, siding,
+    succeeds,
 };
 
 const ROWS: &str = "
@@ -172,4 +173,32 @@ fn transactions_are_not_related_by_taking_values_from_one_sequence() {
     depot.expect("SELECT count(*) FROM readings", &["3001"]);
     let fingerprint = "SELECT siding.fingerprint('1')";
     assert_eq!(depot.value(fingerprint), tablet.0.value(fingerprint));
+}
+
+/// A merge takes no row lock, so nothing is left in the row of the value that the lock showed.
+#[test]
+fn a_transaction_waits_for_what_it_read_under_a_lock_although_a_merge_has_replaced_that() {
+    let fleet = fleet();
+    let mut depot = depot_with_rows(&fleet);
+    let [tablet, absent] = [("tablet", "1"), ("absent", "2")]
+        .map(|(name, region)| enrol(&fleet, name, &depot, &[region]));
+    back_up(&depot);
+    depot.run("UPDATE defects SET severity = 9");
+    sync(&[&tablet, &absent]);
+    absent.1.cut();
+    restore(&mut depot);
+
+    let (tablet, client) = (&tablet.0, session(&tablet.0));
+    client.run("BEGIN");
+    client.expect(
+        "SELECT severity FROM defects WHERE id = 1 FOR UPDATE",
+        &["9"],
+    );
+    depot.run("UPDATE defects SET severity = 1 WHERE id = 1");
+    tablet.eventually("SELECT severity FROM defects WHERE id = 1", &["1"]);
+    client.run("UPDATE defects SET severity = 9 + 1 WHERE id = 1; COMMIT");
+
+    tablet.run("INSERT INTO visits VALUES (1, 3, 'later')");
+    depot.eventually("SELECT note FROM visits", &["later"]);
+    depot.expect("SELECT severity FROM defects WHERE id = 1", &["1"]);
 }

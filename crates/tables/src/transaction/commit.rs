@@ -150,6 +150,7 @@ impl Transaction {
         for parent in &state.referred_to {
             draft.refer_to(*parent);
         }
+        draft.depend_on(&state.locked_cells);
         draft.waited = *self.connection.interrupt().waited.lock();
         if state.keeps_notes {
             draft.keep_notes();
