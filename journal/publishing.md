@@ -80,7 +80,9 @@ Up to 20,000 rows and 16 MB, 26 of the 27 slowest times are within twice that ru
 against 404. The tablet showed the merged rows after 1.6-3.2 s, and before after 1.5-2.6 s. Single rows pay a little, since commits are now
 ingested during the merge: their p99 was at most 23 ms, and before at most 20, and the slowest took 43 ms, and before 31.
 
-The idle time of 16 MB doubled in two of the three runs, and we have not found why. On a lone node such a commit takes the same CPU time as before.
+The idle time of 16 MB doubled in two of the three runs, and we have not found why. It did not recur in five more runs at `8c1060a`
+with only three sizes, where the idle medians were 206-240 ms, and 182-251 before. The slowest commits during the merge then took 262-332 ms for 5,000 rows,
+45-58 for 2 MB and 330-418 for 16 MB, all within the target. The merge showed up to 0.6 s later by the median, since the commits now take their share of the cores.
 
 With `--same-rows --pause-ms 0`, in one run, the merge still ended, after 2.3-8.8 s. The slowest commits took 103 ms for 513 rows, 279 for 2,000, 379 for 5,000
 and 1,035 for 20,000. Single rows then missed their target: a p99 of up to 34 ms, and 118 ms once beside commits of 16 MB.
