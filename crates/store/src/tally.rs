@@ -273,16 +273,25 @@ impl Store {
         let (last_number, mut writes) = (tally.last_number, Writes::default());
         // This one is always kept, for the number.
         tally.sets.entry(ANY_SCOPES).or_default();
-        tally.sets.retain(|set, backlogs| {
-            let is_kept = *set == ANY_SCOPES || backlogs.iter().any(|backlog| backlog.commits > 0);
-            if is_kept {
-                writes.put(&key(set), &record(last_number, totals(backlogs)))
+        let mut emptied = Vec::new();
+        for (set, backlogs) in &tally.sets {
+            if *set == ANY_SCOPES || backlogs.iter().any(|backlog| backlog.commits > 0) {
+                writes.put(&key(set), &record(last_number, totals(backlogs)));
             } else {
-                writes.delete(&key(set))
+                writes.delete(&key(set));
+                emptied.push(set.clone());
             }
-            is_kept
-        });
+        }
         drop(tally);
-        self.shared.engine.write(writes)
+        let written = self.shared.engine.write(writes);
+        let mut tally = self.shared.tally.lock();
+        if written.is_err() {
+            tally.is_unsaved = true;
+            return written;
+        }
+        for set in emptied {
+            tally.sets.remove(&set);
+        }
+        Ok(())
     }
 }

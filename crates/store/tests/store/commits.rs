@@ -218,3 +218,17 @@ fn the_times_of_a_strict_writer_never_go_back() {
     let third = propose();
     assert!(third.time.micros < second.time.micros && third.author != second.author);
 }
+
+#[test]
+fn commits_in_a_scope_that_was_handed_over_stay_delivered_after_a_crash() {
+    let [kept, lost] = [ScopeId(1), ScopeId(2)];
+    let node = Node::new(Holdings::only([kept, lost]), 512);
+    node.insert(Location::of(lost), 1);
+    let (store, delivered) = (&node.store, node.store.snapshot());
+    store.note_synced(delivered.sequence(), delivered.holdings(), Reached::Depot);
+    store
+        .drop_scopes(&Holdings::only([kept]), &delivered)
+        .unwrap();
+    drop(delivered);
+    assert_eq!(node.restart().store.unsynced(Reached::Depot), None);
+}
