@@ -94,6 +94,11 @@ larger amount counted as answered by the loan for the smaller one, which had wai
 The file by which a copy is known was at first made once and judged by its time of change. `chmod -R` then looked like a copy, and a restore that
 skips unchanged files, as `rsync` does, did not. Each start now makes a new one, which is judged by its time of birth.
 
+**What an independent check found.** In 2 of about 45 fault runs a plain `serial` ran out for good. A node passed on, in its own marks, what it had taken
+from its clone's, so each was told that its next values were used, and they chased each other across the range. A `setval(max(id))` then raised the floor to
+there, since no mark that its node knew covered the key. Marks now have only a node's own values; a node that may have a clone jumps after a `setval`; and a key
+counts as handed out if its lane is in use at all. The last can leave an application's keys unprotected in such a lane, where they lie just below its greatest.
+
 **Cost.** On a busy machine, two runs each, in CPU seconds before and after: 3M `nextval` on a lone node 1.5 and 1.7-1.9; on a tablet 1.8-2.0 and 2.0-2.4;
 10,000 one-row commits over 500 scopes on a depot 3.5-3.9 and 3.3-4.0; a tablet's enrolment with 60 sequences and 3,040 invites 0.53 and 0.59.
 The widened fault run reports `SerialKeys` 95 times in 60 s on the first design.

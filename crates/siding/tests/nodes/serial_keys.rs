@@ -440,6 +440,56 @@ fn a_tablet_and_its_clone_that_are_both_connected_repeat_no_key() {
     depot.expect("SELECT count(DISTINCT id) FROM t", &["1050"]);
 }
 
+#[test]
+fn a_tablet_and_its_clone_neither_chase_each_other_nor_meet_after_a_setval() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t (id serial, n int)");
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+    back_up(&mut tablet);
+    let clone = fleet
+        .node("clone")
+        .data(tablet.data().with_extension("copy"));
+    let clone = clone.peer(link.address()).start().unwrap();
+    let take_turns = |times| {
+        for node in [&tablet, &clone].repeat(times) {
+            node.wait_for_sync().unwrap();
+            insert(node, 3, 1);
+            node.wait_for_sync().unwrap();
+        }
+    };
+    take_turns(20);
+    depot.expect("SELECT max(id) < 1500000000 FROM t", &["t"]);
+    for _ in 0..10 {
+        for node in [&tablet, &clone] {
+            node.run("SELECT setval('t_id_seq', max(id)) FROM t");
+        }
+        let next = "SELECT nextval('t_id_seq')";
+        assert_ne!(tablet.number(next), clone.number(next));
+        take_turns(1);
+    }
+    depot.expect("INSERT INTO t DEFAULT VALUES RETURNING id < 1000", &["t"]);
+    depot.expect("SELECT count(*), count(DISTINCT id) FROM t", &["61|61"]);
+}
+
+#[test]
+fn setval_to_a_key_that_no_mark_covers_in_a_share_that_is_in_use_raises_no_floor() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, n int)");
+    let tablet = enrol(&fleet, "tablet", &founder, &["3"]);
+    let depot = enrol(&fleet, "depot2", &founder, &[]);
+    insert(&tablet.0, 3, 1);
+    // The same place in the tablet's block, 255 rounds on, as a twin of it could have taken.
+    tablet
+        .0
+        .run("INSERT INTO t SELECT max(id) + 255 * 7168 * 1024 FROM t");
+    for node in [&tablet.0, &depot.0] {
+        sync_all(&[&tablet, &depot]);
+        node.run("SELECT setval('t_id_seq', max(id)) FROM t");
+    }
+    sync_all(&[&tablet, &depot]);
+    founder.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["1"]);
+}
+
 const SET_TO_MAX: &str =
     "SELECT setval('t_a_seq', max(a)), setval('t_b_seq', max(b)), setval('t_c_seq', max(c)) FROM t";
 

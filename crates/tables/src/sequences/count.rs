@@ -116,8 +116,19 @@ pub(super) struct Plain {
 pub(super) struct Share {
     pub borrowed: AddressSet,
     pub used: AddressSet,
+    /// What the marks of its other runs cover. This stays out of its own marks, or two clones would
+    /// each be told that the other has used the values that it is about to.
+    pub marked: AddressSet,
     /// From its banks.
     pub lent: AddressSet,
+}
+
+impl Share {
+    /// The parts of `range` that no run of this node is known to have used.
+    fn free_in(&self, range: Range<Address>) -> Vec<Range<Address>> {
+        let unused = self.used.gaps(range).into_iter();
+        unused.flat_map(|gap| self.marked.gaps(gap)).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -247,19 +258,19 @@ impl Count {
         let share = self.share(terms).unwrap_or(&nothing);
         let mut unused = Vec::new();
         if let Some(lane) = terms.lane() {
-            unused.extend(share.used.gaps(usable(lane)));
+            unused.extend(share.free_in(usable(lane)));
         }
         for loan in share.borrowed.ranges() {
             let lane = usable(Lane::containing(loan.start).expect("a set has only lanes"));
             let loan = loan.start.max(lane.start)..loan.end.min(lane.end);
-            unused.extend(share.used.gaps(loan));
+            unused.extend(share.free_in(loan));
         }
         unused
     }
 
     /// Takes in what another run of this node has used.
     pub fn absorb(&mut self, terms: &Terms, plain: Option<&Plain>, used: &AddressSet) {
-        self.share_mut(terms).used.insert_all(used);
+        self.share_mut(terms).marked.insert_all(used);
         let Some(plain) = plain.filter(|plain| plain.resets >= self.plain.resets) else {
             return;
         };

@@ -17,6 +17,9 @@ use crate::errors::from_store;
 /// How many cells the runs of one directory share. With a single one, a directory that was restored
 /// unawares would always overwrite the mark that it has yet to hear of.
 const CELLS: u64 = 8;
+/// How many of its own a run goes through. Two commits can overtake each other, and a mark from
+/// before the count jumped must not overwrite one from after.
+const TURN_CELLS: u64 = 4;
 
 /// One start of one data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub(super) struct Run {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Mark {
     pub run: Run,
+    /// How often the run's count has jumped.
+    pub turns: u64,
     /// The founder's alone.
     pub plain: Option<Plain>,
     pub layout_id: u64,
@@ -72,8 +77,8 @@ impl Mark {
     ) -> Result<()> {
         let key = records::key(MARKS, sequence, author, scope);
         let seen = snapshot.document(key).map_err(from_store)?;
-        let column =
-            records::column_for(&(self.run.directory, self.run.id % CELLS, self.layout_id));
+        let cell = (self.run.id % CELLS, self.turns % TURN_CELLS);
+        let column = records::column_for(&(self.run.directory, self.layout_id, cell));
         let values = [(column, to_bytes(self))];
         draft
             .aside(|draft| draft.update(key, &seen, Location::of(scope), values))

@@ -112,7 +112,9 @@ pub(super) struct Running {
     warn_below: u64,
     has_moved_away: bool,
     /// Whether the next value from a wide lane is one that another run could come to as well.
-    pub owes_leap: bool,
+    owes_leap: bool,
+    /// The same for a narrow lane, where only a node that may have a clone can afford to care.
+    owes_jump: bool,
 
     /// How things stood when the catalog and the store were last read.
     catalog_version: u64,
@@ -156,6 +158,7 @@ impl Running {
             warn_below: u64::MAX,
             has_moved_away: false,
             owes_leap: true,
+            owes_jump: false,
             catalog_version: subject.catalog.version(),
             read_at: snapshot.sequence(),
             own_merges,
@@ -252,6 +255,12 @@ impl Running {
         self.turns += 1;
     }
 
+    /// For when the count has come to a place that a clone of this node would come to as well.
+    pub fn note_common_start(&mut self) {
+        self.owes_leap = true;
+        self.owes_jump |= self.lineage.generation > 0 || self.own_merges > 0;
+    }
+
     fn move_away(&mut self, sequence: &Sequence) {
         if !sequence.cycle {
             self.count.move_away(&self.terms);
@@ -323,7 +332,9 @@ impl Running {
         // Every run of this node would start at the same place in a new lane or above a new floor.
         let is_new_lane = old.layout_id != new.layout_id || old.slot != new.slot;
         let next = self.count.position.next_rank(&new.layout);
-        self.owes_leap |= is_new_lane || new.floor > old.floor.max(next);
+        if is_new_lane || new.floor > old.floor.max(next) {
+            self.note_common_start();
+        }
         self.turn();
     }
 
@@ -441,10 +452,21 @@ impl Running {
     fn find_stretch(&mut self) -> bool {
         if self.stretch.is_none_or(|stretch| stretch.count == 0) {
             self.stretch = self.count.next_stretch(&self.terms);
+            let layout = self.terms.layout;
+            let next = self.count.position.next_rank(&layout);
             let is_in_lane = self.stretch.is_none_or(|stretch| stretch.is_in_lane());
-            if self.owes_leap && self.terms.layout.is_wide() && is_in_lane {
-                self.count.leap(&self.terms);
+            let has_gone_round = self.stretch.is_some_and(|stretch| stretch.first < next);
+            let must_move = match layout.is_wide() {
+                true => self.owes_leap,
+                false => self.owes_jump || (has_gone_round && self.own_merges > 0),
+            };
+            if must_move && is_in_lane {
+                match layout.is_wide() {
+                    true => self.count.leap(&self.terms),
+                    false => self.count.move_away(&self.terms),
+                }
                 self.owes_leap = false;
+                self.owes_jump = false;
                 self.turn();
                 self.stretch = self.count.next_stretch(&self.terms);
             }
@@ -716,6 +738,7 @@ impl Running {
             .filter(|_| !self.terms.layout.is_wide());
         let mark = Mark {
             run: self.run,
+            turns: self.turns,
             plain: self.terms.is_founder().then(|| count.plain.clone()),
             layout_id: self.terms.layout_id,
             used: share.map(|share| share.used.clone()).unwrap_or_default(),
@@ -726,7 +749,8 @@ impl Running {
         Ok(Some(News {
             floor_change: self.floor_change,
             marked_in,
-            marked_until: self.taken + ahead,
+            // A commit that began a little earlier may yet overwrite this mark with its own.
+            marked_until: self.taken + ahead / 2,
             turns: self.turns,
         }))
     }

@@ -45,11 +45,14 @@ pub(super) struct Setting {
 }
 
 /// Tells the values that nodes have handed out from those that an application chose.
+///
+/// To take one for the application's by mistake could put the floor at the end of the range, and
+/// stop the fleet's inserts. So a key needs no mark: it is enough that its lane is being counted in.
 struct HandedOut {
     layout: Layout,
-    known: AddressSet,
-    /// Where this node does not have the others' marks, any key in their lanes is taken for theirs.
-    assumed: Vec<Lane>,
+    marked: AddressSet,
+    /// In order.
+    active_lanes: Vec<Lane>,
 }
 
 impl HandedOut {
@@ -57,19 +60,31 @@ impl HandedOut {
         let terms = &running.terms;
         let mut found = Self {
             layout: terms.layout,
-            known: AddressSet::default(),
-            assumed: Vec::new(),
+            marked: AddressSet::default(),
+            active_lanes: Vec::new(),
         };
         if running.is_alone(snapshot) {
             return Ok(found);
         }
-        if holds_everything(snapshot) && !terms.layout.is_wide() {
-            found.known = used_by_all(subject, snapshot, terms.layout_id)?;
-        } else {
-            found.assumed = lanes_of_others(terms, snapshot)?;
-        }
         if let Some(share) = running.count.share(terms) {
-            found.known.insert_all(&share.used);
+            found.marked.insert_all(&share.used);
+        }
+        if holds_everything(snapshot) && !terms.layout.is_wide() {
+            found
+                .marked
+                .insert_all(&used_by_all(subject, snapshot, terms.layout_id)?);
+            let lanes = found
+                .marked
+                .ranges()
+                .filter_map(|range| Lane::containing(range.start));
+            found.active_lanes = lanes.collect();
+        } else {
+            // Without the others' marks, any lane may be active.
+            found.active_lanes = lanes_of_others(terms, snapshot)?;
+            found
+                .active_lanes
+                .extend(terms.lane().filter(|_| !terms.is_founder()));
+            found.active_lanes.sort_unstable();
         }
         Ok(found)
     }
@@ -78,7 +93,7 @@ impl HandedOut {
         let Some((lane, address)) = self.layout.address_at(rank) else {
             return false;
         };
-        self.known.contains(address) || (is_key && self.assumed.binary_search(&lane).is_ok())
+        self.marked.contains(address) || (is_key && self.active_lanes.binary_search(&lane).is_ok())
     }
 }
 
@@ -108,9 +123,14 @@ impl Setting {
         // Both `max(id)` and `max(id) + 1` are common.
         let value = layout.rank(position.last);
         let furthest = furthest_key(RANK_LIMIT, &|_| true)?;
-        let is_key = furthest.is_none_or(|furthest| value <= furthest + layout.step);
-        setting.is_handed_out =
-            handed_out.has(value, is_key) || handed_out.has(value - layout.step, is_key);
+        let is_greatest_key =
+            furthest.is_some_and(|key| (key..=key + layout.step).contains(&value));
+        let is_partial = !holds_everything(&snapshot);
+        let is_key = furthest.map_or(is_partial, |key| value <= key + layout.step);
+        setting.is_handed_out = handed_out.has(value, is_key)
+            || handed_out.has(value - layout.step, is_key)
+            // A tablet may not have heard of the node that wrote it.
+            || (is_partial && is_greatest_key && layout.address_at(value).is_some());
         let Some(furthest) = furthest else {
             return Ok(setting);
         };
@@ -178,7 +198,7 @@ impl Running {
         let next = position.next_rank(layout);
         if next > self.count.position.next_rank(layout) || !self.count.position.is_called {
             self.count.position = position;
-            self.owes_leap = true;
+            self.note_common_start();
             self.turn();
         }
     }
@@ -226,6 +246,7 @@ impl Running {
             for lane in lanes_of(0) {
                 let ahead = layout.addresses_from(lane, rank);
                 addresses.extend(share.used.first_in(&ahead));
+                addresses.extend(share.marked.first_in(&ahead));
                 addresses.extend(share.lent.first_in(&ahead));
             }
         }
