@@ -40,5 +40,16 @@ that clone is the last. With a limit of 160 MB, runaway recursion, settings, pre
 **What it costs.** Arrays and JSON are measured when they are made. In one run on a busy machine, a query of only JSON and array functions took a third more
 CPU, and a loop that assigns to the elements of one array twice as much. Integers and short texts showed no difference.
 
+The loop's array was measured twice at each assignment: against the limit for one value, as before, and against the session's. An array now remembers
+its size, and appending copies it once rather than twice. In CPU seconds, the median of five, with the three nodes side by side on a busy machine:
+
+| | before the limit | with it | with the size remembered |
+| --- | --- | --- | --- |
+| `a[i] := i` up to 5,000, four times | 0.36 | 0.48 | 0.41 |
+| `a := a \|\| i::text` up to 2,000, six times | 0.20 | 0.38 | 0.16 |
+
+Each assignment still copies the whole array, as it always has, so such a loop is quadratic. JSON was left alone: five queries that extract from, parse,
+build, aggregate and expand 100,000 small documents took 0.98 to 1.05 times the CPU that they had, which is within their noise.
+
 **Still loose.** A value is counted once it exists: doubling a text reached 548 MB, and splitting a 140 MB text 777 MB. Definitions are underestimated, and
 loops that create views or functions of 1 MB each reached 700 to 790 MB.

@@ -18,6 +18,9 @@ pub struct Array {
     elements: Vec<Value>,
     /// The positions of the elements in their sorted order, once [`Array::search`] has needed them.
     sorted: OnceLock<Box<[u32]>>,
+    /// What [`Array::elements_size`] found. A new array is measured against the limit for one value,
+    /// and then against the session's.
+    elements_size: OnceLock<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,6 +161,12 @@ impl Array {
         &self.elements
     }
 
+    /// The sum of the elements' [`Value::memory_size`].
+    pub(crate) fn elements_size(&self) -> usize {
+        let measure = || self.elements.iter().map(Value::memory_size).sum();
+        *self.elements_size.get_or_init(measure)
+    }
+
     /// An array of the same shape with each element converted.
     pub(crate) fn map(&self, convert: impl FnMut(&Value) -> Result<Value>) -> Result<Self> {
         Ok(Self {
@@ -278,6 +287,7 @@ impl Array {
             return Err(bad_subscript("source array too small"));
         }
         self.sorted.take();
+        self.elements_size.take();
         self.grow(&part)?;
         for (position, value) in self.positions(&part).into_iter().zip(source) {
             self.elements[position] = value.clone();

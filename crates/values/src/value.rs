@@ -254,15 +254,16 @@ impl Value {
     }
 
     fn owned_size(&self) -> usize {
-        let all = |values: &[Value]| 64 + values.iter().map(Self::memory_size).sum::<usize>();
         size_of::<Self>()
             + match self {
                 Self::Text(text) if text.is_heap_allocated() => 16 + text.len(),
                 Self::Padded(text) | Self::Caseless(text) => 16 + text.len(),
                 Self::Bytes(bytes) => 16 + bytes.len(),
                 Self::Jsonb(json) => json.memory_size(),
-                Self::Array(array) => all(array.elements()),
-                Self::Record(record) => all(&record.values),
+                Self::Array(array) => 64 + array.elements_size(),
+                Self::Record(record) => {
+                    64 + record.values.iter().map(Self::memory_size).sum::<usize>()
+                }
                 Self::Range(_) => 16 + size_of::<Range>(),
                 _ => 0,
             }

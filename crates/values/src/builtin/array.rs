@@ -257,15 +257,20 @@ fn concatenate(call: &Call) -> Result<Value> {
 }
 
 fn insert(array: &Value, element: &Value, at_start: bool) -> Result<Value> {
-    let array = array.as_array().cloned().unwrap_or_default();
-    let lower = lower_bound(&array).ok_or_else(|| {
+    let empty = Array::default();
+    let array = array.as_array().unwrap_or(&empty);
+    let lower = lower_bound(array).ok_or_else(|| {
         error!(
             DATA_EXCEPTION,
             "argument must be empty or one-dimensional array"
         )
     })?;
-    let mut elements = array.elements().to_vec();
-    elements.insert(if at_start { 0 } else { elements.len() }, element.clone());
+    let element = std::slice::from_ref(element);
+    let elements = if at_start {
+        [element, array.elements()].concat()
+    } else {
+        [array.elements(), element].concat()
+    };
     starting_at(lower, elements)
 }
 

@@ -1,7 +1,7 @@
 //! Input that is deep, or that makes much from little, costs an error and nothing more. These run on a test thread's
 //! small stack, as merges do.
 
-use siding_values::{Coercion, Expr, Json, NoSession, Result, Type, Value, cell, key};
+use siding_values::{Coercion, Expr, Json, NoSession, Result, Subscript, Type, Value, cell, key};
 
 fn call(name: &str, arguments: Vec<Expr>) -> Expr {
     Expr::call(name, arguments, &NoSession).unwrap()
@@ -95,4 +95,16 @@ fn a_small_expression_cannot_make_a_huge_value() {
             "expression {index}"
         );
     }
+}
+
+#[test]
+fn an_array_is_measured_anew_after_an_assignment() {
+    let array = Value::array(["a", "b"]);
+    let before = array.memory_size();
+    let megabyte = Expr::constant("a".repeat(1 << 20), Type::TEXT);
+    let assignment = Expr::constant(array, Type::TEXT_ARRAY)
+        .assign_subscript(vec![Subscript::Index(number(1))], megabyte, &NoSession)
+        .unwrap();
+    let after = assignment.eval(&[], &NoSession).unwrap().memory_size();
+    assert!(after >= before + (1 << 20), "{before} grew to {after}");
 }
