@@ -152,9 +152,6 @@ impl Node {
             self.check_standing(connection.peer)
                 .unwrap_or_else(|refusal| connection.end(refusal));
         }
-        let has_one_dial = self.peers.lock().dials.len() == 1;
-        self.replica
-            .set_alone(has_one_dial && connections.iter().all(|it| it.peer == connections[0].peer));
         self.review_catch_up()?;
         self.choose_partners(&connections);
         if self.catch_up.waiting().is_none() {
@@ -186,6 +183,14 @@ impl Node {
         self.wakers
             .is_connected
             .store(peers.connections().next().is_some(), Ordering::SeqCst);
+        // This must be known before a new connection's first round. A node that took itself to have
+        // one peer would send its batch without offering it, and the receiver might get it twice.
+        let first = peers.connections().next().map(|connection| connection.peer);
+        let has_one_peer = peers
+            .connections()
+            .all(|connection| Some(connection.peer) == first);
+        self.replica
+            .set_alone(peers.dials.len() == 1 && has_one_peer);
         drop(peers);
         self.wakers.wake_all();
         self.wakers.sightings.notify_one();
