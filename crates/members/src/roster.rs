@@ -9,7 +9,6 @@ use siding_store::{ColumnId, Document, Holdings, Need, NodeId, RowKey, Snapshot}
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
-use crate::lapse::seconds;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
 use crate::slots::Slot;
 use crate::{Refusal, Result, Rights, Scopes};
@@ -28,8 +27,9 @@ pub struct Member {
     /// Stands for this enrolment of the node, and for no other. The founder's is 0.
     pub seat: u64,
     pub inviter: NodeId,
-    /// When its invite was made, in seconds since 1970.
-    pub invited_at: u64,
+    /// When its enrolment was written down, in microseconds since 1970. Invites may be used in any
+    /// order, so theirs says nothing about which of two nodes came later.
+    pub joined_at: u64,
     pub scopes: Scopes,
     /// The ids of `scopes`.
     pub holdings: Holdings,
@@ -216,7 +216,9 @@ impl Roster {
             slot: usable_slot(offer.slot, &booking),
             seat,
             inviter: offer.issuer,
-            invited_at: offer.issued_at,
+            joined_at: history
+                .joined_at(invite)
+                .unwrap_or(offer.issued_at.saturating_mul(1_000_000)),
             scopes: scopes.clone(),
             holdings: scopes.holdings(),
             ever_held: history.ever_held(),
@@ -243,7 +245,7 @@ pub(crate) struct History {
     pub certificates: Vec<Certificate>,
     changes: Vec<Rescoping>,
     namesakes: Vec<NodeId>,
-    /// When each statement was made, in seconds since 1970.
+    /// When each statement was made, in microseconds since 1970.
     times: Vec<(ColumnId, u64)>,
 }
 
@@ -265,7 +267,7 @@ impl History {
         let times = document
             .cells()
             .iter()
-            .map(|cell| (cell.column, seconds(cell)))
+            .map(|cell| (cell.column, cell.version.time.micros))
             .collect();
         certificates.fold(
             Self {
@@ -278,7 +280,18 @@ impl History {
         )
     }
 
+    /// In seconds since 1970.
     pub fn stated_at(&self, column: ColumnId) -> Option<u64> {
+        self.micros_of(column).map(|micros| micros / 1_000_000)
+    }
+
+    /// `None` for a node that has shown its certificate, and is not in the roster yet.
+    fn joined_at(&self, invite: InviteId) -> Option<u64> {
+        self.micros_of(Kind::Vouched.column(&invite))
+            .or_else(|| self.micros_of(Kind::Witnessed.column(&invite)))
+    }
+
+    fn micros_of(&self, column: ColumnId) -> Option<u64> {
         self.times
             .iter()
             .find(|(stated, _)| *stated == column)

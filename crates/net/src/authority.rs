@@ -172,10 +172,10 @@ impl siding_sync::Authority for Authority {
         );
         let mut newest = HashMap::<String, u64>::new();
         for member in &members {
-            let invited_at = newest.entry(member.name.clone()).or_default();
-            *invited_at = member.invited_at.max(*invited_at);
+            let joined_at = newest.entry(member.name.clone()).or_default();
+            *joined_at = member.joined_at.max(*joined_at);
         }
-        let is_newest = |member: &Member| member.invited_at == newest[&member.name];
+        let is_newest = |member: &Member| member.joined_at == newest[&member.name];
         let newest_nodes = members.iter().filter(|member| is_newest(member));
         let newest_nodes = HashSet::<NodeId>::from_iter(newest_nodes.map(|member| member.node));
         // But a node that has heard of its newest namesake runs beside it, and does answer.

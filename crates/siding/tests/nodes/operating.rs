@@ -266,9 +266,23 @@ fn an_emptied_node_holds_up_no_collection_although_its_name_is_shared() {
         &["2"],
     );
     drop(lost);
-    // Invites are ordered by the second in which they were made.
-    depot.run("SELECT pg_sleep(1)");
     let _again = join(&fleet, "tablet", "new", &depot, &["1"]);
+    depot.run("DELETE FROM t");
+    depot.eventually("SELECT count(*) FROM siding.collection", &["0"]);
+}
+
+#[test]
+fn an_emptied_node_holds_up_no_collection_although_it_comes_back_with_an_older_invite() {
+    let fleet = fleet();
+    let depot = fleet.node("depot").arguments(["--collect-every-ms", "100"]);
+    let depot = depot.start().unwrap();
+    depot.run("CREATE TABLE t AS SELECT 1 AS n");
+    let spare = depot.invite(&["1"]).unwrap();
+    // An invite's time is in whole seconds.
+    depot.run("SELECT pg_sleep(1)");
+    drop(join(&fleet, "tablet", "lost", &depot, &["1"]));
+    let again = fleet.node("tablet").join(spare).peer(depot.sync_address());
+    let _again = again.start().unwrap();
     depot.run("DELETE FROM t");
     depot.eventually("SELECT count(*) FROM siding.collection", &["0"]);
 }
