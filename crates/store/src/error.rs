@@ -13,7 +13,7 @@ pub enum Error {
     #[error("the folder {0} is in use by another node; stop that node or choose another folder")]
     InUse(PathBuf),
     #[error(
-        "the folder has format {found} and this version of Siding reads format {supported}; upgrade Siding"
+        "the folder has format {found} and this version of Siding reads format {supported}; use the release that made the folder"
     )]
     Format { found: u32, supported: u32 },
     #[error("the folder already holds another fleet's data; use an empty folder")]
