@@ -42,6 +42,9 @@ A settler that got the author's insert together with a census dropped the root, 
 the place where a third node had the *root*, so that node kept the row. Every cell now keeps its author's place, and an insert stays whole. Without
 that, 38 of 200 such runs fail.
 
+That was not the whole of it. In seed 231691 the author's root came from one peer, whose other cells were erased, and the erasures were left to another
+peer, which had collected them. So a census now also drops every cell that has the insert's version.
+
 **A transaction that had been passed over was taken for collected.** Whether an announced insert is that of a collected row is told by its time: the
 writer's horizon has the time of the latest insert that was collected. But strict commits overlap, so a writer can commit a later one and be destroyed
 before its earlier one is delivered. That is just the copy that needs settling, and it was refused or its rows were dropped.

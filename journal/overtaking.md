@@ -33,6 +33,10 @@ bookkeeping is left out of the footprint.
 A fault run found that the cells which a transaction *overwrote* are not enough. It can read a value `FOR UPDATE`, a merge can replace that value, since
 merges take no locks, and the transaction then writes what it made from the first. So the footprint also has the cells of each row as it was when locked.
 
+Longer runs of the simulation found three more. A node that was about to gain a scope called the needs there met, and the sender later took that for its
+heads (seed 231546). A settled strict copy went ahead of what its writer had seen, which the settler cannot know (230606). And each large batch that
+was held back had the conditions of all before it, *their* conditions included, so the list doubled each time (230057). That one was older than overtaking.
+
 **What it costs.** While a batch is held, the rows that pass it cross the link twice. Each run of a tablet that reissues leaves one more head in each
 scope concerned, and another if its link breaks in the middle of an answer.
 

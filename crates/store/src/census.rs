@@ -179,8 +179,11 @@ impl Census {
             return false;
         }
         let inserted_at = root.map(|root| root.place);
+        // A settled copy's values can be here beside the author's root, if that came without its own.
+        let insert = root.map(|root| root.version);
         let is_gone = |cell: &Cell| {
-            cell.scope == self.scope && (self.lacks(cell.place) || Some(cell.place) == inserted_at)
+            let is_inserted = Some(cell.place) == inserted_at || Some(cell.version) == insert;
+            cell.scope == self.scope && (self.lacks(cell.place) || is_inserted)
         };
         if !document.cells().iter().any(is_gone) {
             return false;

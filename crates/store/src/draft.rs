@@ -232,6 +232,11 @@ impl Draft {
         }
     }
 
+    /// Says that it is not known what the transaction saw, so that it is never sent ahead of anything.
+    pub fn depend_on_everything(&mut self) {
+        self.footprint = None;
+    }
+
     /// Has `write` add bookkeeping that the transaction is whole without. To share such a row does
     /// not make one transaction depend on another.
     pub fn aside<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {

@@ -175,6 +175,7 @@ impl Store {
             ..Publication::new(vec![batch], heads)
         })?;
         draft.skip_gate();
+        draft.depend_on_everything();
         self.commit(draft)?;
         self.shared.tally.lock().note_salvage(
             &self.snapshot(),

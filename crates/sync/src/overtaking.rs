@@ -166,15 +166,16 @@ impl Requester {
         for lane in inflow.unshown_lanes() {
             heads.insert(lane, inbox.published.get(snapshot, lane)?);
         }
-        // Of other scopes the peer learns only which of the needs that it has sent are met.
-        let shared = inflow.scopes().intersection(snapshot.holdings());
+        // Of other scopes the peer learns only which of the needs that it has sent are met. A scope
+        // that this node is about to gain is not among them, since the peer would later take the
+        // answer for a head.
         let mut review = None;
         let entries = inflow
             .unshown()
             .filter_map(|piece| inbox.entries.get(&piece.number));
         for need in entries.flat_map(|entry| &entry.needs) {
             let lane = (need.scope, need.writer);
-            if shared.contains(need.scope) || heads.get(&lane) >= Some(&need.position) {
+            if inflow.scopes().contains(need.scope) || heads.get(&lane) >= Some(&need.position) {
                 continue;
             }
             let is_met = !snapshot.holdings().contains(need.scope)

@@ -412,12 +412,14 @@ impl Replica {
             .last()
             .filter(|_| !is_on_disk)
             .map(|piece| piece.number);
-        let conditions = Vec::from_iter(
-            unshown
-                .iter()
-                .filter(|_| is_on_disk)
-                .flat_map(|piece| piece.basis()),
-        );
+        let mut conditions = Vec::new();
+        if is_on_disk {
+            conditions.extend(unshown.iter().flat_map(|piece| piece.basis()));
+            // The furthest of each lane stands for the rest. Each piece has the conditions of those
+            // before it, so they would otherwise double with each that is held back.
+            conditions.sort_unstable_by(|one, other| other.cmp(one));
+            conditions.dedup_by_key(|need| (need.scope, need.writer));
+        }
         let file = is_on_disk
             .then(|| StagingFile::create(&self.config.staging_folder, number, peer, &conditions));
         let contents = Mutex::new(Some(Contents::new(&self.store, file.transpose()?)));

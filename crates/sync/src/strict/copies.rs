@@ -293,6 +293,7 @@ impl Clerk {
         }
         // The writer may well be one of this node's own required peers.
         draft.skip_gate();
+        draft.depend_on_everything();
         store.commit(draft)?;
         Ok(Ok(()))
     }

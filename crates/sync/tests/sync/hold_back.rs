@@ -273,3 +273,18 @@ fn a_transaction_of_very_many_scopes_is_cheap_and_still_whole() {
     fleet.update(0, &keys[..1], b"later");
     assert!(fleet.sync(4, 0).bytes() < 2000);
 }
+
+/// Each once had the conditions of all before it twice over, until the node ran out of memory.
+#[test]
+fn many_large_batches_that_are_held_back_take_little_to_tell_of() {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "all"]);
+    fleet.insert(0, "ab", 1);
+    fleet.sync(1, 0);
+    fleet.connect(1, 2);
+    for _ in 0..16 {
+        fleet.insert(1, "a", 10);
+        fleet.settle();
+    }
+    fleet.links.clear();
+    assert!(fleet.sync(1, 2).bytes() < 20_000);
+}
