@@ -219,6 +219,13 @@ impl TypeHistory {
         self.current
     }
 
+    /// What a cell names whose value is of the present type, but is behind any fences that have come since.
+    pub fn current_before_fences(&self) -> Option<ConversionId> {
+        let mut steps = self.steps[self.first_in_cell..].iter();
+        let last_replay = steps.rfind(|step| matches!(step.method, Method::Replay(..)));
+        last_replay.map(|step| step.id)
+    }
+
     /// The rewrite that made the column's present cell.
     pub fn last_rewrite(&self) -> Option<&Conversion> {
         Some(&self.steps[self.first_in_cell.checked_sub(1)?])

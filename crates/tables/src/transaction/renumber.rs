@@ -6,7 +6,7 @@
 
 use foldhash::{HashMap, HashSet};
 use siding_store::RowId;
-use siding_values::{Result, Value};
+use siding_values::{Result, Value, cell};
 
 use super::rows::Change;
 use super::{Locked, Transaction};
@@ -133,12 +133,54 @@ impl Transaction {
 
     /// Has each child acknowledge its parent, when a foreign key is validated.
     pub(super) fn adopt_all_children(&self, link: Link) -> Result<()> {
-        if self.has_renumbered_rows(link.parent.oid)? {
+        let mut columns = link.key.columns.iter().map(|it| &link.child.columns[*it]);
+        let has_fence = columns.any(|column| column.storage.history.has_fence());
+        if has_fence || self.has_renumbered_rows(link.parent.oid)? {
             let mut children = self.latest().scan(link.child, &[])?;
             while let Some(child) = children.next(&mut [])? {
+                if has_fence {
+                    self.keep_behind_fence(link, child)?;
+                }
                 self.acknowledge_parent(link, child)?;
             }
         }
+        Ok(())
+    }
+
+    /// A migration that renumbers a listed child along with its wrong parent has not repaired it. So the
+    /// new key is put behind the fence as well.
+    fn keep_behind_fence(&self, link: Link, child: RowId) -> Result<()> {
+        let latest = self.latest();
+        let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
+        let (Some(write), Some(earlier)) = (
+            latest.own_write(link.child, child),
+            same_link(&committed, link),
+        ) else {
+            return Ok(());
+        };
+        if !is_behind_fence(&committed, earlier, child)? {
+            return Ok(());
+        }
+        let parent_before = parent_of(&committed, earlier, child)?.map(|(parent, _)| parent);
+        let parent_now = parent_of(&latest, link, child)?.map(|(parent, _)| parent);
+        if parent_before != parent_now {
+            return Ok(());
+        }
+        let mut changes = Vec::new();
+        for column in link.key.columns.iter().map(|it| &link.child.columns[*it]) {
+            if let Some(bytes) = write.version.change(column.storage.cell) {
+                push_change(&mut changes, column.storage.cell, |out| {
+                    cell::write_conversion(column.storage.history.current_before_fences(), out);
+                    cell::encode(&column.read(bytes), out);
+                });
+            }
+        }
+        self.log(
+            link.child,
+            child,
+            write.version.changed(&mut changes),
+            false,
+        )?;
         Ok(())
     }
 
@@ -198,15 +240,7 @@ impl Transaction {
             return Ok(true);
         }
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
-        // The transaction may have dropped the constraint and added it again.
-        let catalog = committed.catalog();
-        let mut links = catalog
-            .references_to(link.parent.oid)
-            .iter()
-            .filter_map(|it| catalog.link(it));
-        let Some(earlier) =
-            links.find(|it| it.acknowledgement_cell() == link.acknowledgement_cell())
-        else {
+        let Some(earlier) = same_link(&committed, link) else {
             return Ok(false);
         };
         // A cascade from the wrong parent does not make it the right one.
@@ -280,6 +314,15 @@ impl Transaction {
         self.log(link.child, child, version.changed(&mut changes), false)?;
         Ok(())
     }
+}
+
+/// A foreign key as another snapshot has it. It may have been dropped and added again in between.
+fn same_link<'a>(snapshot: &'a Snapshot, link: Link) -> Option<Link<'a>> {
+    let catalog = snapshot.catalog();
+    let references = catalog.references_to(link.parent.oid).iter();
+    references
+        .filter_map(|constraint| catalog.link(constraint))
+        .find(|other| other.acknowledgement_cell() == link.acknowledgement_cell())
 }
 
 /// Whether a child's foreign key was written too late for a conversion of its parent's key.

@@ -93,3 +93,13 @@ SELECT racks.id, name FROM racks JOIN bays ON bays.id = bay ORDER BY 1;
 --> 2 | west
 TABLE listed;
 --> schema | bins | {"id": 2, "bay": 2}
+
+-- The same migration once more does not repair that child.
+-- @depot
+BEGIN;
+ALTER TABLE racks DROP CONSTRAINT racks_bay_fkey; ALTER TABLE bins DROP CONSTRAINT bins_bay_fkey;
+ALTER TABLE bays ALTER id TYPE bigint USING id + 1;
+UPDATE bins SET bay = bay + 1; ALTER TABLE bins ADD FOREIGN KEY (bay) REFERENCES bays;
+COMMIT;
+TABLE listed;
+--> schema | bins | {"id": 2, "bay": 3}
