@@ -130,7 +130,9 @@ impl Ledger {
             if cell.write.is_late_for_any(runners) && (written == column || Some(written) == input)
             {
                 self.excused.insert((row, column));
-                if cell.write.is_late_for_all(runners) {
+                // An inserted NULL may have no cell, and then nothing stays as it was written.
+                let has_cell = written == column || !cell.is_null;
+                if has_cell && cell.write.is_late_for_all(runners) {
                     self.late.insert((row, written));
                 }
             }
