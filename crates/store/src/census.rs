@@ -21,6 +21,7 @@ use roaring::RoaringTreemap;
 use crate::bytes::{Reader, put_varint};
 use crate::changes::Changes;
 use crate::provenance::{is_forged, unsigned_link};
+use crate::ranges::decode_head;
 use crate::rootless::epitaph;
 use crate::run::Run;
 use crate::store::Shared;
@@ -28,7 +29,7 @@ use crate::{
     Cell, ColumnId, Document, Horizon, Location, Place, Position, Result, RowKey, Schema, ScopeId,
     Snapshot,
 };
-use crate::{TableId, WriterId, tombstone};
+use crate::{TableId, WriterId, keys, tombstone};
 
 /// Which items one snapshot has in one scope.
 #[derive(Debug, PartialEq)]
@@ -211,27 +212,12 @@ impl Census {
     }
 }
 
-/// The peer has late writes that lost to cells of the tombstone `stored`, and has collected those. No item of the tombstone
-/// is at the places that differ, so repair would never send it. This announces the winners again.
-fn overrule(stored: &Document, change: &mut Document) {
-    let winners = change.columns().filter_map(|late| {
-        stored
-            .cell(late.column)
-            .filter(|ours| ours.version >= late.version)
-    });
-    let again = winners.map(|ours| Cell {
-        version: ours.version.converted(),
-        place: Place::PENDING,
-        ..ours.clone()
-    });
-    change.join(Document::from_cells(again.collect()));
-}
-
 /// Holds back forged cells, and the old cells of collected rows. A batch can have the latter if it
 /// was overtaken on its way.
 pub(crate) struct Sieve<'a> {
     snapshot: &'a Snapshot,
-    is_open: bool,
+    /// For a repair that is let through, the sequence of the snapshot that was compared.
+    open_since: Option<u64>,
     /// For a local commit, the snapshot of when it was drafted, if rows have been collected since.
     drafted_at: Option<&'a Snapshot>,
     /// The position and horizon of each head that was looked up.
@@ -247,10 +233,9 @@ impl<'a> Sieve<'a> {
         drafted_at: Option<&'a Snapshot>,
     ) -> Self {
         let last_collection = snapshot.facts().last_collection;
-        let is_open = mends.is_some_and(|sequence| last_collection <= sequence);
         Self {
             snapshot,
-            is_open,
+            open_since: mends.filter(|sequence| last_collection <= *sequence),
             drafted_at: drafted_at.filter(|then| then.sequence() < last_collection),
             heads: Default::default(),
         }
@@ -273,13 +258,16 @@ impl<'a> Sieve<'a> {
         // What follows writes cells of its own, and must not do so on an unproven fragment's word.
         change.review_fragments_with(key, stored);
         stored.discard_premature_cells(change, |cell| self.is_new(cell))?;
-        if self.is_open && !change.has_root() && tombstone::scope_of(key, stored).is_some() {
-            overrule(stored, change);
+        if let Some(compared) = self.open_since
+            && !change.has_root()
+            && tombstone::scope_of(key, stored).is_some()
+        {
+            self.overrule(stored, change, compared)?;
         }
         if change.cell(ColumnId::RELOCATION).is_some() {
             self.replace_root(key, stored, change)?;
         }
-        if self.is_open || key.table < TableId::FIRST_USER || stored.has_root() {
+        if self.open_since.is_some() || key.table < TableId::FIRST_USER || stored.has_root() {
             return Ok(());
         }
         self.add_key_if_collected(key, stored, change)?;
@@ -319,6 +307,38 @@ impl<'a> Sieve<'a> {
     fn is_new(&mut self, cell: &Cell) -> Result<bool> {
         Ok(cell.place == Place::PENDING
             || cell.place.position > self.head(cell.scope, cell.place.writer)?.0)
+    }
+
+    /// The peer has late writes that lost to cells of the tombstone `stored`, and has collected those.
+    /// No item of the tombstone is at the places that differ, so repair would never send it. This
+    /// announces the winners again.
+    fn overrule(&self, stored: &Document, change: &mut Document, compared: u64) -> Result<()> {
+        let mut again = Vec::new();
+        for late in change.columns() {
+            let ours = stored.cell(late.column);
+            let Some(ours) = ours.filter(|ours| ours.version >= late.version) else {
+                continue;
+            };
+            // Several peers can be repairing at once. Each would otherwise raise the version further.
+            let mut sources = ours.version.sources().skip(1);
+            if sources.any(|source| source == late.version) && self.is_since(ours, compared)? {
+                continue;
+            }
+            again.push(Cell {
+                version: ours.version.converted(),
+                place: Place::PENDING,
+                ..ours.clone()
+            });
+        }
+        change.join(Document::from_cells(again));
+        Ok(())
+    }
+
+    /// Whether `cell` may have been placed after the snapshot numbered `sequence`.
+    fn is_since(&self, cell: &Cell, sequence: u64) -> Result<bool> {
+        let key = keys::head(cell.scope, cell.place.writer);
+        let head = self.snapshot.read(&key, decode_head)?.transpose()?;
+        Ok(head.is_none_or(|(moved_at, _)| moved_at > sequence))
     }
 
     /// A row can be collected while a commit waits, which at strict mode's gate is for seconds. Its
