@@ -179,6 +179,11 @@ impl Census {
         if key.table < TableId::FIRST_USER || root.is_some_and(|root| !self.has_collected(root)) {
             return false;
         }
+        // A row is never collected in a scope that it has moved to, so the sender has lost this one.
+        let birthplace = root.and_then(|root| Location::decode(&root.value));
+        if birthplace.is_some_and(|birthplace| birthplace.scope != self.scope) {
+            return false;
+        }
         let inserted_at = root.map(|root| root.place);
         // A settled copy's values can be here beside the author's root, if that came without its own.
         let insert = root.map(|root| root.version);

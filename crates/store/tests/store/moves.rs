@@ -559,3 +559,24 @@ fn what_a_thief_has_left_for_a_row_does_not_count_when_the_row_comes_to_its_scop
         }
     }
 }
+
+#[test]
+fn a_census_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
+    let depot = Node::depot();
+    let [tablet, mate] = [(); 2].map(|()| Node::new(Holdings::only([B]), 512));
+    let key = depot.insert(Location::of(A), 1)[0];
+    depot.relocate(key, Location::of(B));
+    depot.delete(depot.insert(Location::of(B), 1)[0]);
+    tablet.pull(&depot);
+    mate.pull(&depot);
+    let cutoffs = mate.store.snapshot().cutoffs().unwrap();
+    assert_eq!(mate.store.collect(&cutoffs).unwrap(), 1);
+    mate.store.lose_rows([key].into()).unwrap();
+
+    let mut publication = tablet.fetch(&mate);
+    publication
+        .censuses
+        .push(mate.store.snapshot().census(B).unwrap());
+    tablet.store.publish(publication).unwrap();
+    assert_eq!(tablet.rows(), depot.rows());
+}
