@@ -105,7 +105,8 @@ on one thread. A depot's batches are not checked again. The times are single run
 A tablet can edit, or fetch back, a row that once lived in its scope, and the children that the row has had since then follow it. An honest
 tablet does the same when it changes a row's parent or scope offline, and the merge rule says that the later write wins. Refusing that would
 change the rule, so it stays. A tablet can also repeat another scope's key, and a depot used to give new children to whichever row had the lower id,
-which plain SQL could win. They now go to the first inserted. A false clock still wins that, and only a record of arrival on each node would stop it.
+which plain SQL could win. They now go to the row that had the key first. A foretold key or a false clock still wins that, and a depot still
+gives orphans to whichever row has their key. Doing that across scopes only for a key that a node with both had written was proposed, and is not built.
 [security.md](../docs/security.md#rows-that-change-scope) has the full list.
 
 ### A wrong guess

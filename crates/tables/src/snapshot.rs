@@ -256,8 +256,8 @@ impl Snapshot {
 
     /// A row that has the key which a child points to.
     ///
-    /// If a merge has left several and the child takes its scope from them, it is the one that was
-    /// inserted first. A tablet then cannot draw another scope's new children to itself by repeating
+    /// If a merge has left several and the child takes its scope from them, it is the one that had
+    /// the key first. A tablet then cannot draw another scope's new children to itself by repeating
     /// their parent's key.
     pub(crate) fn parent(&self, link: &Link, key: &[u8]) -> Result<Option<RowId>> {
         let mut rows = self.rows_with_key(link.parent, link.index.oid, key)?;
@@ -270,18 +270,24 @@ impl Snapshot {
         }
         for row in rows {
             let row = row?;
-            if self.inserted_at(link.parent, row)? < self.inserted_at(link.parent, chosen)? {
+            if self.keyed_at(link, row)? < self.keyed_at(link, chosen)? {
                 chosen = row;
             }
         }
         Ok(Some(chosen))
     }
 
-    /// When the row was inserted, by its writer's clock. This transaction's own rows come last.
-    fn inserted_at(&self, table: &Table, row: RowId) -> Result<u64> {
-        let document = self.stored.document(table.key(row)).map_err(from_store)?;
-        let root = document.cell(ColumnId::LOCATION);
-        Ok(root.map_or(u64::MAX, |root| root.version.time.micros))
+    /// When a parent was given its key, by its writer's clock. This transaction's new rows come last.
+    fn keyed_at(&self, link: &Link, row: RowId) -> Result<u64> {
+        let document = self.stored.document(link.parent.key(row));
+        let document = document.map_err(from_store)?;
+        let positions = link.index.keys.iter().filter_map(|part| part.position());
+        let columns = positions.map(|position| link.parent.columns[position].storage.cell);
+        let cells = columns
+            .chain([ColumnId::LOCATION])
+            .filter_map(|column| document.cell(column));
+        let times = cells.map(|cell| cell.version.time.micros);
+        Ok(times.max().unwrap_or(u64::MAX))
     }
 
     /// The rows that point to a parent with these referenced values.

@@ -263,6 +263,7 @@ fn a_tablet_does_not_get_the_children_of_a_row_by_repeating_its_key() {
         depot.stop().unwrap();
         depot.restart().unwrap();
     }
+    thief.run("INSERT INTO defects (id, region, note) VALUES (6, 1, 'renumbered')");
     depot.run("INSERT INTO defects (id, region, note) VALUES (7, 2, 'real')");
     sync(&[&owner, &thief]);
     thief.run("INSERT INTO defects (id, region, note) VALUES (7, 1, 'bait')");
@@ -272,5 +273,12 @@ fn a_tablet_does_not_get_the_children_of_a_row_by_repeating_its_key() {
     depot.run("INSERT INTO readings (defect, value) VALUES (7, 70)");
     sync(&[&owner, &thief]);
     owner.expect("SELECT value FROM readings", &["70"]);
+    thief.expect("SELECT value FROM readings", &["10"]);
+
+    thief.run("DELETE FROM defects WHERE id = 7; UPDATE defects SET id = 7 WHERE id = 6");
+    sync(&[&thief]);
+    depot.run("INSERT INTO readings (defect, value) VALUES (7, 71)");
+    sync(&[&owner, &thief]);
+    owner.expect("SELECT value FROM readings", &["70", "71"]);
     thief.expect("SELECT value FROM readings", &["10"]);
 }
