@@ -94,6 +94,11 @@ for a reason that the run has recorded. Once the hand-written transcripts passed
 - Two depots each gave a late row its volatile default, and the second could replace a value that the first had already converted a column by.
   The earlier one now wins.
 
+Later seeds found that a second migration by `USING` and `UPDATE` took a child off the list that the first had put there (2019 and 2267).
+Three others were the check's own fault: it expected a listed value as the tablet wrote it, although an earlier step had seen and converted it.
+With all of that mended, seeds 2000 to 2799 pass: 11,959 steps, 48,005 tablets' writes that ended as in PostgreSQL, and 11,389 values that were
+listed for a recorded reason. The node from before this design failed each of seeds 1 to 24.
+
 Still open: `DROP COLUMN` on a node that holds only some scopes lists the values of all the others. A fence is lost if another depot
 changes the same column's type at the same time. Children that arrive between a committed `DROP CONSTRAINT` and the next `ADD FOREIGN KEY` are
 taken as they are.
