@@ -1,22 +1,34 @@
 //! The memory allocator, jemalloc, and when it gives memory back.
+//!
+//! It serves Rust and C++. It does not replace `malloc`, because it reads the clock while it sets
+//! itself up and while it holds its locks. A preloaded library that replaces the clock and calls
+//! `malloc` would enter it again there, and deadlock.
 
 #![allow(unsafe_code, reason = "all of this is an interface with C")]
 
 use std::ffi::CStr;
 use std::ptr::null_mut;
 
-use libc::{c_char, c_int, c_void};
+use libc::c_void;
+use tikv_jemalloc_sys as jemalloc;
 
-/// RocksDB allocates through it too, and fragments the system's allocator badly.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Without a thread of its own, jemalloc returns freed memory only while it is in use. A tablet that
 /// had just enrolled then kept 23 MB of private memory for good, and with one it is down to 17 MB
 /// within seconds.
-#[unsafe(export_name = "malloc_conf")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
 static ALLOCATOR_OPTIONS: &[u8; 89] =
     b"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,oversize_threshold:0\0";
+
+/// C code, such as zstd and the SQL parser, still uses `malloc`, for a few short-lived blocks. glibc
+/// would keep an arena of freed ones for each thread, which came to 9 MB on a returning tablet. Call
+/// it before the node starts its threads.
+pub fn share_one_malloc_arena() {
+    // SAFETY: it takes no pointer, and changes only where later blocks come from.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+}
 
 /// Giving memory back and faulting it in again took a tenth of a busy depot's time. So a node keeps freed memory for two seconds
 /// for each 256 MB that it was given, and for 30 at most. Call it before the node starts its threads.
@@ -35,7 +47,7 @@ pub fn keep_freed_memory(cache_bytes: usize) {
 fn set<T: Copy>(name: &CStr, mut value: T) {
     // SAFETY: `value` outlives the call, and jemalloc refuses one of the wrong size.
     unsafe {
-        mallctl(
+        jemalloc::mallctl(
             name.as_ptr(),
             null_mut(),
             null_mut(),
@@ -45,12 +57,30 @@ fn set<T: Copy>(name: &CStr, mut value: T) {
     };
 }
 
-unsafe extern "C" {
-    fn mallctl(
-        name: *const c_char,
-        old: *mut c_void,
-        old_len: *mut usize,
-        new: *mut c_void,
-        new_len: usize,
-    ) -> c_int;
+// RocksDB fragments the system's allocator badly, so the two functions below replace C++'s
+// `operator new` and `operator delete`, for libstdc++ as well. The standard has the array, sized and
+// nothrow forms call these two. The over-aligned forms stay with the system's allocator, as a pair.
+
+/// `operator new(size_t)`.
+#[unsafe(export_name = "_Znwm")]
+extern "C-unwind" fn operator_new(size: usize) -> *mut c_void {
+    // SAFETY: any size is allowed, and jemalloc gives even 0 bytes an address of their own.
+    let memory = unsafe { jemalloc::malloc(size) };
+    if memory.is_null() {
+        throw_bad_alloc();
+    }
+    memory
+}
+
+/// `operator delete(void*)`.
+#[unsafe(export_name = "_ZdlPv")]
+unsafe extern "C" fn operator_delete(memory: *mut c_void) {
+    // SAFETY: C++ passes only null, or what `operator_new` returned.
+    unsafe { jemalloc::free(memory) }
+}
+
+unsafe extern "C-unwind" {
+    /// libstdc++'s `std::__throw_bad_alloc()`.
+    #[link_name = "_ZSt17__throw_bad_allocv"]
+    safe fn throw_bad_alloc() -> !;
 }

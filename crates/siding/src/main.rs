@@ -51,6 +51,7 @@ enum Command {
 }
 
 fn main() {
+    allocator::share_one_malloc_arena();
     // Opening a store reads its schema.
     let thread = std::thread::Builder::new()
         .name("node".into())

@@ -239,3 +239,47 @@ fn the_later_edit_wins_whatever_a_clock_did_before() {
         }
     }
 }
+
+/// libfaketime calls `malloc` when the clock is first read, and at every read if it has no cache.
+/// That once deadlocked the allocator, and a race with it gave one start in eight a wrong time.
+#[test]
+fn a_node_starts_every_time_and_syncs_under_libfaketime() {
+    const STARTS_OF_EACH: usize = 25;
+    let folder = format!("/usr/lib/{}-linux-gnu/faketime", std::env::consts::ARCH);
+    // Only the MT library has a lock. The other gives wrong times while it reads its file again.
+    let libraries = [
+        ("libfaketimeMT.so.1", "FAKETIME_NO_CACHE", "1"),
+        ("libfaketime.so.1", "FAKETIME_CACHE_DURATION", "86400"),
+    ];
+    for (name, cache_setting, value) in libraries {
+        let library = format!("{folder}/{name}");
+        let is_installed = std::fs::exists(&library).unwrap();
+        assert!(is_installed, "scripts/test installs libfaketime");
+        for years in [10, -10] {
+            let fleet = fleet();
+            let depot = found(&fleet, SCHEMA);
+            let offset = fleet.folder().join("offset");
+            std::fs::write(&offset, format!("{years:+}y")).unwrap();
+            let mut wrong = fleet
+                .node("wrong")
+                .environment("LD_PRELOAD", &library)
+                .environment("FAKETIME_TIMESTAMP_FILE", &offset)
+                .environment(cache_setting, value)
+                .join(depot.invite(&[]).unwrap())
+                .peer(depot.sync_address())
+                .patience(PATIENCE)
+                .stopped()
+                .unwrap();
+
+            let real_now = depot.value("SELECT now()");
+            let years_off =
+                format!("SELECT round(extract(epoch FROM now() - '{real_now}') / 86400 / 365)");
+            for _ in 0..STARTS_OF_EACH {
+                wrong.restart().unwrap();
+                wrong.expect(&years_off, &[&years.to_string()]);
+            }
+            take_turns(&depot, &wrong);
+            depot.expect(SKEW_IN_YEARS, &[&years.to_string()]);
+        }
+    }
+}
