@@ -88,7 +88,11 @@ pub struct Admitted {
 impl Roster {
     /// What this node shows to its peers.
     pub fn credential(&self) -> Result<Credential> {
-        let enrolment = self.enrolment()?.ok_or(Error::NotEnrolled)?;
+        self.credential_for(self.enrolment()?.ok_or(Error::NotEnrolled)?)
+    }
+
+    /// `enrolment`, with the certificates that lead to its issuer.
+    pub(crate) fn credential_for(&self, enrolment: Enrolment) -> Result<Credential> {
         let offer = enrolment.certificate.offer();
         let mut chain = Vec::new();
         self.find_chain(offer.fleet, offer.issuer, &mut BTreeSet::new(), &mut chain)?;

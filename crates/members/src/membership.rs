@@ -51,6 +51,8 @@ pub struct Membership {
     store: Arc<Store>,
     /// Held from reading the roster to committing, so that no slot or invite is given out twice.
     turn: Mutex<()>,
+    /// An invite, and the name to use with it, that the disk would not take. Locked before `turn`.
+    unsaved_invite: Mutex<Option<(Invite, String)>>,
     namesake_search: Mutex<Option<NamesakeSearch>>,
     /// How many invites and nodes there were when the slots were last reviewed.
     records_seen: AtomicU64,
@@ -61,6 +63,7 @@ impl Membership {
         Self {
             store,
             turn: Mutex::default(),
+            unsaved_invite: Mutex::default(),
             namesake_search: Mutex::default(),
             records_seen: AtomicU64::new(0),
         }
@@ -158,6 +161,44 @@ impl Membership {
             enrolment: Some(enrolment),
             ..Change::default()
         })
+    }
+
+    /// The same for a node that was shut out. Its commits must not wait for room on its disk, so if
+    /// the invite cannot be saved it is shown from memory, until [`Self::save_enrolment`] succeeds.
+    pub fn join_again(&self, invite: &Invite, name: &str) -> Result<bool> {
+        let mut unsaved = self.unsaved_invite.lock();
+        let was_shown = unsaved.is_some();
+        match self.join(invite, name) {
+            Ok(is_new) => {
+                *unsaved = None;
+                Ok(is_new && !was_shown)
+            }
+            Err(Error::Store(error)) if error.is_bad_disk() => {
+                *unsaved = Some((invite.clone(), name.to_owned()));
+                Ok(!was_shown)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Tries again to save an invite that is shown from memory, if there is one.
+    pub fn save_enrolment(&self) -> Result<()> {
+        let unsaved = self.unsaved_invite.lock().clone();
+        if let Some((invite, name)) = unsaved {
+            self.join_again(&invite, &name)?;
+        }
+        Ok(())
+    }
+
+    /// What this node shows to its peers.
+    pub fn credential(&self) -> Result<Credential> {
+        match &*self.unsaved_invite.lock() {
+            Some((invite, name)) => self.roster().credential_for(Enrolment {
+                certificate: invite.certify(self.store.key(), name)?,
+                witness: None,
+            }),
+            None => self.roster().credential(),
+        }
     }
 
     /// Keeps a peer's word that this node used its invite in time.

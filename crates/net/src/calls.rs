@@ -328,7 +328,7 @@ pub(crate) async fn say_last(lane: &mut FrameWriter, frame: Bytes) {
 impl Node {
     fn hello(&self, peer: NodeId, witness: Option<Witness>) -> Result<Hello> {
         Ok(Hello {
-            credential: self.membership.roster().credential()?,
+            credential: self.membership.credential()?,
             run: self.catch_up.run,
             joining: self.catch_up.is_joining(),
             strict: self.strict.is_some(),

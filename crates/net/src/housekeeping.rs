@@ -128,6 +128,7 @@ async fn scrub(node: Arc<Node>) {
 impl Node {
     /// Returns the number of connections.
     pub fn review(&self) -> Result<usize> {
+        self.membership.save_enrolment()?;
         let connections = self.connections();
         // A salvage must be able to write in scopes that this node has lost since the damage.
         if let Some(own) = self.authority.member(self.id)

@@ -158,7 +158,7 @@ impl Node {
         let Some((invite, name)) = &self.spare else {
             return Ok(false);
         };
-        let is_new = self.membership.join(invite, name)?;
+        let is_new = self.membership.join_again(invite, name)?;
         if is_new {
             tracing::info!(
                 "this node was shut out of the fleet, and is joining again with its new invite"
@@ -232,7 +232,7 @@ fn enrol(membership: &Membership, store: &Store, config: &Config) -> Result<()> 
                 ));
             }
             Ok(Some(invite)) if is_shut_out => {
-                membership.join(&invite, &config.name)?;
+                membership.join_again(&invite, &config.name)?;
                 Standing::load(store)?.forget_dismissal(store)?;
             }
             // A founder that is alone has never used an invite, so this one is meant to be used.

@@ -46,6 +46,39 @@ fn a_full_disk_refuses_writes_serves_reads_and_cuts_no_client_off() {
 }
 
 #[test]
+fn a_revoked_tablet_joins_again_with_a_full_disk_and_hands_over_its_commits() {
+    let fleet = fleet();
+    let depot = found(&fleet, TABLE);
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    link.cut();
+    tablet.run(SMALL);
+    tablet.stop().unwrap();
+    depot.run("SELECT siding.revoke('tablet')");
+    let again = fleet
+        .node("tablet")
+        .data(tablet.data())
+        .peer(link.address());
+    let mut tablet = again.join(depot.invite(&["1"]).unwrap()).start().unwrap();
+    limit_files(&tablet, Some(1000));
+
+    link.heal();
+    depot.eventually("SELECT count(*) FROM t", &["2"]);
+    tablet.eventually("SELECT siding.reached_depot()", &["t"]);
+
+    // Once there is room it saves its enrolment, and so needs the invite no longer.
+    limit_files(&tablet, None);
+    tablet.wait_for_sync().unwrap();
+    tablet.stop().unwrap();
+    let plain = fleet
+        .node("tablet")
+        .data(tablet.data())
+        .peer(link.address());
+    let tablet = plain.start().unwrap();
+    tablet.run(SMALL);
+    depot.eventually("SELECT count(*) FROM t", &["3"]);
+}
+
+#[test]
 fn a_node_starts_on_a_full_disk_and_hands_over_its_commits() {
     let fleet = fleet();
     let depot = found(&fleet, TABLE);
