@@ -130,3 +130,58 @@ When the run was widened to scopes, backups, collection and lost files, it found
   have overlooked, and also checks which write each entry shows.
 - Its clients of other machines had no keepalives, so three of them waited for good on a machine whose power had been cut.
 - It excused every `23505`, which could have hidden a repeated `bigserial` value.
+
+## A second reading, with fresh seeds
+
+Someone who had written none of the node ran fresh seeds while signed moves, new sequences, overtaking and the rest came in, on virtual
+machines with 8 cores. A large run has 20 nodes and all faults for 120 s. A small one has 9 or 12 nodes for 15 to 40 s, two to a machine,
+and most have only the faults of one subject. No failed seed was run again in the hope that it would pass.
+
+| commit | large runs | failed | small runs | failed |
+| --- | --- | --- | --- | --- |
+| `ca69e1b` | 16 | 9003, 9012 | 42 | 9103, 9143, 9162 |
+| `601fcc3`, with the new checks below | 16 | | 28 | 9202, 9242 |
+| `339b938`, with the same | | | 24 | |
+| `0981443` | 16 | 9511, 9512, 9520, 9531 | 32 | 9600 |
+| `cb81cda` | 6 | 9800, 9801 | 24 | |
+| `76704fc` | 8 | 10000, 10030 | 22 | 10020, 10152 |
+| `a620d35` | 4 | | 18 | |
+| `f6d5eab` | 4 | **10410** | 2 | |
+
+On `3f3e443`, nine nodes on two machines had 8 real power cuts in 150 s, half of them while the machines were apart. There were 20,765
+commits and no violation.
+
+| seeds | what was wrong | now |
+| --- | --- | --- |
+| 9012 | A damaged tablet lost its readable commits in a scope that it had been told to give up. | Fixed. |
+| 9600, 9511, 9800, 10000, 10030, 10410 | A tablet and its clone chased each other to the top of a `serial`, and `setval(max(id))` then left no values for any node. | **Open.** One way to it was fixed in `d1fa4ce`, and 10410 still ran dry after that. |
+| 9512 | A transaction overtook a held batch without one whose value it had read under a lock. | Fixed. |
+| 9103 | A strict commit that waited while its row was collected was listed without its key. | Fixed. |
+| 9520, 9531, 9801 | `siding.reached_depot()` was false for good after a scope was handed over and the node crashed. | Fixed. |
+| 9202, 9242, 10152 | Collection waited for an emptied tablet's old key. That happens if it joins again with an older invite, which is the likely cause. | Fixed. |
+| 9003 | A depot refused logins for 129 s while it salvaged. It looked up every hidden key through a table that was cut short. | It now looks up only those that it wants. That folder was not timed again. |
+| 10020 | A tablet that first hears of its revocation on a full disk does not join again, and so delivers nothing, until there is room. | Fixed after the last of these runs. |
+| 9162 | The run damaged the only copy of a commit. It had asked the founder whether it was in sync, which is true with nobody connected. | The run was wrong. It now asks a depot that calls the founder too. |
+| 9143 | The run wiped the last folder of a key whose name was shared, and expected collection not to wait for it. | The run was wrong. It now revokes that key, as an operator would. |
+
+The simulation ran 2,000 fresh seeds of each kind on `ca69e1b` and `0981443`, 3,000 on `3f3e443`, and fewer on the commits between and after.
+
+- On `ca69e1b`, 201510 left a tombstone. The test had given the depot too few turns.
+- On `0981443`, 18 failed. Thirteen no longer failed on `3f3e443`. Of the rest, 231691 tore a transaction, 230606 and 231546 showed one without
+  its cause, 230057 ended an honest session, and 230367 announced an erasure wrongly. These are fixed, and are among the seeds that CI runs.
+- On `3f3e443`, 240295 tore a transaction, 250787 lost a moved row to a census, and 240345, 240889 and 250843 failed in held batches.
+  They pass on `f6d5eab`. A change can shift what a seed does, so that alone does not show that each cause is gone.
+- 800 seeds of each kind passed on `a620d35`, and 400 on `f6d5eab`.
+
+`siding-lab migrations` failed 4 of the seeds 50000 to 50399 on `566912c`. Two still fail on `f6d5eab`: in 50397 a late value is lost and not
+listed, and in 50170 a child is listed although its parent kept its key.
+
+**Promises that nothing had checked under faults.** The founder now keeps converting two columns while all nodes write to them
+(`Conversions`), and any node refreshes a materialized view of a scoped table (`MaterializedViews`). The node as it was on `f01b2e4` fails
+this workload within 2 s: a tablet shows all regions in the view, and late writes read NULL and are listed.
+
+**Checks that had become looser, and are strict again.** The simulation's ledger no longer noticed a cell whose floors were altered. The
+excuse for a shared name also covered a node that had only lost the end of its log, or whose clone had been emptied first.
+
+**Still not checked under faults:** `check` and `not_null` conflicts, renumbered keys, that a repeated serial value is listed, that a strict
+commit answers in 5 s, that a commit does not wait for a merge, SERIALIZABLE, and hostile peers other than a forged version.
