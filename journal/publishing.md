@@ -12,7 +12,7 @@ concurrent merges or effects across rows.
 - *Concurrent merges.* Large ones take turns and are merged as one when they wait together. Small ones join the group commit, and
   to a large publish they look like any other commit. So a tablet with one row does not queue behind a week.
 - *A new index* is built inside the publish that brings it, for local DDL too. There is no state in which an index exists but is
-  incomplete. The price: other large publishes wait while it is built. Small and medium commits, and small merges, do not.
+  incomplete. The price: other large publishes wait while it is built. Small and medium commits, and small merges, do not (but see [schema commits](#schema-commits)).
 - *Conflicts* are not looked for during the publish at all. That would have meant two to four index probes for each inserted row,
   and tracking keys as well as rows between rounds. The publish stores notes, and the tables look into them afterwards.
 - *Large local transactions* take the same path, so a COPY does not stall commits either.
@@ -87,8 +87,29 @@ with only three sizes, where the idle medians were 206-240 ms, and 182-251 befor
 With `--same-rows --pause-ms 0`, in one run, the merge still ended, after 2.3-8.8 s. The slowest commits took 103 ms for 513 rows, 279 for 2,000, 379 for 5,000
 and 1,035 for 20,000. Single rows then missed their target: a p99 of up to 34 ms, and 118 ms once beside commits of 16 MB.
 
-**Not done.** A change of the schema is always large, so even a `CREATE TABLE` waits for a running merge, whose index entries were derived
-under the schema before it.
+## Schema commits
+
+**Problem.** A change of the schema was always large, so even a `CREATE TABLE` waited for a running merge, whose index entries were derived
+under the schema before it. The options were only reasoned, and nothing here was timed. The tests show by ordering that the commit ends first.
+
+| option | |
+| --- | --- |
+| Let it pass if its stale tables are not the merge's, and only swap the merge's schema | Wrong in two ways. A merge also writes the children that it moves, in tables that it cannot name beforehand. And a new foreign key makes only the child stale, so a merge that had already prepared the delete of a parent would leave no note, and the orphan would never be listed. |
+| Have the merge start again | It does all of its work twice, and a run of migrations could keep it from ending. |
+| A writer of its own for schema commits | One more head for each node and start, for something rare. |
+| **Let it pass as a medium commit, and have the merge stage the affected tables anew** | Catching up already took away all keys of a row's two earlier forms. It only had to take those of one form under the schema that it was staged with. |
+
+When a merge finds a new schema, it applies its own schema changes to that. It then stages anew every row, stored or staged, of each table for which the stored
+schema has changed, or the one that it will install has, or the two now differ. That notes those rows again, as if the commit had come after the merge.
+This is right whichever tables they are. A commit that would make one of the merge's own tables stale still waits, but only to spare the merge that work. It is
+judged when the commit is given its version, so a merge that begins just after that may have the work after all. The merge's rounds are bounded, and it holds the medium
+turn for the last, so it always ends.
+
+The size has to be chosen that early because a cell's author must be the writer that places it. A schema commit is medium only while a merge is under way:
+otherwise it would hold up other medium commits for nothing while it builds an index, and work out the new schema once more.
+
+**Not done.** A merge of up to 512 rows joins the group commit, so one with a very costly index expression holds up every commit. Sending all merges the large way would
+put a tablet's one row behind another's week, and the medium way would only move the wait to medium commits, and cost every small merge an fsync of its own.
 
 ## One request of a group
 

@@ -1,6 +1,6 @@
 //! Changes to rows that wait to be applied: in a list while they are few, sorted on disk once they are many.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::bytes::Reader;
 use crate::keys::Sink;
@@ -8,7 +8,7 @@ use crate::run::{Merge, Run, put_entry, read_entry};
 use crate::snapshot::row_key;
 use crate::sorter::Sorter;
 use crate::store::Shared;
-use crate::{Document, Result, RowKey, Version};
+use crate::{Document, Result, RowKey, TableId, Version};
 
 /// Changes that are applied under the commit lock must be small in bytes as well as in rows.
 const LISTED_BYTES_MAX: usize = 1 << 20;
@@ -26,7 +26,7 @@ pub(crate) struct Changes {
     pub(crate) count: usize,
     /// Of their values.
     pub(crate) bytes: usize,
-    pub(crate) touches_schema: bool,
+    pub(crate) tables: BTreeSet<TableId>,
 }
 
 impl Changes {
@@ -44,14 +44,14 @@ impl Changes {
             buffer: Vec::new(),
             count: 0,
             bytes: 0,
-            touches_schema: false,
+            tables: BTreeSet::new(),
         }
     }
 
     pub(crate) fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
         self.count += 1;
         self.bytes += value_bytes(&change);
-        self.touches_schema |= key.table.is_schema();
+        self.tables.insert(key.table);
         match &mut self.listed {
             Some(listed) => {
                 listed.push((key, change));
@@ -66,7 +66,11 @@ impl Changes {
 
     /// Whether these can join a group commit. A change of schema cannot, since it may need indexes built.
     pub(crate) fn are_small(&self) -> bool {
-        self.listed.is_some() && !self.touches_schema
+        self.listed.is_some() && !self.touch_schema()
+    }
+
+    pub(crate) fn touch_schema(&self) -> bool {
+        self.tables.iter().any(|table| table.is_schema())
     }
 
     pub(crate) fn into_list(self) -> ChangeList {

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::changes::{Changes, value_bytes};
+use crate::changes::{Changes, join_rows, stamp, value_bytes};
+use crate::evolution::evolve;
 use crate::keys::{self, Sink};
 use crate::outbox::Footprint;
 use crate::placer::NARROW_SCOPES_MAX;
@@ -366,22 +367,55 @@ impl Draft {
     /// Which way the commit is to be written.
     pub(crate) fn size(&self) -> Result<Size> {
         let options = &self.shared.options;
-        let changes_schema = self.unsigned.iter().any(|(key, _)| key.table.is_schema());
-        if changes_schema || self.changes.bytes > MEDIUM_BYTES_MAX {
+        if self.changes.bytes > MEDIUM_BYTES_MAX {
             return Ok(Size::Large);
         }
-        let written = self.changes.count + self.unsigned.len();
+        let mut written = self.changes.count + self.unsigned.len();
+        let changes_schema = self.unsigned.iter().any(|(key, _)| key.table.is_schema());
+        if changes_schema {
+            match self.count_stale_rows_if_passing()? {
+                Some(rows) => written += rows,
+                None => return Ok(Size::Large),
+            }
+        }
         let enough = (options.medium_rows() + 1).saturating_sub(written);
         let rows = written + self.count_followers(enough)?;
         // A wide transaction's needs would travel with all later commits of its writer in the global scope.
         let is_wide = self.scopes.len() > NARROW_SCOPES_MAX;
         Ok(if rows > options.medium_rows() {
             Size::Large
-        } else if rows > options.small_rows || is_wide || !self.changes.are_small() {
+        } else if rows > options.small_rows
+            || is_wide
+            || changes_schema
+            || !self.changes.are_small()
+        {
             Size::Medium
         } else {
             Size::Small
         })
+    }
+
+    /// For a change of the schema that has a merge to pass and may do so, the rows whose entries it derives anew.
+    fn count_stale_rows_if_passing(&self) -> Result<Option<usize>> {
+        let shared = &self.shared;
+        if !shared.large_merges.is_locked() {
+            return Ok(None);
+        }
+        // The commit's size decides its real version. This one wins against the same cells.
+        let version = Version {
+            time: Clock::default().after((shared.options.clock)(), self.replaces),
+            ..Version::PENDING
+        };
+        let mut changes = self.unsigned.clone();
+        changes.retain(|(key, _)| key.table.is_schema());
+        for (_, change) in &mut changes {
+            stamp(change, version);
+        }
+        let now = shared.snapshot();
+        let stale = evolve(&now, &join_rows(changes.into_iter()))?.stale;
+        let rows: u64 = stale.iter().map(|table| now.row_count(*table)).sum();
+        let may_pass = shared.busy_tables.lock().are_apart_from(&stale);
+        Ok(may_pass.then_some(rows as usize))
     }
 
     /// Counts the descendants of the rows that move, which will follow them, and stops at `enough`.

@@ -40,6 +40,7 @@ pub struct Proposal {
     /// How long it has waited for other transactions, which may themselves have been at the gate.
     pub waited: Duration,
     pub(crate) size: Size,
+    pub(crate) changes_schema: bool,
     pub(crate) terms: Terms,
     pub(crate) listed: ChangeList,
     pub(crate) runs: Vec<Run>,

@@ -26,6 +26,7 @@ mod summary;
 
 // Opening and reading.
 mod engine;
+mod evolution;
 mod folder;
 mod health;
 mod log_files;

@@ -21,8 +21,11 @@
 //! small      | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | |    wait  | | | |
 //! ```
 //!
-//! So whatever interferes with a change is smaller than it, and never changes the schema or the scopes.
+//! So whatever interferes with a change is smaller than it, and never changes the scopes. Only a merge can find that the
+//! schema has changed meanwhile (`evolution.rs`).
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
@@ -31,6 +34,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::census::Sieve;
 use crate::changes::{ChangeList, Chunk, stamp, value_bytes};
 use crate::engine::{Writes, WrittenFile};
+use crate::evolution::{BusyTables, Evolved, evolve};
 use crate::keys::{self, Sink};
 use crate::location::{Sources, forward};
 use crate::parallel::share_out;
@@ -74,6 +78,8 @@ impl Written {
 pub(crate) struct Publisher<'a> {
     shared: &'a Shared,
     size: Size,
+    /// Keeps large changes from beginning during a medium commit that changes the schema.
+    _busy_tables: Option<MutexGuard<'a, BusyTables>>,
     _turn: MutexGuard<'a, ()>,
     /// The medium turn, once a large change has taken it for its last steps.
     medium_turn: Option<MutexGuard<'a, ()>>,
@@ -88,21 +94,59 @@ pub(crate) struct Publisher<'a> {
 impl Drop for Publisher<'_> {
     fn drop(&mut self) {
         *self.shared.commit_lock.lock().written.of(self.size) = None;
+        if self.size == Size::Large {
+            *self.shared.busy_tables.lock() = BusyTables::NONE;
+        }
     }
 }
 
 impl<'a> Publisher<'a> {
     pub(crate) fn begin(shared: &'a Shared, size: Size) -> Self {
-        let turn = match size {
+        match size {
             Size::Small => unreachable!("small changes join a group commit"),
-            Size::Medium => shared.medium_turn.lock(),
-            Size::Large => shared.large_turn.lock(),
-        };
+            Size::Medium => Self::with_turn(shared, size, shared.medium_turn.lock()),
+            Size::Large => Self::begin_large(shared, BusyTables::All),
+        }
+    }
+
+    /// Begins a large merge that brings rows of `tables`.
+    pub(crate) fn begin_merge(shared: &'a Shared, tables: BTreeSet<TableId>) -> Self {
+        Self::begin_large(shared, BusyTables::Only(tables))
+    }
+
+    /// Begins a medium commit that changes the schema. It waits if a large change that is no merge has begun since it was sized.
+    pub(crate) fn begin_passing_schema_commit(shared: &'a Shared) -> Self {
+        let mut large_turn = None;
+        loop {
+            let turn = shared.medium_turn.lock();
+            let busy_tables = shared.busy_tables.lock();
+            if matches!(*busy_tables, BusyTables::Only(_)) {
+                let mut publisher = Self::with_turn(shared, Size::Medium, turn);
+                publisher._busy_tables = Some(busy_tables);
+                return publisher;
+            }
+            assert!(
+                large_turn.is_none(),
+                "no table is busy between large changes"
+            );
+            drop((busy_tables, turn));
+            large_turn = Some(shared.large_turn.lock());
+        }
+    }
+
+    fn begin_large(shared: &'a Shared, busy_tables: BusyTables) -> Self {
+        let turn = shared.large_turn.lock();
+        *shared.busy_tables.lock() = busy_tables;
+        Self::with_turn(shared, Size::Large, turn)
+    }
+
+    fn with_turn(shared: &'a Shared, size: Size, turn: MutexGuard<'a, ()>) -> Self {
         let (basis, _) = take_written(shared, size, &mut shared.commit_lock.lock());
         let placer = Placer::new(shared.writers.read().origin(size), basis.clone());
         Self {
             shared,
             size,
+            _busy_tables: None,
             _turn: turn,
             medium_turn: None,
             staged: Staged::new(Plan::keeping(&basis), basis),
@@ -153,27 +197,28 @@ impl<'a> Publisher<'a> {
     /// If the changes bring a new schema, stages the entries that it gives to the rows that are already here.
     fn evolve_schema(&mut self, runs: &[Run], version: Version) -> Result<()> {
         let (shared, basis) = (self.shared, &self.staged.basis);
-        let (end, mut changed) = (
-            RowKey::new(TableId::FIRST_MEMBERSHIP, RowId(0)).to_bytes(),
-            ChangeList::new(),
-        );
+        let end = RowKey::new(TableId::FIRST_MEMBERSHIP, RowId(0)).to_bytes();
+        let mut changes = ChangeList::new();
         for chunk in Chunk::cut(Merge::new(runs, &[], Some(&end))?) {
             for (key, mut change) in chunk?.decode()? {
                 stamp(&mut change, version);
-                let mut document = basis.document(key)?;
-                if document.join(change) {
-                    changed.push((key, document));
-                }
+                changes.push((key, change));
             }
         }
-        let earlier = &**basis.schema();
-        let Some(schema) = (!changed.is_empty())
-            .then(|| earlier.evolve(&changed))
-            .flatten()
-        else {
+        let Evolved {
+            schema,
+            stale: tables,
+        } = evolve(basis, &changes)?;
+        self.staged.plan.schema_changes = changes;
+        if Arc::ptr_eq(&schema, basis.schema()) {
             return Ok(());
-        };
-        let tables = schema.stale_tables(earlier);
+        }
+        if self.size == Size::Large
+            && let BusyTables::Only(busy) = &mut *shared.busy_tables.lock()
+        {
+            busy.extend(&tables);
+        }
+        let earlier = &**basis.schema();
         let rows: u64 = tables.iter().map(|table| basis.row_count(*table)).sum();
         let prefixes = tables.iter().flat_map(|table| {
             [keys::DOCUMENT, keys::GRAVE].map(|space| keys::table(space, *table))
@@ -286,11 +331,15 @@ impl<'a> Publisher<'a> {
 
     /// Makes `now` the basis, given the rows that were `written` since the last one, and moves children as need be.
     fn catch_up(&mut self, now: Snapshot, mut written: Vec<RowKey>) -> Result<()> {
+        if !Arc::ptr_eq(now.schema(), self.staged.basis.schema()) {
+            written.extend(self.staged.adopt_schema(&now)?);
+        }
         written.sort_unstable();
         written.dedup();
         if !written.is_empty() {
             self.merge_again(&now, &written)?;
         }
+        self.staged.plan.outdated = None;
         self.staged.basis = now;
         self.move_children()
     }
@@ -342,7 +391,7 @@ impl<'a> Publisher<'a> {
     }
 
     fn changes_schema(&self) -> bool {
-        !std::sync::Arc::ptr_eq(&self.staged.plan.schema, self.staged.basis.schema())
+        !Arc::ptr_eq(&self.staged.plan.schema, self.staged.basis.schema())
     }
 }
 

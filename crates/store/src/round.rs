@@ -218,6 +218,7 @@ impl<'a> Round<'a> {
         let schema = self
             .staged
             .map_or(stored_schema, |staged| &*staged.plan.schema);
+        let outdated = self.staged.and_then(|staged| staged.plan.outdated.as_ref());
         let mut written = Vec::new();
         for (
             key,
@@ -228,14 +229,20 @@ impl<'a> Round<'a> {
             },
         ) in self.rows
         {
+            let outdated = outdated.filter(|outdated| outdated.tables.contains(&key.table));
+            let prepared_schema = outdated.map_or(schema, |outdated| &*outdated.schema);
             match prepared {
                 None if new == stored => continue,
                 None => out.row(schema, key, &stored, &new),
-                Some(Prepared { document, base }) if new == document && stored == base => continue,
+                Some(Prepared { document, base })
+                    if new == document && stored == base && outdated.is_none() =>
+                {
+                    continue;
+                }
                 // Earlier files took the row from `base` to `document`, and will land on top of `stored`. So take away
                 // the keys of both, write all of the new ones, and count only the way from `stored`.
                 Some(Prepared { document, base }) => {
-                    for (gone, schema) in [(&document, schema), (&stored, stored_schema)] {
+                    for (gone, schema) in [(&document, prepared_schema), (&stored, stored_schema)] {
                         out.document(key, gone, Document::EMPTY);
                         out.pointers(schema, key, gone, Document::EMPTY);
                     }

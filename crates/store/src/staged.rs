@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::changes::ChangeList;
 use crate::engine::{Engine, Writes, WrittenFile};
+use crate::evolution::evolve;
 use crate::keys::{self, Sink};
 use crate::parallel::share_out;
 use crate::rewrite::Totals;
@@ -14,7 +16,7 @@ use crate::run::{Entry, Merge, Run, split_keys};
 use crate::snapshot::row_key;
 use crate::sorter::Sorter;
 use crate::store::Shared;
-use crate::{Census, Document, Holdings, Result, RowKey, Schema, Snapshot, TableId};
+use crate::{Census, Document, Holdings, Result, RowKey, Schema, Snapshot, TableId, prefix_end};
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
 const FILE_BYTES_MIN: usize = 16 << 20;
@@ -24,6 +26,10 @@ const FILE_BYTES_MAX: usize = 512 << 20;
 pub(crate) struct Plan {
     pub(crate) schema: Arc<dyn Schema>,
     pub(crate) stale: Stale,
+    /// The changes to rows of schema tables, which make `schema` of the basis's.
+    pub(crate) schema_changes: ChangeList,
+    /// Only while the publish catches up with a schema commit.
+    pub(crate) outdated: Option<Outdated>,
     /// Fragments outside these are taken away.
     pub(crate) holdings: Holdings,
     /// Rows that are taken away altogether.
@@ -32,6 +38,12 @@ pub(crate) struct Plan {
     pub(crate) censuses: Vec<Census>,
     pub(crate) mends: Option<u64>,
     pub(crate) drafted_at: Option<Snapshot>,
+}
+
+/// Tables whose staged entries were derived under another schema than the plan's.
+pub(crate) struct Outdated {
+    pub(crate) schema: Arc<dyn Schema>,
+    pub(crate) tables: BTreeSet<TableId>,
 }
 
 /// The tables whose every row has its keys written anew.
@@ -48,6 +60,8 @@ impl Plan {
         Self {
             schema,
             stale: Stale::Tables(Vec::new()),
+            schema_changes: Vec::new(),
+            outdated: None,
             holdings,
             lost,
             censuses,
@@ -248,6 +262,42 @@ impl Staged {
                 })
             });
         Ok(prepared.collect())
+    }
+
+    /// Bases the plan on the schema of `now`, which has changed since the basis. The caller must stage the rows that this
+    /// returns anew, and then clear [`Plan::outdated`].
+    pub(crate) fn adopt_schema(&mut self, now: &Snapshot) -> Result<Vec<RowKey>> {
+        let evolved = evolve(now, &self.plan.schema_changes)?;
+        let Stale::Tables(stale) = &mut self.plan.stale else {
+            unreachable!("a schema commit passes only a merge");
+        };
+        // What is stored has changed, what is to be stored has, or the two now differ.
+        let mut tables = BTreeSet::from_iter(now.schema().stale_tables(&**self.basis.schema()));
+        tables.extend(evolved.schema.stale_tables(&*self.plan.schema));
+        tables.extend(evolved.stale.iter().filter(|table| !stale.contains(table)));
+        // From here on these count as stale, so all of their rows are noted again along with the merge. It may have
+        // deleted the parents of a foreign key that it did not know of, and so have left no note of them.
+        stale.retain(|table| !tables.contains(table));
+        stale.extend(&tables);
+
+        let mut rows = Vec::new();
+        for table in &tables {
+            for space in [keys::DOCUMENT, keys::GRAVE] {
+                let prefix = keys::table(space, *table);
+                let mut stored = now.scan_prefix(&prefix, 0);
+                while let Some((key, _)) = stored.advance()? {
+                    rows.push(row_key(key)?);
+                }
+                let (runs, end) = (&self.runs.0[Group::Documents as usize], prefix_end(&prefix));
+                let mut staged = Merge::new(runs, &prefix, end.as_deref())?;
+                while let Some((key, _)) = staged.next_latest()? {
+                    rows.push(row_key(key)?);
+                }
+            }
+        }
+        let schema = std::mem::replace(&mut self.plan.schema, evolved.schema);
+        self.plan.outdated = Some(Outdated { schema, tables });
+        Ok(rows)
     }
 
     /// Every row that the runs mention as a child of one of the ascending `parents`.

@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use crate::changes::{Changes, join_rows, stamp};
 use crate::draft::LocalWrites;
 use crate::engine::{Engine, Writes};
+use crate::evolution::BusyTables;
 use crate::folder::Folder;
 use crate::group::Queue;
 use crate::keys::{self, Sink};
@@ -54,7 +55,7 @@ pub(crate) enum Size {
     Small,
     /// A local commit that is too large for that, and still within [`Options::medium_rows`].
     Medium,
-    /// Any other change, and every change of the schema or the scopes.
+    /// Any other change, every change of the scopes, and a change of the schema unless it passes a merge (`evolution.rs`).
     Large,
 }
 
@@ -179,6 +180,10 @@ pub(crate) struct Shared {
     pub(crate) large_turn: Mutex<()>,
     /// Held throughout a medium commit, and for the last steps of a large change. Taken before the commit lock.
     pub(crate) medium_turn: Mutex<()>,
+    /// Held throughout a medium commit that changes the schema. Taken after the turns, and before the commit lock.
+    pub(crate) busy_tables: Mutex<BusyTables>,
+    /// Shared by the large merges that are running or waiting for their turn. It only tells whether there are any.
+    pub(crate) large_merges: RwLock<()>,
     /// How many rows the medium commits of this run have written.
     pub(crate) medium_rows_written: AtomicUsize,
     pub(crate) note_numbers: AtomicU64,
@@ -299,6 +304,8 @@ impl Store {
             }),
             large_turn: Mutex::default(),
             medium_turn: Mutex::default(),
+            busy_tables: Mutex::new(BusyTables::NONE),
+            large_merges: RwLock::default(),
             medium_rows_written: AtomicUsize::new(0),
             note_numbers: AtomicU64::new(next_note),
             outbox_bytes_added: AtomicU64::new(outbox::TRIM_EVERY_BYTES),
@@ -512,6 +519,7 @@ impl Store {
             size = size.max(Size::Medium);
         }
 
+        let changes_schema = changes.touch_schema();
         let (mut listed, runs) = if size == Size::Small {
             (changes.into_list(), Vec::new())
         } else {
@@ -538,6 +546,7 @@ impl Store {
             version,
             waited,
             size,
+            changes_schema,
             terms: Terms {
                 source,
                 scopes,
@@ -556,6 +565,7 @@ impl Store {
         Proposal {
             version,
             size,
+            changes_schema,
             terms,
             listed,
             runs,
@@ -565,7 +575,11 @@ impl Store {
         if runs.is_empty() {
             return self.queue.submit(&self.shared, listed, terms);
         }
-        let mut publisher = Publisher::begin(&self.shared, size);
+        let mut publisher = if changes_schema && size == Size::Medium {
+            Publisher::begin_passing_schema_commit(&self.shared)
+        } else {
+            Publisher::begin(&self.shared, size)
+        };
         publisher
             .staged
             .plan
@@ -660,6 +674,8 @@ impl Store {
             let listed = join_rows(changes.into_iter().flat_map(Changes::into_list));
             return self.queue.submit(&self.shared, listed, terms).map(drop);
         }
+        let _under_way = self.shared.large_merges.read();
+        let tables = BTreeSet::from_iter(changes.iter().flat_map(|it| &it.tables).copied());
         let threads = changes
             .len()
             .clamp(1, self.shared.options.threads_for(size * 128));
@@ -672,7 +688,7 @@ impl Store {
                 .rush
                 .join(&self.shared.engine, self.shared.options.threads.min(8) + 2)
         });
-        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let mut publisher = Publisher::begin_merge(&self.shared, tables);
         if let Some(gained) = gained {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);
         }

@@ -174,6 +174,94 @@ fn commits_of_thousands_of_rows_or_of_megabytes_end_before_a_long_merge_does() {
 }
 
 #[test]
+fn changes_of_the_schema_end_before_a_long_merge_does_and_its_conflicts_with_them_are_listed() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(100, 499);
+         CREATE TABLE notes (id int); INSERT INTO notes VALUES (100), (102)",
+    );
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    link.cut();
+    // So few rows are merged on one thread, which takes seconds however many cores there are.
+    depot.run(
+        "DELETE FROM t WHERE id < 102; INSERT INTO t VALUES (500);
+         CREATE INDEX slow ON t (length(md5(repeat(id::text, 2000000))))",
+    );
+
+    let received = "SELECT sum(rows_received) FROM siding.peers";
+    let (session, before) = (session(&other), other.number(received));
+    link.heal();
+    wait_until(|| session.number(received) > before);
+    for change in [
+        "CREATE TABLE child (id int REFERENCES t); INSERT INTO child VALUES (101), (102)",
+        "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "COMMENT ON TABLE t IS 'merging'",
+        "ALTER TABLE t ADD grade int NOT NULL DEFAULT 7",
+        "CREATE INDEX ON notes (id)",
+        "ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES t",
+    ] {
+        session.run(change);
+        session.expect("SELECT to_regclass('slow') IS NULL", &["t"]);
+    }
+    other.wait_for_sync().unwrap();
+    for node in [&depot, &other] {
+        node.expect("SELECT count(*), sum(grade), one() FROM t", &["399|2793|1"]);
+        node.expect("SELECT to_regclass('slow')", &["slow"]);
+        node.expect(
+            "SELECT kind, table_name, row_data FROM siding.conflicts ORDER BY 2",
+            &[
+                r#"foreign_key|child|{"id": 101}"#,
+                r#"foreign_key|notes|{"id": 100}"#,
+            ],
+        );
+    }
+    assert_identical(&[&depot, &other], &["TABLE t", "TABLE notes"]);
+}
+
+#[test]
+fn indexes_stay_right_when_both_nodes_change_the_schema_during_large_merges() {
+    let fleet = fleet();
+    let depot = found(&fleet, &schema());
+    depot.run("CREATE TABLE u AS SELECT n AS id, 0 AS n FROM generate_series(1, 1000) n");
+    let (other, _link) = enrol(&fleet, "other", &depot, &[]);
+    let in_turn = |changes: &'static [&str]| {
+        move |session: &Session, round: i64| session.run(changes[round as usize % changes.len()])
+    };
+    let unrelated = in_turn(&[
+        "CREATE INDEX by_n ON u (n)",
+        "CREATE TABLE v (id int PRIMARY KEY REFERENCES t); INSERT INTO v VALUES (1)",
+        "UPDATE u SET n = n + 1",
+        "DROP INDEX by_n",
+        "DROP TABLE v",
+    ]);
+    let of_merged_table = in_turn(&[
+        "ALTER TABLE t ADD extra int DEFAULT 7",
+        "COMMENT ON TABLE t IS 'busy'",
+        "ALTER TABLE t RENAME extra TO spare",
+        "CREATE INDEX ON t (spare, theirs)",
+        "ALTER TABLE t DROP spare",
+    ]);
+    meanwhile(&[(&depot, &unrelated), (&depot, &of_merged_table)], || {
+        for round in 1..=6 {
+            other.run(&format!("CREATE INDEX ON u ((id + {round}))"));
+            // A merge may drop a column under the statement.
+            let session = session(&other);
+            while let Err(error) = session.send(&format!("UPDATE t SET theirs = {round}")) {
+                assert_eq!(error.code().map(|code| code.code()), Some("40001"));
+            }
+            other.wait_for_sync().unwrap();
+        }
+    });
+    other.wait_for_sync().unwrap();
+    assert_eq!(
+        depot.number("SELECT count(*) FROM t WHERE theirs = 6"),
+        ROWS
+    );
+    assert_identical(&[&depot, &other], &["TABLE t", "TABLE u"]);
+}
+
+#[test]
 fn a_statement_whose_columns_a_merge_moves_fails_with_40001_or_writes_the_right_ones() {
     let fleet = fleet();
     let depot = found(

@@ -12,11 +12,12 @@ pub const FLEET: FleetId = FleetId([7; 32]);
 pub const TABLE: TableId = TableId(100);
 pub const LEFT: ColumnId = ColumnId(20);
 pub const RIGHT: ColumnId = ColumnId(21);
-/// A row of this table asks for an index on the column that its id names.
+/// A row of this table asks for an index on the table and column that its id names, unless it has been switched off.
 const INDEXES: TableId = TableId(0);
 
-/// Indexes some columns of every user table, and notes every row that changes.
-struct Indexed(BTreeSet<ColumnId>, Arc<Breakpoint>);
+/// Indexes `LEFT` of every user table and these columns too, and notes every row that changes. An index on the
+/// location has the row's scope.
+struct Indexed(BTreeSet<(TableId, ColumnId)>, Arc<Breakpoint>);
 
 /// Stops whoever is about to write a chosen row, so that a test can act in the middle of a change.
 #[derive(Default)]
@@ -43,9 +44,16 @@ impl Breakpoint {
 impl Schema for Indexed {
     fn derive(&self, key: RowKey, old: &Document, new: &Document, out: &mut Derived<'_>) {
         self.1.pass(key);
-        for &column in self.0.iter().filter(|_| key.table >= TableId::FIRST_USER) {
+        let indexes = self.0.iter().filter(|(table, _)| *table == key.table);
+        let columns = indexes.map(|(_, column)| *column).chain([LEFT]);
+        for column in columns.filter(|_| key.table >= TableId::FIRST_USER) {
             let entry = |row: &Document| {
-                let value = row.value(column).filter(|_| row.is_visible())?;
+                let scope = row.location()?.scope.0.to_be_bytes();
+                let value = match column {
+                    ColumnId::LOCATION => Some(&scope[..]),
+                    _ => row.value(column),
+                };
+                let value = value.filter(|_| row.is_visible())?;
                 Some([&column.0.to_be_bytes()[..], value, &key.to_bytes()].concat())
             };
             if entry(old) != entry(new) {
@@ -59,8 +67,11 @@ impl Schema for Indexed {
     fn evolve(&self, changed: &[(RowKey, Document)]) -> Option<Arc<dyn Schema>> {
         let mut columns = self.0.clone();
         for (key, document) in changed {
-            let column = ColumnId(key.row.0 as u32);
-            _ = if document.is_visible() {
+            let column = (
+                TableId((key.row.0 >> 32) as u32),
+                ColumnId(key.row.0 as u32),
+            );
+            _ = if document.is_visible() && document.value(LEFT) != Some(&[0]) {
                 columns.insert(column)
             } else {
                 columns.remove(&column)
@@ -69,8 +80,10 @@ impl Schema for Indexed {
         Some(Arc::new(Self(columns, self.1.clone())))
     }
 
-    fn stale_tables(&self, _: &dyn Schema) -> Vec<TableId> {
-        vec![TABLE]
+    fn stale_tables(&self, earlier: &dyn Schema) -> Vec<TableId> {
+        let earlier: &Self = (earlier as &dyn std::any::Any).downcast_ref().unwrap();
+        let changed = self.0.symmetric_difference(&earlier.0);
+        Vec::from_iter(BTreeSet::from_iter(changed.map(|(table, _)| *table)))
     }
 }
 
@@ -119,7 +132,7 @@ impl Node {
             ..Options::default()
         };
         let breakpoint = Arc::new(Breakpoint::default());
-        let schema = Arc::new(Indexed([LEFT].into(), breakpoint.clone()));
+        let schema = Arc::new(Indexed(BTreeSet::new(), breakpoint.clone()));
         Self {
             store: Store::open(folder.path(), options, schema).unwrap(),
             folder,
@@ -136,8 +149,12 @@ impl Node {
     }
 
     pub fn insert(&self, location: Location, count: usize) -> Vec<RowKey> {
+        self.insert_into(TABLE, location, count)
+    }
+
+    pub fn insert_into(&self, table: TableId, location: Location, count: usize) -> Vec<RowKey> {
         let keys: Vec<_> = (0..count)
-            .map(|_| RowKey::new(TABLE, self.store.new_row_id(TABLE, location.scope)))
+            .map(|_| RowKey::new(table, self.store.new_row_id(table, location.scope)))
             .collect();
         let zeros = [LEFT, RIGHT].map(|column| (column, 0u64.to_be_bytes()));
         self.commit(|draft, _| {
@@ -183,8 +200,20 @@ impl Node {
     }
 
     pub fn create_index(&self, column: ColumnId) {
-        let key = RowKey::new(INDEXES, RowId(column.0.into()));
-        self.commit(|draft, _| draft.insert(key, Location::GLOBAL, [(LEFT, [])]).unwrap());
+        self.switch_index(TABLE, column, true);
+    }
+
+    pub fn switch_index(&self, table: TableId, column: ColumnId, is_on: bool) {
+        let id = u128::from(table.0) << 32 | u128::from(column.0);
+        let (key, cells) = (RowKey::new(INDEXES, RowId(id)), [(LEFT, [u8::from(is_on)])]);
+        self.commit(|draft, snapshot| {
+            let seen = snapshot.document(key).unwrap();
+            if seen.is_visible() {
+                draft.update(key, &seen, Location::GLOBAL, cells).unwrap();
+            } else {
+                draft.insert(key, Location::GLOBAL, cells).unwrap();
+            }
+        });
     }
 
     /// Takes all that `peer` has past our heads, in the scopes that both hold.

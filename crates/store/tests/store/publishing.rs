@@ -11,6 +11,7 @@ use siding_store::*;
 use crate::node::*;
 
 const ROWS: usize = 6000;
+const OTHER: TableId = TableId(101);
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -126,6 +127,121 @@ fn a_commit_that_drags_20_000_children_passes_a_merge_that_brings_more() {
         ROWS
     );
     node.assert_sound();
+}
+
+/// Has `peer` catch up with `node`, and compares their documents and their indexes.
+fn assert_same_once_merged(node: &Node, peer: &Node) {
+    node.assert_sound();
+    peer.pull(node);
+    node.pull(peer);
+    let [ours, theirs] = [node, peer].map(|node| {
+        node.assert_sound();
+        let snapshot = node.store.snapshot();
+        let entries = snapshot.entries(&[], None, Direction::Forward);
+        let entries = entries.decoded(|key, _| Ok(key.to_vec()));
+        let entries = Vec::from_iter(entries.map(Result::unwrap));
+        (snapshot.fingerprint().unwrap(), entries)
+    });
+    assert!(ours == theirs);
+}
+
+#[test]
+fn a_change_of_the_schema_passes_a_merge_of_other_tables() {
+    for brings_index in [false, true] {
+        let (node, peer) = (Node::depot(), Node::depot());
+        let keys = peer.insert(Location::GLOBAL, ROWS);
+        let others = peer.insert_into(OTHER, Location::GLOBAL, 1000);
+        node.pull(&peer);
+        peer.set(&keys, RIGHT, 1);
+        if brings_index {
+            peer.create_index(RIGHT);
+        }
+        in_the_middle_of(&node, node.fetch(&peer), keys[ROWS - 1], || {
+            node.switch_index(OTHER, RIGHT, true);
+            node.set(&others[..600], RIGHT, 2);
+            node.set(&keys[..10], LEFT, 2);
+            // This one makes no table stale.
+            node.switch_index(TABLE, ColumnId(30), false);
+        });
+        let indexed = index_len(&node.store.snapshot(), &RIGHT.0.to_be_bytes());
+        assert_eq!(indexed, 1000 + usize::from(brings_index) * ROWS);
+        assert_same_once_merged(&node, &peer);
+    }
+}
+
+#[test]
+fn a_change_of_the_schema_passes_a_merge_that_moves_children_of_the_changed_table() {
+    for was_indexed in [false, true] {
+        let (node, peer) = (Node::depot(), Node::depot());
+        let parents = peer.insert(Location::of(ScopeId(1)), 1000);
+        node.pull(&peer);
+        let child = Location {
+            scope: ScopeId(1),
+            parent: Some(parents[0]),
+        };
+        let children = node.insert_into(OTHER, child, 1000);
+        node.switch_index(OTHER, ColumnId::LOCATION, was_indexed);
+        peer.set(&parents, LEFT, 1);
+        peer.relocate(parents[0], Location::of(ScopeId(2)));
+        in_the_middle_of(&node, node.fetch(&peer), children[999], || {
+            node.switch_index(OTHER, ColumnId::LOCATION, !was_indexed);
+        });
+        let moved = node.store.snapshot().document(children[0]).unwrap();
+        assert_eq!(moved.location().unwrap().scope, ScopeId(2));
+        assert_same_once_merged(&node, &peer);
+    }
+}
+
+#[test]
+fn merges_end_and_indexes_stay_right_under_endless_random_changes_of_the_schema() {
+    const TABLES: [TableId; 4] = [TABLE, OTHER, TableId(102), TableId(103)];
+    fn switch_any_index(node: &Node, random: &mut StdRng) {
+        let column = *[RIGHT, ColumnId::LOCATION].choose(random).unwrap();
+        node.switch_index(*TABLES.choose(random).unwrap(), column, random.random());
+    }
+    for seed in 0..8 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (node, peer) = (Node::new(Holdings::Everything, 16), Node::depot());
+        let home = Location::of(ScopeId(1));
+        let rows = TABLES.map(|table| peer.insert_into(table, home, 300));
+        node.pull(&peer);
+        for turn in 1..=8 {
+            // The merge moves these, though it brings no row of theirs.
+            let parent = rows[0][turn as usize];
+            let child = Location {
+                parent: Some(parent),
+                ..home
+            };
+            node.insert_into(*TABLES.choose(&mut random).unwrap(), child, 200);
+            peer.relocate(parent, Location::of(ScopeId(2)));
+            peer.set(&rows.choose(&mut random).unwrap()[20..], RIGHT, turn);
+            for _ in 0..random.random_range(0..3) {
+                switch_any_index(&peer, &mut random);
+            }
+            let (publication, is_merged) = (node.fetch(&peer), AtomicBool::new(false));
+            std::thread::scope(|threads| {
+                for changes_schema in [true, true, false] {
+                    let (node, rows, is_merged) = (&node, &rows, &is_merged);
+                    let mut random = StdRng::from_rng(&mut random);
+                    threads.spawn(move || {
+                        while !is_merged.load(Ordering::Acquire) {
+                            if changes_schema {
+                                switch_any_index(node, &mut random);
+                            } else {
+                                let keys = rows.choose(&mut random).unwrap();
+                                let end = random.random_range(21..60);
+                                node.set(&keys[20..end], RIGHT, random.random());
+                            }
+                        }
+                    });
+                }
+                let merge = threads.spawn(|| node.store.publish(publication)).join();
+                is_merged.store(true, Ordering::Release);
+                merge.unwrap().unwrap();
+            });
+            assert_same_once_merged(&node, &peer);
+        }
+    }
 }
 
 #[test]
