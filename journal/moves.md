@@ -104,10 +104,27 @@ on one thread. A depot's batches are not checked again. The times are single run
 
 A tablet can edit, or fetch back, a row that once lived in its scope, and the children that the row has had since then follow it. An honest
 tablet does the same when it changes a row's parent or scope offline, and the merge rule says that the later write wins. Refusing that would
-change the rule, so it stays. A tablet can also repeat another scope's key, and a depot used to give new children to whichever row had the lower id,
-which plain SQL could win. They now go to the row that had the key first. A foretold key or a false clock still wins that, and a depot still
-gives orphans to whichever row has their key. Doing that across scopes only for a key that a node with both had written was proposed, and is not built.
+change the rule, so it stays.
 [security.md](../docs/security.md#rows-that-change-scope) has the full list.
+
+### Keys are a way in too
+
+A depot gave children to whichever row had their parent's key, so plain SQL on a tablet fetched another scope's orphans, and with a foretold
+key its new children. `transcripts/claimed_keys.sql` had 10 wrong answers. The options were only reasoned about, but for the last.
+
+| option | why not |
+| --- | --- |
+| Never move a child across scopes to a new parent | A depot that deletes a parent and inserts it again elsewhere would leave every late child to an operator. |
+| Sign each key that has children | About 100 bytes for each parent, for good. It is the only one that stops altered software. |
+| Refuse a new child while its parent's key is duplicated across scopes | A statement that makes a conflict no worse must succeed, and any tablet could block a depot's inserts. |
+| Keep such a child on depots alone | The real parent's crew would not get it, which any tablet could bring about. |
+| **A key counts in the scopes that its writer holds** | Chosen (`heirs.rs`). It stores nothing, and is looked at only for orphans and duplicates. |
+
+It goes by what the writer holds now, so that a tablet which was moved to another region has no claim on the old one's orphans.
+
+An operator who deletes one of two duplicates expects the other to keep the children, and that cannot be told from an application that deletes a
+parent whose key a thief has repeated. We kept it. The deleting transaction makes that move itself: afterwards only the thief's own clock could say
+whether the duplicate was there to be seen.
 
 ### A wrong guess
 

@@ -22,6 +22,7 @@ mod witness;
 mod connection;
 mod database;
 mod errors;
+mod heirs;
 mod interpreter;
 mod interrupt;
 mod locks;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, RowId, RowKey, TableId};
+use siding_store::{RowId, RowKey, TableId};
 use siding_values::{Result, Value};
 
 use crate::catalog::{Catalog, Oid, Table};
@@ -256,38 +256,22 @@ impl Snapshot {
 
     /// A row that has the key which a child points to.
     ///
-    /// If a merge has left several and the child takes its scope from them, it is the one that had
-    /// the key first. A tablet then cannot draw another scope's new children to itself by repeating
-    /// their parent's key.
+    /// If a merge has left several and the child takes its scope from them, `heirs.rs` chooses.
     pub(crate) fn parent(&self, link: &Link, key: &[u8]) -> Result<Option<RowId>> {
         let mut rows = self.rows_with_key(link.parent, link.index.oid, key)?;
-        let Some(mut chosen) = rows.next().transpose()? else {
+        let Some(first) = rows.next().transpose()? else {
             return Ok(None);
         };
         let scope_key = link.child.scope_key.as_ref();
         if scope_key.is_none_or(|it| it.oid != link.constraint.oid) {
-            return Ok(Some(chosen));
+            return Ok(Some(first));
         }
-        for row in rows {
-            let row = row?;
-            if self.keyed_at(link, row)? < self.keyed_at(link, chosen)? {
-                chosen = row;
-            }
+        let mut duplicates = rows.collect::<Result<Vec<_>>>()?;
+        if duplicates.is_empty() {
+            return Ok(Some(first));
         }
-        Ok(Some(chosen))
-    }
-
-    /// When a parent was given its key, by its writer's clock. This transaction's new rows come last.
-    fn keyed_at(&self, link: &Link, row: RowId) -> Result<u64> {
-        let document = self.stored.document(link.parent.key(row));
-        let document = document.map_err(from_store)?;
-        let positions = link.index.keys.iter().filter_map(|part| part.position());
-        let columns = positions.map(|position| link.parent.columns[position].storage.cell);
-        let cells = columns
-            .chain([ColumnId::LOCATION])
-            .filter_map(|column| document.cell(column));
-        let times = cells.map(|cell| cell.version.time.micros);
-        Ok(times.max().unwrap_or(u64::MAX))
+        duplicates.push(first);
+        self.foremost_parent(link, &duplicates)
     }
 
     /// The rows that point to a parent with these referenced values.

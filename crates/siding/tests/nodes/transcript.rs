@@ -27,6 +27,7 @@ macro_rules! transcripts {
 
 transcripts!(
     checks_that_call,
+    claimed_keys,
     committed_values,
     concurrent_renames,
     constraints_after_merges,

@@ -2,8 +2,8 @@
 //!
 //! If it was written under an earlier schema, it may be in the wrong scope, or lack a column whose default differs for
 //! each row. And a child may follow a row that is no longer its parent, because that row was deleted and another has
-//! its key. Only nodes that hold everything do this, so that a crew's tablets do not all write the same. Several depots
-//! may, and their writes merge.
+//! its key (see `heirs.rs`). Only nodes that hold everything do this, so that a crew's tablets do not
+//! all write the same. Several depots may, and their writes merge.
 
 use siding_store::{
     Cell, Document, Draft, Location, Place, RowId, RowKey, ScopeId, Time, Version, WriterId,
@@ -13,6 +13,7 @@ use siding_values::{Result, SqlState, Value, cell, error};
 
 use crate::catalog::{Column, Fill, ScopeRule, Table};
 use crate::errors::from_store;
+use crate::heirs::Succession;
 use crate::keys::Reference;
 use crate::layout::{LazyRow, RowBuffers};
 use crate::renumbering::Parentage;
@@ -175,24 +176,13 @@ impl Upkeep<'_> {
         }) else {
             return Ok(None);
         };
-        let parents = self
-            .snapshot
-            .rows_with_key(link.parent, link.index.oid, &key)?
-            .collect::<Result<Vec<_>>>()?;
-        let followed = document.location().and_then(|location| location.parent);
-        if parents
-            .iter()
-            .any(|parent| followed == Some(link.parent.key(*parent)))
-        {
+        let Succession::Heir(parent) = self.snapshot.succession(&link, id, &key)? else {
             return Ok(None);
-        }
+        };
         if self.snapshot.parentage(&link, id, &key)? == Parentage::Wrong {
             return Ok(None);
         }
         let mut locator = Locator::new(catalog, self.snapshot, Default::default());
-        self.snapshot
-            .parent(&link, &key)?
-            .map(|parent| locator.under(link.parent, parent))
-            .transpose()
+        locator.under(link.parent, parent).map(Some)
     }
 }

@@ -12,6 +12,7 @@ use super::counting::{Count, EntryCounter};
 use super::note::{Note, digest};
 use crate::catalog::{Catalog, Oid};
 use crate::errors::from_store;
+use crate::heirs::Succession;
 use crate::keys::{Link, Membership, Reference};
 use crate::renumbering::{self, Parentage};
 use crate::scan::Scan;
@@ -22,7 +23,7 @@ use crate::snapshot::Snapshot;
 pub(crate) enum Suspect {
     /// A key of a unique index. It stays the suspect, whichever rows come and go.
     Duplicate { key: Vec<u8> },
-    /// A child that has no parent, or that renumbering has put under the wrong one.
+    /// A child that has no parent, has been put under the wrong one by renumbering, or is stranded.
     Orphan { constraint: Oid, row: RowId },
     /// A row that breaks a check which calls a user's function.
     Faulty { table: Oid, row: RowId },
@@ -205,7 +206,12 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
             };
             let is_orphan = match link.parent_key(&values, &mut found_key) {
                 Reference::None => false,
-                Reference::Key => snapshot.parentage(&link, *row, &found_key)? <= Parentage::Wrong,
+                Reference::Key => {
+                    snapshot.parentage(&link, *row, &found_key)? <= Parentage::Wrong
+                        || (link.decides_scope()
+                            && snapshot.succession(&link, *row, &found_key)?
+                                == Succession::Stranded)
+                }
                 Reference::Impossible => true,
             };
             Ok(Vec::from_iter(

@@ -373,13 +373,17 @@ impl Transaction {
 
     /// Whether another parent has the values that one has just given up. If so, it keeps them.
     fn has_other_parent(&self, link: &Link, referenced: &[Value]) -> Result<bool> {
-        self.hands_children_over(link, &link.key_of(referenced))
+        self.hands_children_over(link, referenced)
     }
 
     /// Holds another parent with this key, if there is one. The children may then have to move to its scope.
-    fn hands_children_over(&self, link: &Link, key: &[u8]) -> Result<bool> {
-        let has_heir = self.hold_parent(link, key, Wait::Block)?.is_some();
+    fn hands_children_over(&self, link: &Link, referenced: &[Value]) -> Result<bool> {
+        let key = link.key_of(referenced);
+        let has_heir = self.hold_parent(link, &key, Wait::Block)?.is_some();
         self.state.lock().keeps_notes |= has_heir && link.child.scope_key.is_some();
+        if has_heir && link.decides_scope() {
+            self.send_children_to_heir(*link, referenced)?;
+        }
         Ok(has_heir)
     }
 
@@ -424,7 +428,7 @@ impl Transaction {
             .ok_or_else(schema_moved)?;
         let referenced = link.referenced(parent);
         let key = link.key_of(&referenced);
-        if referenced.iter().any(Value::is_null) || self.had_duplicate(&link, &key)? {
+        if referenced.iter().any(Value::is_null) || self.had_duplicate(&link, &referenced)? {
             return Ok(Vec::new());
         }
         self.lock_table(link.child.oid, TableLock::RowExclusive, Wait::Block)?;
@@ -449,7 +453,8 @@ impl Transaction {
 
     /// Whether a parent still has a key that it had before this transaction. One that has only just taken the key over,
     /// as in `SET id = id + 1`, does not inherit the children.
-    fn had_duplicate(&self, link: &Link, key: &[u8]) -> Result<bool> {
+    fn had_duplicate(&self, link: &Link, referenced: &[Value]) -> Result<bool> {
+        let key = &link.key_of(referenced);
         let latest = self.latest();
         let before = crate::Snapshot {
             tick: self.start(),
@@ -464,6 +469,6 @@ impl Transaction {
         let mut now = latest.rows_with_key(link.parent, link.index.oid, key)?;
         Ok(now.try_fold(false, |found, row| {
             Ok::<_, siding_values::Error>(found || earlier.contains(&row?))
-        })? && self.hands_children_over(link, key)?)
+        })? && self.hands_children_over(link, referenced)?)
     }
 }

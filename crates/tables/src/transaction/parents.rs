@@ -7,15 +7,18 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use siding_store::{Location, RowId, ScopeId};
+use siding_store::{ColumnId, Location, RowId, ScopeId};
 use siding_values::{Result, Value};
 
-use super::Transaction;
+use super::renumber::key_of;
+use super::{Locked, Transaction};
 use crate::catalog::Table;
-use crate::errors::concurrent;
+use crate::errors::{concurrent, from_store};
+use crate::heirs::Succession;
 use crate::keys::{Link, Reference};
 use crate::locks::{RowLock, Subject, TableLock, Wait};
 use crate::scopes::Locator;
+use crate::writes::push_change;
 
 /// By their keys in their indexes. With the location of their children, where that was needed.
 pub(crate) type KnownParents = HashMap<Vec<u8>, Option<Location>>;
@@ -118,6 +121,75 @@ impl Transaction {
             self.remember_parent(key, Some(location));
         }
         Ok(location.scope)
+    }
+
+    /// After this transaction has taken these values from a parent, in sight of another row that has
+    /// them: moves the children that this would strand. No later upkeep could tell that the row was
+    /// seen.
+    pub(super) fn send_children_to_heir(&self, link: Link, referenced: &[Value]) -> Result<()> {
+        let (latest, key) = (self.latest(), link.key_of(referenced));
+        // A key that this transaction has written strands nobody, and a renumbering writes many.
+        if let Some(heir) = latest.parent(&link, &key)?
+            && latest.has_written_key(&link, heir)
+        {
+            return Ok(());
+        }
+        for child in latest.children(link, referenced)? {
+            let child = child?;
+            let document = latest.stored.document(link.child.key(child));
+            let location = document.map_err(from_store)?.location();
+            let followed = location.and_then(|location| location.parent);
+            if followed.is_some_and(|it| latest.own_write(link.parent, it.row).is_some()) {
+                self.move_if_stranded(link, child)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For `siding.dismiss`: lets a stranded row go to the row that has its parent's key. False if it
+    /// is not stranded.
+    pub(super) fn accept_heir(&self, row: RowId) -> Result<bool> {
+        let catalog = self.catalog();
+        let keys = catalog.tables().filter_map(|it| it.scope_key.as_ref());
+        for link in keys.filter_map(|key| catalog.link(key)) {
+            if self.move_if_stranded(link, row)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Has the commit find a stranded child's parent anew, as if its foreign key had been written.
+    fn move_if_stranded(&self, link: Link, child: RowId) -> Result<bool> {
+        let latest = self.latest();
+        let Some(key) = key_of(&latest, link, child)? else {
+            return Ok(false);
+        };
+        if latest.succession(&link, child, &key)? != Succession::Stranded {
+            return Ok(false);
+        }
+        self.lock_table(link.child.oid, TableLock::RowExclusive, Wait::Block)?;
+        let (Locked::Same(row) | Locked::Changed(row)) = self.lock_row(
+            &latest,
+            link.child,
+            child,
+            RowLock::NoKeyUpdate,
+            Wait::Block,
+        )?
+        else {
+            return Ok(false);
+        };
+        // Either row may have changed during the wait.
+        if key_of(&self.latest(), link, child)?.as_ref() != Some(&key)
+            || self.hold_parent(&link, &key, Wait::Block)?.is_none()
+        {
+            return Ok(false);
+        }
+        let mut changes = Vec::new();
+        push_change(&mut changes, ColumnId::LOCATION, |_| {});
+        self.log(link.child, child, row.version.changed(&mut changes), false)?;
+        self.forget_parents();
+        Ok(true)
     }
 
     fn remember_parent(&self, key: Vec<u8>, location: Option<Location>) {

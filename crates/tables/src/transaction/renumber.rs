@@ -339,7 +339,7 @@ fn is_behind_fence(snapshot: &Snapshot, link: Link, child: RowId) -> Result<bool
 }
 
 /// The key in the parent's index that a child points to, if the child exists and points to any.
-fn key_of(snapshot: &Snapshot, link: Link, child: RowId) -> Result<Option<Vec<u8>>> {
+pub(super) fn key_of(snapshot: &Snapshot, link: Link, child: RowId) -> Result<Option<Vec<u8>>> {
     let Some(values) = snapshot.row(link.child, child, &link.key.columns)? else {
         return Ok(None);
     };

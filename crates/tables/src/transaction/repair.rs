@@ -41,7 +41,7 @@ enum Remedy {
 impl Transaction {
     /// `siding.dismiss`. False if the row has no entry that can be dismissed.
     pub fn dismiss(&self, row: RowId) -> Result<bool> {
-        let has_accepted_parent = self.accept_parents(row)?;
+        let has_accepted_parent = self.accept_parents(row)? | self.accept_heir(row)?;
         let latest = self.latest();
         let catalog = latest.catalog();
         let key = conflicts::flawed_row(&latest.stored, row)?
