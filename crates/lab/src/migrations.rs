@@ -284,7 +284,8 @@ impl Run {
         }
         self.ledger.inserts.insert(id, Write::new(region));
         for column in columns {
-            self.note_write(id, column, region)?;
+            let written = self.note_write(id, column, region)?;
+            written.is_blank = written.is_null;
         }
         Ok(Some(sql))
     }
@@ -330,13 +331,14 @@ impl Run {
         Ok(Some(sql))
     }
 
-    fn note_write(&mut self, id: i32, column: usize, region: i32) -> Result<()> {
-        let is_null = self.copy_value((id, column))?;
-        let write = Write::new(region);
-        self.ledger
-            .cells
-            .insert((id, column), CellWrite { write, is_null });
-        Ok(())
+    fn note_write(&mut self, id: i32, column: usize, region: i32) -> Result<&mut CellWrite> {
+        let written = CellWrite {
+            write: Write::new(region),
+            is_null: self.copy_value((id, column))?,
+            is_blank: false,
+        };
+        let entry = self.ledger.cells.entry((id, column));
+        Ok(entry.insert_entry(written).into_mut())
     }
 
     /// Keeps what a listing of this cell must show, and tells whether that is NULL. The value is copied

@@ -21,7 +21,11 @@ pub struct Write {
 /// A tablet's last write of a cell.
 pub struct CellWrite {
     pub write: Write,
+    /// As the last step that saw it has left it.
     pub is_null: bool,
+    /// Whether the row was inserted with NULL here, and has had no other value written since.
+    /// That is stored as no cell at all.
+    pub is_blank: bool,
 }
 
 #[derive(Default)]
@@ -130,8 +134,8 @@ impl Ledger {
             if cell.write.is_late_for_any(runners) && (written == column || Some(written) == input)
             {
                 self.excused.insert((row, column));
-                // An inserted NULL may have no cell, and then nothing stays as it was written.
-                let has_cell = written == column || !cell.is_null;
+                // A blank has no cell, so nothing stays as it was written.
+                let has_cell = written == column || !(cell.is_null && cell.is_blank);
                 if has_cell && cell.write.is_late_for_all(runners) {
                     self.late.insert((row, written));
                 }
@@ -170,7 +174,9 @@ impl Ledger {
             if written.write.is_late_for_any(runners) {
                 self.excused.insert(cell);
             }
-            if written.write.is_late_for_all(runners) && !written.is_null {
+            // What a migration has made of a blank is nobody's write, and goes with its column.
+            let has_value = !written.is_null && !written.is_blank;
+            if written.write.is_late_for_all(runners) && has_value {
                 self.lost.insert(cell);
                 self.late.insert(cell);
             }
