@@ -95,6 +95,17 @@ impl FormerKeys {
         }
         self.hashes.push(key);
     }
+
+    pub fn first(&self) -> Option<KeyHash> {
+        self.hashes.first().copied()
+    }
+
+    /// Records what a change of type has made of the first key.
+    pub fn convert_first(&mut self, key: KeyHash) {
+        self.hashes.retain(|it| *it != key);
+        self.hashes.insert(0, key);
+        self.hashes.truncate(Self::MAX);
+    }
 }
 
 fn cell_within(range: Range<u32>, content: &impl Serialize) -> ColumnId {
@@ -112,6 +123,12 @@ impl<'a> ReferencedKey<'a> {
     pub fn new(table: &'a Table, mut positions: Vec<usize>) -> Self {
         positions.sort_by_key(|position| table.columns[*position].oid);
         Self { table, positions }
+    }
+
+    /// `None` if one of the columns has been dropped.
+    pub fn of(table: &'a Table, columns: &[Oid]) -> Option<Self> {
+        let positions = columns.iter().map(|column| table.position_of(*column));
+        Some(Self::new(table, positions.collect::<Option<_>>()?))
     }
 
     fn columns(&self) -> Vec<Oid> {
@@ -359,7 +376,7 @@ impl Snapshot {
         let referenced = link.referenced_key();
         let values = self.row(link.parent, parent, &referenced.positions)?;
         let key = values.and_then(|values| referenced.hash(&values));
-        if former_keys.hashes.first() == key.as_ref() {
+        if former_keys.first() == key {
             Ok(Parentage::Implied)
         } else {
             Ok(Parentage::Wrong)

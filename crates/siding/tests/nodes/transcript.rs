@@ -43,6 +43,7 @@ transcripts!(
     materialized_views,
     queries_over_conflicts,
     renumbered_keys,
+    restored_keys,
     schema_changes,
     scope_rules,
     scoping_rows,

@@ -70,6 +70,7 @@ impl Transaction {
         if is_stored {
             self.convert_rows(&before, &table, position, &checked, context)?;
         }
+        self.convert_first_keys(&before, &table, old)?;
         if is_rewrite {
             for input in other_inputs(&table, position, &unchecked) {
                 self.fence(&table.columns[input], None, context)?;

@@ -4,13 +4,15 @@
 //! A transaction leaves every child that it can see acknowledging the parent that it has, unless the
 //! child was listed under that parent already. So only a merge lists a child.
 
+use std::sync::Arc;
+
 use foldhash::{HashMap, HashSet};
 use siding_store::RowId;
 use siding_values::{Result, Value, cell};
 
 use super::rows::Change;
-use super::{Locked, Transaction};
-use crate::catalog::{Catalog, Oid, Table};
+use super::{Locked, Transaction, conversions};
+use crate::catalog::{Catalog, Column, Oid, Table};
 use crate::keys::{Link, Reference};
 use crate::layout::CellSource;
 use crate::locks::{RowLock, Wait};
@@ -73,14 +75,12 @@ impl Transaction {
         }
         let mut changes = Vec::new();
         for columns in keys {
-            let positions = columns.iter().map(|column| table.position_of(*column));
-            let Some(positions) = positions.collect::<Option<Vec<_>>>() else {
+            let Some(key) = ReferencedKey::of(table, columns) else {
                 continue;
             };
-            if !change.touches(&positions) {
+            if !change.touches(&key.positions) {
                 continue;
             }
-            let key = ReferencedKey::new(table, positions);
             let former = match change.old.and_then(|old| key.hash(old)) {
                 Some(former) => former,
                 None if self.may_be_given_up(table, &key, new)? => NO_KEY,
@@ -99,6 +99,49 @@ impl Transaction {
             return Ok(version);
         }
         Ok(version.changed(&mut changes))
+    }
+
+    /// After a column's type has changed: a renumbered row that had its first key back still has, although
+    /// the key's hash is another. `before` and `old` are from before the change.
+    pub(super) fn convert_first_keys(
+        &self,
+        before: &Snapshot,
+        old: &Arc<Table>,
+        column: &Column,
+    ) -> Result<()> {
+        if !self.has_renumbered_rows(old.oid)? {
+            return Ok(());
+        }
+        let (new, _) = self.lock_column(column)?;
+        let catalog = self.catalog();
+        for columns in catalog.objects.keys_ever_referenced(old.oid) {
+            if columns.contains(&column.oid)
+                && let Some(old_key) = ReferencedKey::of(old, columns)
+                && let Some(new_key) = ReferencedKey::of(&new, columns)
+            {
+                let latest = self.latest();
+                let mut scan = before.scan(old, &old_key.positions)?;
+                let mut old_row = old.empty_row();
+                while let Some(row) = scan.next(&mut old_row)? {
+                    let version = latest.version(&new, row)?.unwrap_or_default();
+                    let cell = new_key.cell();
+                    let stored = version.cell_value(cell)?.unwrap_or_default();
+                    if let Some(mut former_keys) = FormerKeys::decode(&stored)
+                        && former_keys.first() == old_key.hash(&old_row)
+                        && let Some(new_row) = latest.row(&new, row, &new_key.positions)?
+                        && let Some(converted) = new_key.hash(&new_row)
+                        && former_keys.first() != Some(converted)
+                    {
+                        former_keys.convert_first(converted);
+                        let (mut encoded, mut changes) = (Vec::new(), Vec::new());
+                        former_keys.encode(&mut encoded);
+                        conversions::push_cell(&mut changes, &version, (cell, cell), &encoded);
+                        self.log(&new, row, version.changed(&mut changes), false)?;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether another row may have given up the key that `row` has.
