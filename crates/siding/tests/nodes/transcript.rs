@@ -42,6 +42,7 @@ transcripts!(
     many_conflicts,
     materialized_views,
     queries_over_conflicts,
+    readded_keys,
     renumbered_keys,
     restored_keys,
     schema_changes,

@@ -2,17 +2,18 @@
 //! acknowledgements of its children.
 //!
 //! A transaction leaves every child that it can see acknowledging the parent that it has, unless the
-//! child was listed under that parent already. So only a merge lists a child.
+//! child was listed under that parent already, or came from elsewhere while its foreign key was dropped.
 
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use siding_store::RowId;
+use siding_store::{ColumnId, NodeId, RowId};
 use siding_values::{Result, Value, cell};
 
 use super::rows::Change;
 use super::{Locked, Transaction, conversions};
 use crate::catalog::{Catalog, Column, Oid, Table};
+use crate::errors::from_store;
 use crate::keys::{Link, Reference};
 use crate::layout::CellSource;
 use crate::locks::{RowLock, Wait};
@@ -284,7 +285,7 @@ impl Transaction {
         }
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
         let Some(earlier) = same_link(&committed, link) else {
-            return Ok(false);
+            return self.came_while_dropped(latest, &committed, link, child, parent);
         };
         // A cascade from the wrong parent does not make it the right one.
         if let Some((former, parentage)) = parent_of(&committed, earlier, child)? {
@@ -305,6 +306,59 @@ impl Transaction {
         match latest.row(link.parent, parent, &referenced.positions)? {
             Some(values) => self.may_be_given_up(link.parent, &referenced, &values),
             None => Ok(false),
+        }
+    }
+
+    /// For a foreign key that is added after a commit has dropped it: whether a child may have been written
+    /// for another row than `parent`.
+    ///
+    /// Nothing acknowledges a parent while there is no foreign key. So only the node that renumbered the parent
+    /// is known to have meant it.
+    fn came_while_dropped(
+        &self,
+        latest: &Snapshot,
+        committed: &Snapshot,
+        link: Link,
+        child: RowId,
+        parent: RowId,
+    ) -> Result<bool> {
+        let child_row = latest.version(link.child, child)?.unwrap_or_default();
+        let parent_row = latest.version(link.parent, parent)?.unwrap_or_default();
+        let mut writers = Vec::new();
+        for (own, referenced) in link.key.columns.iter().zip(&link.key.parent_columns) {
+            let column = &link.child.columns[*own];
+            let referenced = &link.parent.columns[*referenced];
+            let pointing = committed.catalog().columns_ever_pointing_to(referenced);
+            if pointing.iter().all(|it| it.oid != column.oid) {
+                return Ok(false);
+            }
+            writers.push(self.writer_of(latest, &child_row, column.storage.cell)?);
+        }
+        let renumberer = self.writer_of(latest, &parent_row, link.referenced_key().cell())?;
+        let is_own = link.key.columns.iter().any(|position| {
+            let cell = link.child.columns[*position].storage.cell;
+            child_row.change(cell).is_some() && conversions::source_of(&child_row, cell).is_none()
+        });
+        Ok(!is_own
+            && !writers.contains(&renumberer)
+            && latest.parentage_under(&link, child, parent)? == Parentage::Wrong)
+    }
+
+    /// The node whose write a cell holds, if that is known.
+    fn writer_of(
+        &self,
+        snapshot: &Snapshot,
+        row: &RowVersion,
+        cell: ColumnId,
+    ) -> Result<Option<NodeId>> {
+        let source = conversions::source_of(row, cell);
+        if source.is_none() && row.change(cell).is_some() {
+            return Ok(Some(self.database().store().node()));
+        }
+        let seen = row.seen()?;
+        match seen.cell(source.unwrap_or(cell)) {
+            Some(cell) => snapshot.stored.written_by(&seen, cell).map_err(from_store),
+            None => Ok(None),
         }
     }
 
