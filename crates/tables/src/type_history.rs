@@ -19,6 +19,9 @@
 //! Each conversion is a cell of the column's definition and names the one before it, so conversions
 //! that two nodes make at once form a tree. The same statement gets the same id on both. Where they
 //! differ, one branch is the column's history and the others are *abandoned*.
+//!
+//! A fence must stand even if its branch is abandoned. No conversion comes after both branches, so a
+//! cell that is written in the knowledge of both names a mix of the two ids. See [`mixed_name`].
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -140,6 +143,8 @@ struct Origin<'a> {
     next: usize,
     /// The abandoned conversions that the value has been through, newest first.
     detour: Vec<&'a Conversion>,
+    /// The newest fence on another branch that its writer knew.
+    side_fence: Option<&'a Conversion>,
 }
 
 impl TypeHistory {
@@ -163,12 +168,59 @@ impl TypeHistory {
         let last_named = steps[first_in_cell..]
             .iter()
             .rfind(|step| step.is_named_by_cells());
-        Self {
+        let mut history = Self {
             current: last_named.map(|step| step.id),
             first_in_cell,
             steps,
             abandoned: all,
+        };
+        if let Some(newest) = history.side_fences().last() {
+            history.current = Some(mixed_name(history.current, newest));
         }
+        history
+    }
+
+    /// The abandoned fences that still stand, oldest first. One does not if its own branch has lifted
+    /// it, or if a fence or a rewrite among the steps has taken its place.
+    fn side_fences(&self) -> Vec<&Conversion> {
+        let mut fences = Vec::new();
+        for fence in self
+            .abandoned
+            .iter()
+            .filter(|it| it.method == Method::Fence)
+        {
+            let lifts = |it: &Arc<Conversion>| {
+                it.previous == Some(fence.id)
+                    && it.method != Method::Fence
+                    && it.formula == fence.formula
+            };
+            let is_lifted = fence.formula.is_some() && self.abandoned.iter().any(lifts);
+            let Some(origin) = self.origin(Some(fence.id)) else {
+                continue;
+            };
+            let since = &self.steps[origin.next..];
+            let is_replaced = since.iter().any(|step| step.method == Method::Fence);
+            if !is_lifted && !is_replaced {
+                fences.push(&**fence);
+            }
+        }
+        fences.sort_by_key(|fence| fence.rank);
+        fences
+    }
+
+    /// The conversion that a cell's name stands for, and the fence that is mixed into it, if any.
+    fn unmix(&self, named: Option<ConversionId>) -> (Option<ConversionId>, Option<&Conversion>) {
+        if named.is_none() || self.all().any(|it| Some(it.id) == named) {
+            return (named, None);
+        }
+        for fence in self.all().filter(|it| it.method == Method::Fence) {
+            for last in self.all().map(|it| Some(it.id)).chain([None]) {
+                if Some(mixed_name(last, fence)) == named {
+                    return (last, Some(fence));
+                }
+            }
+        }
+        (named, None)
     }
 
     /// This history with one more step.
@@ -265,7 +317,7 @@ impl TypeHistory {
         rewrite: Option<&'a Conversion>,
         named: Option<ConversionId>,
     ) -> Option<&'a Type> {
-        match (named, rewrite) {
+        match (self.unmix(named).0, rewrite) {
             (Some(id), _) => self.all().find(|it| it.id == id).map(|it| &it.to),
             (None, Some(rewrite)) => Some(&rewrite.to),
             (None, None) => self.steps.first().map(|step| &step.from),
@@ -280,7 +332,9 @@ impl TypeHistory {
         written: &[u8],
         data_type: &Type,
     ) -> Result<Value> {
-        let Origin { mut next, detour } = self.origin(named).ok_or_else(unknown_conversion)?;
+        let Origin {
+            mut next, detour, ..
+        } = self.origin(named).ok_or_else(unknown_conversion)?;
         // Values pass from step to step as cells, in which an enum is its label's OID. So each step
         // sees the labels under the names that they had in its day.
         let mut converted = self.rejoin(&detour, next, written)?;
@@ -305,6 +359,13 @@ impl TypeHistory {
         let Some(origin) = self.origin(named) else {
             return false;
         };
+        for fence in self.side_fences() {
+            let is_known = origin.detour.iter().any(|it| it.id == fence.id)
+                || origin.side_fence.is_some_and(|it| it.rank >= fence.rank);
+            if !is_known {
+                return true;
+            }
+        }
         let mut standing = Vec::new();
         for step in &self.steps[origin.next..] {
             if step.method == Method::Fence {
@@ -318,10 +379,15 @@ impl TypeHistory {
     }
 
     fn origin(&self, named: Option<ConversionId>) -> Option<Origin<'_>> {
+        let (named, side_fence) = self.unmix(named);
         let mut detour = Vec::new();
         if named.is_none() {
             let next = self.first_in_cell;
-            return Some(Origin { next, detour });
+            return Some(Origin {
+                next,
+                detour,
+                side_fence,
+            });
         }
         let mut last_known = named;
         while let Some(found) = self.abandoned.iter().find(|it| Some(it.id) == last_known) {
@@ -336,7 +402,11 @@ impl TypeHistory {
             Some(id) => self.steps.iter().position(|step| step.id == id)? + 1,
             None => 0,
         };
-        (next >= self.first_in_cell).then_some(Origin { next, detour })
+        (next >= self.first_in_cell).then_some(Origin {
+            next,
+            detour,
+            side_fence,
+        })
     }
 
     /// Brings a value back from an abandoned branch, as if that had run before the step at `next`,
@@ -371,6 +441,14 @@ impl TypeHistory {
         )?;
         Ok(Some(cell::to_vec(&value)))
     }
+}
+
+/// What a cell names whose writer knew of the conversion `last`, and of a fence on another branch.
+fn mixed_name(last: Option<ConversionId>, fence: &Conversion) -> ConversionId {
+    // Reading an old cell may try many pairs, so this is a multiplication rather than a digest.
+    const ODD_FACTOR: u32 = 0x9e37_79b1;
+    let mix = fence.id.get().wrapping_mul(ODD_FACTOR) ^ last.map_or(0, NonZeroU32::get);
+    ConversionId::MIN.saturating_add(mix % (CONVERSION_IDS - 1))
 }
 
 /// The conversions that lead to `leaf`, oldest first. `None` if one is lacking, or they form a cycle.

@@ -32,6 +32,7 @@ transcripts!(
     concurrent_renames,
     constraints_after_merges,
     conversions,
+    converted_inputs,
     endless_functions,
     loose_constraints,
     late_conversions,
