@@ -99,9 +99,25 @@ Three others were the check's own fault: it expected a listed value as the table
 With all of that mended, seeds 2000 to 2799 pass: 11,959 steps, 48,005 tablets' writes that ended as in PostgreSQL, and 11,389 values that were
 listed for a recorded reason. The node from before this design failed each of seeds 1 to 24.
 
-Still open: `DROP COLUMN` on a node that holds only some scopes lists the values of all the others. A fence is lost if another depot
-changes the same column's type at the same time. Children that arrive between a committed `DROP CONSTRAINT` and the next `ADD FOREIGN KEY` are
-taken as they are.
+Seeds 50000 to 50399 then failed four times. Our first guess, when seed 12 failed once in CI as well, was timing. But each fails every time
+with the code of its day:
+
+- 50263 was the second migration by `USING` and `UPDATE` again.
+- In 50170 a parent had its first key back, and a `USING` then changed that key's hash, so its rightful late children were listed. A change
+  of type now carries the first key along.
+- 12, 50148 and 50397 were the check's fault. It took a NULL in an inserted row for a value that a listing must show. That has no cell, so a
+  migration converts it like any default, and dropping the result loses nothing that a client wrote.
+
+Two silent cases were found by reasoning. The random runs make neither, so only transcripts check them:
+
+- A fence was lost if another depot changed the same column's type at the same time, since its branch was abandoned. Letting the fence's
+  branch win would undo the other's change. Appending the fence to the winner anew would make a conversion that a third node may never derive, and cells
+  that it could not read. So the fence stands beside the history, and new cells name a mix of its id and the last step's, which any node can take apart.
+- Children that arrived between a committed `DROP CONSTRAINT` and the next `ADD FOREIGN KEY` were taken as they were. Acknowledging parents
+  without a foreign key would need its index. So adding the key again accepts only the children whose key was written by the node that
+  renumbered their parent, and lists the others.
+
+What is still open is in [guarantees.md](../docs/guarantees.md).
 
 ## A conversion is not a write
 
