@@ -122,9 +122,9 @@ key its new children. `transcripts/claimed_keys.sql` had 10 wrong answers. The o
 
 It goes by what the writer holds now, so that a tablet which was moved to another region has no claim on the old one's orphans.
 
-An operator who deletes one of two duplicates expects the other to keep the children, and that cannot be told from an application that deletes a
-parent whose key a thief has repeated. We kept it. The deleting transaction makes that move itself: afterwards only the thief's own clock could say
-whether the duplicate was there to be seen.
+An operator who deletes the later of two duplicates expects the earlier to keep the children, and that cannot be told from an application that
+deletes a parent whose key a thief has foretold. We kept it, but only towards the row that a new child would follow, so merely repeating a key gains
+nothing. The deleting transaction makes that move itself: afterwards only the thief's own clock could say whether the duplicate was there to be seen.
 
 ### A wrong guess
 

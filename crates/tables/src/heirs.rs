@@ -84,6 +84,18 @@ impl Snapshot {
         if rows.len() < 2 {
             return Ok(rows.first().copied());
         }
+        let ranked = self.ranks(link, rows)?.into_iter().zip(rows);
+        Ok(ranked.min().map(|(_, row)| *row))
+    }
+
+    /// Whether `row` comes before `other` by that rule, and not just by its id.
+    pub(crate) fn has_better_claim(&self, link: &Link, row: RowId, other: RowId) -> Result<bool> {
+        let ranks = self.ranks(link, &[row, other])?;
+        Ok(ranks[0] < ranks[1])
+    }
+
+    /// For each row, whether its key fails to count in some of their scopes, and when it was written.
+    fn ranks(&self, link: &Link, rows: &[RowId]) -> Result<Vec<(bool, u64)>> {
         let mut scopes = Vec::new();
         for &row in rows {
             scopes.extend(self.scope_of_parent(link, row)?);
@@ -93,9 +105,9 @@ impl Snapshot {
         let mut ranks = Vec::new();
         for &row in rows {
             let is_doubtful = scopes.len() > 1 && !self.key_counts_in(link, row, &scopes)?;
-            ranks.push((is_doubtful, self.keyed_at(link, row)?, row));
+            ranks.push((is_doubtful, self.keyed_at(link, row)?));
         }
-        Ok(ranks.into_iter().min().map(|(_, _, row)| row))
+        Ok(ranks)
     }
 
     /// Whether this transaction has written the whole of a parent's key.

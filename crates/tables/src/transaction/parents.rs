@@ -18,6 +18,7 @@ use crate::heirs::Succession;
 use crate::keys::{Link, Reference};
 use crate::locks::{RowLock, Subject, TableLock, Wait};
 use crate::scopes::Locator;
+use crate::snapshot::Snapshot;
 use crate::writes::push_change;
 
 /// By their keys in their indexes. With the location of their children, where that was needed.
@@ -124,22 +125,28 @@ impl Transaction {
     }
 
     /// After this transaction has taken these values from a parent, in sight of another row that has
-    /// them: moves the children that this would strand. No later upkeep could tell that the row was
-    /// seen.
+    /// them: moves the children that this would strand, unless their parent had the better claim.
+    /// No later upkeep could tell that the row was seen.
     pub(super) fn send_children_to_heir(&self, link: Link, referenced: &[Value]) -> Result<()> {
-        let (latest, key) = (self.latest(), link.key_of(referenced));
+        let latest = self.latest();
+        let Some(heir) = latest.parent(&link, &link.key_of(referenced))? else {
+            return Ok(());
+        };
         // A key that this transaction has written strands nobody, and a renumbering writes many.
-        if let Some(heir) = latest.parent(&link, &key)?
-            && latest.has_written_key(&link, heir)
-        {
+        if latest.has_written_key(&link, heir) {
             return Ok(());
         }
+        let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
         for child in latest.children(link, referenced)? {
             let child = child?;
             let document = latest.stored.document(link.child.key(child));
             let location = document.map_err(from_store)?.location();
-            let followed = location.and_then(|location| location.parent);
-            if followed.is_some_and(|it| latest.own_write(link.parent, it.row).is_some()) {
+            let Some(followed) = location.and_then(|location| location.parent) else {
+                continue;
+            };
+            if latest.own_write(link.parent, followed.row).is_some()
+                && !committed.has_better_claim(&link, followed.row, heir)?
+            {
                 self.move_if_stranded(link, child)?;
             }
         }

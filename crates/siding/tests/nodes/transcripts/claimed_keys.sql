@@ -88,3 +88,21 @@ SELECT array_agg(id ORDER BY id) FROM readings;
 -- @tablet4
 SELECT array_agg(id ORDER BY id) FROM readings;
 --> {1,2,4,8,50}
+
+-- A depot deletes the real parents while it shows the duplicates. One was a depot's, and one had its key first.
+INSERT INTO defects VALUES (60, 4); INSERT INTO readings VALUES (60, 60);
+-- @sync
+-- @tablet
+INSERT INTO defects VALUES (60, 3);
+-- @sync
+-- @depot
+DELETE FROM defects WHERE id IN (50, 60) AND region = 4;
+SELECT array_agg(id ORDER BY id) FROM orphans;
+--> {2,8,50,60}
+-- @sync
+-- @tablet
+SELECT array_agg(id ORDER BY id) FROM readings;
+--> {5,6}
+-- @depot2
+SELECT array_agg(id ORDER BY id) FROM orphans;
+--> {2,8,50,60}
