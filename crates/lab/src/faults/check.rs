@@ -190,6 +190,37 @@ impl History<'_> {
             .any(|&(rewound, (to, at))| rewound == node && to <= end && start <= at)
     }
 
+    /// Whether `node` may take a small serial value that `other` has taken: it is a folder that was
+    /// put back and `other` is itself, or one is a clone of the other.
+    fn may_repeat(&self, node: usize, other: usize) -> bool {
+        self.events.iter().any(|event| match *event {
+            Event::Rewind {
+                node: rewound,
+                is_copy,
+                ..
+            } => is_copy && rewound == node && other == node,
+            Event::Clone {
+                node: clone,
+                original,
+            } => [(clone, original), (original, clone)].contains(&(node, other)),
+            _ => false,
+        })
+    }
+
+    /// Whether the ticket that `failure` names as a duplicate is one that `node` may repeat.
+    fn may_repeat_ticket(&self, node: usize, failure: &Failure) -> bool {
+        for write in self.writes.values() {
+            for ticket in &write.tickets {
+                if failure.message.contains(&format!("(number)=({ticket})"))
+                    && self.may_repeat(node, write.node)
+                {
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
     fn has_bad_disk(&self, node: usize, (start, end): Span) -> bool {
         self.events.iter().any(|event| match *event {
             Event::BadDisk {
@@ -220,6 +251,9 @@ impl History<'_> {
             Some("2200H") => ["tickets_number_seq", "vouchers"]
                 .iter()
                 .any(|small| failure.message.contains(small)),
+            Some("23505") if failure.message.contains("tickets_number_key") => {
+                self.may_repeat_ticket(node, failure)
+            }
             Some("23505") => failure.message.contains("sites_code_key"),
             Some("42703" | "42704") => is_write && failure.message.contains("added_"),
             Some(_) => false,

@@ -12,6 +12,8 @@ pub const ADDED_COLUMNS: &str = "SELECT substr(attname, 7)::int FROM pg_attribut
 
 const TOMBSTONES: &str = "SELECT coalesce(sum(tombstones), 0) FROM (SELECT DISTINCT scope, tombstones FROM siding.collection) AS scopes";
 
+const REPEATED_TICKETS: &str = "SELECT coalesce(sum(count), 0) FROM (SELECT count(*) FROM tickets GROUP BY number + 0 HAVING count(*) > 1) AS groups";
+
 const LOST_NOTES: &str =
     "SELECT coalesce(row_data->>'made', '0'), row_data->>'note' FROM siding.conflicts
     WHERE kind = 'update_delete' AND table_name = 'sites'";
@@ -99,6 +101,7 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
         .iter()
         .map(|row| (row[0], row[1]))
         .collect();
+    read.repeated_tickets = numbers(client, REPEATED_TICKETS)?[0][0] as usize;
     let sql = "SELECT kind, table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
     for row in texts(client, sql)? {
         read.conflicts.push(Conflict {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use postgres::error::SqlState;
 use serde::{Deserialize, Serialize};
 
 /// A transaction's number. They start at 1, and 0 stands for the rows that were there at the start.
@@ -157,9 +158,14 @@ pub struct Failure {
 
 impl From<postgres::Error> for Failure {
     fn from(error: postgres::Error) -> Self {
-        let message = error
-            .as_db_error()
-            .map_or_else(|| error.to_string(), |error| error.message().to_owned());
+        let message = match error.as_db_error() {
+            // Only the detail says which key it was.
+            Some(error) if *error.code() == SqlState::UNIQUE_VIOLATION => {
+                format!("{}: {}", error.message(), error.detail().unwrap_or(""))
+            }
+            Some(error) => error.message().to_owned(),
+            None => error.to_string(),
+        };
         Self {
             code: error.code().map(|code| code.code().to_owned()),
             message,
@@ -239,6 +245,8 @@ pub struct Read {
     pub things: Vec<Thing>,
     /// The region of each row of `halves`, and that of its partner.
     pub halves: Vec<(Region, Region)>,
+    /// The rows of `tickets` that share their number with another.
+    pub repeated_tickets: usize,
     pub conflicts: Vec<Conflict>,
     /// By `siding.collection`.
     pub tombstones: i64,

@@ -11,7 +11,7 @@ CREATE TABLE visits (made int PRIMARY KEY, region int NOT NULL, site int REFEREN
 -- Large transactions.
 CREATE TABLE loads (made int NOT NULL, region int NOT NULL, number int NOT NULL, filling text);
 -- A node's share of these numbers is soon used up, so that it has to borrow.
-CREATE TABLE tickets (number smallserial, region int NOT NULL);
+CREATE TABLE tickets (number smallserial UNIQUE, region int NOT NULL);
 -- So is its share of these, which are divided as those of a `serial` are. They are stored nowhere.
 CREATE SEQUENCE vouchers AS int INCREMENT 4096;
 -- Transactions of two rows, one of which is lost on purpose.

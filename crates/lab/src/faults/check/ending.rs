@@ -58,6 +58,7 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
         );
         writes.sort_by_key(|write| write.id);
         verdict.tally("halves-released", u64::from(depot.halves.len() == 1));
+        verdict.tally("repeated-tickets", depot.repeated_tickets as u64);
         check_serial_keys(history, &writes, verdict);
         check_lost_updates(history, &writes, depot, verdict);
         depot
@@ -184,20 +185,6 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
 /// Only a folder that was put back or cloned may repeat a value, only one of 32 bits or fewer, and only
 /// one that it or its twin has taken.
 fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Verdict) {
-    let mut may_repeat = BTreeSet::new();
-    for event in history.events {
-        match *event {
-            Event::Rewind {
-                node,
-                is_copy: true,
-                ..
-            } => may_repeat.extend([(node, node)]),
-            Event::Clone { node, original } => {
-                may_repeat.extend([(node, original), (original, node)])
-            }
-            _ => {}
-        }
-    }
     let mut takers = HashMap::<_, Vec<&Write>>::new();
     for write in writes {
         let mut keys = Vec::new();
@@ -208,9 +195,8 @@ fn check_serial_keys(history: &History<'_>, writes: &[&Write], verdict: &mut Ver
         keys.extend(write.vouchers.iter().map(|voucher| ("voucher", *voucher)));
         for (kind, value) in keys {
             let others = takers.entry((kind, value)).or_default();
-            let is_excused = |other: &&Write| {
-                kind != "bigserial" && may_repeat.contains(&(write.node, other.node))
-            };
+            let is_excused =
+                |other: &&Write| kind != "bigserial" && history.may_repeat(write.node, other.node);
             if let Some(other) = others.iter().find(|other| !is_excused(other)) {
                 let (first, second) = (history.describe(other.id), history.describe(write.id));
                 verdict.violate(

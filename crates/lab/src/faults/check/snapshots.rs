@@ -260,6 +260,9 @@ impl Snapshot<'_> {
             }
             _ => None,
         }));
+        for _ in 0..self.read.repeated_tickets {
+            wanted.extend(entry("unique", "tickets", 0));
+        }
         let is_checked_elsewhere = |it: &Conflict| {
             it.kind == "incomplete"
                 || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))
