@@ -46,6 +46,8 @@ pub struct Clients {
     pub members: Vec<Member>,
     /// The tablet that was left with half of a transaction, if one was.
     pub carrier: OnceLock<usize>,
+    /// The key that the cloned tablet had when it was cloned.
+    cloned_key: OnceLock<String>,
     urls: Vec<String>,
     /// A writer holds its node's lock for reading.
     turnstiles: Vec<RwLock<()>>,
@@ -60,6 +62,7 @@ impl Clients {
             recorder,
             members,
             carrier: OnceLock::new(),
+            cloned_key: OnceLock::new(),
             urls,
             turnstiles,
             last_id: 0.into(),
@@ -200,24 +203,30 @@ impl Clients {
     /// folder. The clone joins again under another name, so only an operator knows that the key will
     /// never answer. Any other former key must be passed over without help.
     fn revoke_abandoned_key(&self) {
-        let keys = |node, condition: &str| {
-            let sql = format!("SELECT key FROM siding.nodes WHERE {condition}");
-            Some(texts(&mut self.connect(node)?, &sql).ok()?.concat())
+        let Some(key) = self.cloned_key.get() else {
+            return;
         };
-        let mut in_use = Vec::new();
         for node in 0..self.members.len() {
-            match keys(node, "is_local") {
-                Some(own) => in_use.extend(own),
-                None => return,
+            if self.own_key(node).is_none_or(|own| own == *key) {
+                return;
             }
         }
-        let name = &self.members[ORIGINAL].name;
-        let shared = keys(FOUNDER, &format!("shares_name AND name = '{name}'"));
-        for key in shared.unwrap_or_default() {
-            if !in_use.contains(&key) {
-                self.run(FOUNDER, &format!("SELECT siding.revoke('{key}')"));
-            }
+        let sql = format!("SELECT shares_name FROM siding.nodes WHERE key = '{key}'");
+        if self.confirms(FOUNDER, &sql) {
+            self.run(FOUNDER, &format!("SELECT siding.revoke('{key}')"));
         }
+    }
+
+    /// To be called just before the tablet is cloned.
+    pub fn note_cloned_key(&self) {
+        if let Some(key) = self.own_key(ORIGINAL) {
+            self.cloned_key.get_or_init(|| key);
+        }
+    }
+
+    fn own_key(&self, node: usize) -> Option<String> {
+        let sql = "SELECT key FROM siding.nodes WHERE is_local";
+        texts(&mut self.connect(node)?, sql).ok()?.concat().pop()
     }
 
     /// The rows must stay as they are meanwhile, which the checker sees in the reads.

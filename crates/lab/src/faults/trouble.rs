@@ -207,6 +207,7 @@ fn make_clone(fleet: &Machines, clients: &Clients) -> Result<()> {
         fleet.machines[ORIGINAL].lock(),
         fleet.machines[fleet.clone_index()].lock(),
     );
+    clients.note_cloned_key();
     original.node.kill();
     copy_folder(original.node.data(), clone.node.data())?;
     clone.hardware.settle(clone.node.data())?;
