@@ -99,6 +99,19 @@ from its clone's, so each was told that its next values were used, and they chas
 there, since no mark that its node knew covered the key. Marks now have only a node's own values; a node that may have a clone jumps after a `setval`; and a key
 counts as handed out if its lane is in use at all. The last can leave an application's keys unprotected in such a lane, where they lie just below its greatest.
 
+**That was not enough.** Seed 10410 ran out again. Two things had to meet: `setval(max(id))` took each caller a round further, so the greatest
+key climbed to the end of the range, and then one node took such a key for the application's and raised the floor to it. We did not find out which
+node that was. Tests showed a way for a tablet (any value that it could not place) and one for a depot (a key that comes before its lane's first mark).
+Three rules now hold, and each has a test that failed before. A tablet's floor stays in the lower half of the plain count. On a depot, once any
+lane has a mark, every lane that a node has or had counts as handed out. And a caller follows another node's key only through the first eighth
+of the rounds; before, 300 calls took two tablets to 1,363M.
+
+| option (all reasoned) | why not |
+| --- | --- |
+| A tablet sets no floor at all | The founder would count through a few keys that an application loaded on a tablet. |
+| A lane counts as handed out even if no lane has a mark | In a full fleet that is most lanes, so an imported table's keys would be unprotected. |
+| The caller never follows a key | Applications expect a value above the one that they set, and in the early rounds that costs nothing. |
+
 **Cost.** On a busy machine, two runs each, in CPU seconds before and after: 3M `nextval` on a lone node 1.5 and 1.7-1.9; on a tablet 1.8-2.0 and 2.0-2.4;
 10,000 one-row commits over 500 scopes on a depot 3.5-3.9 and 3.3-4.0; a tablet's enrolment with 60 sequences and 3,040 invites 0.53 and 0.59.
 The widened fault run reports `SerialKeys` 95 times in 60 s on the first design.

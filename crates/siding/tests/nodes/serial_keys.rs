@@ -490,6 +490,65 @@ fn setval_to_a_key_that_no_mark_covers_in_a_share_that_is_in_use_raises_no_floor
     founder.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["1"]);
 }
 
+#[test]
+fn no_setval_on_a_tablet_uses_up_the_values_of_other_nodes() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, n int)");
+    let tablet = enrol(&fleet, "tablet", &founder, &["3"]);
+    let other = enrol(&fleet, "other", &founder, &["3"]);
+    // The first is what `max(id)` comes to if a greater key arrives just after it was read.
+    tablet
+        .0
+        .run("INSERT INTO t VALUES (2147483000), (2147483001)");
+    for value in [2147483000, 268435000, i32::MAX] {
+        tablet.0.run(&format!("SELECT setval('t_id_seq', {value})"));
+        sync_all(&[&tablet, &other]);
+        founder.expect("SELECT nextval('t_id_seq') < 1000", &["t"]);
+        other.0.expect("SELECT nextval('t_id_seq') < 3e8", &["t"]);
+        insert(&tablet.0, 3, 1);
+    }
+
+    tablet.0.run("SELECT setval('t_id_seq', 5000)");
+    sync_all(&[&tablet]);
+    founder.expect("SELECT nextval('t_id_seq')", &["5001"]);
+}
+
+#[test]
+fn a_depots_setval_to_a_key_that_came_before_its_nodes_first_mark_raises_no_floor() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, n int)");
+    let first = enrol(&fleet, "first", &founder, &["3"]);
+    let second = enrol(&fleet, "second", &founder, &["3"]);
+    let depot = enrol(&fleet, "depot2", &founder, &[]);
+    insert(&first.0, 3, 1);
+    // A key of the second tablet's in a late round, in a commit that has no mark.
+    let key = second.0.number("SELECT nextval('t_id_seq')") + 255 * 7168 * 1024;
+    first.0.run(&format!("INSERT INTO t VALUES ({key})"));
+    sync_all(&[&first, &depot]);
+    depot.0.run("SELECT setval('t_id_seq', max(id)) FROM t");
+    sync_all(&[&depot]);
+    founder.expect("INSERT INTO t DEFAULT VALUES RETURNING id", &["1"]);
+}
+
+#[test]
+fn nodes_that_keep_calling_setval_with_each_others_keys_stay_low_in_the_range() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (id serial)");
+    let tablets = ["first", "second"].map(|name| enrol(&fleet, name, &founder, &["3"]));
+    let sessions = [session(&tablets[0].0), session(&tablets[1].0)];
+    let (mut key, mut greatest) = (1, 1);
+    for turn in 0..300 {
+        // Passing the key by hand spares a sync in each turn.
+        let session = &sessions[turn % 2];
+        session.run(&format!(
+            "INSERT INTO t VALUES ({key}); SELECT setval('t_id_seq', max(id)) FROM t"
+        ));
+        key = session.number("INSERT INTO t DEFAULT VALUES RETURNING id");
+        greatest = greatest.max(key);
+    }
+    assert!(greatest < 600_000_000, "the keys came to {greatest}");
+}
+
 const SET_TO_MAX: &str =
     "SELECT setval('t_a_seq', max(a)), setval('t_b_seq', max(b)), setval('t_c_seq', max(c)) FROM t";
 

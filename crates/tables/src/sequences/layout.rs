@@ -205,6 +205,11 @@ impl Layout {
         (rank * self.sign).clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
+    /// The rank at which the first eighth of the rounds ends.
+    pub fn early_rounds_end(&self) -> Rank {
+        self.first + (self.end - self.first) / 8
+    }
+
     /// How many values a slot has that is neither roomy nor a depot's, to within a block.
     pub fn ordinary_share(&self) -> u64 {
         let lane = self.addresses_from(Lane(FIRST_ORDINARY_LANE), -RANK_LIMIT);

@@ -236,6 +236,13 @@ impl Running {
         self.terms.is_founder() && !(is_suspect && self.terms.layout.is_wide())
     }
 
+    /// Whether this node both may hold every scope and does.
+    pub fn is_depot(&self, snapshot: &Snapshot) -> bool {
+        let member = self.member.as_ref();
+        let is_granted = member.is_none_or(|member| member.holdings == Holdings::Everything);
+        is_granted && *snapshot.holdings() == Holdings::Everything
+    }
+
     pub fn floors(&self) -> Floors {
         self.floors.with(self.floor_change)
     }

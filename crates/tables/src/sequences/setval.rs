@@ -5,9 +5,13 @@
 //! some node handed out. That must cost the fleet nothing, or the busiest node's key would use up
 //! everybody's share. So the floor goes above the keys that no node handed out, and only those.
 //!
-//! The caller itself goes on above the value. The founder counts on from it, one by one, as far as
-//! no other node can have those values. Any other node goes on in its own share: it could not know
-//! how far the founder has counted meanwhile.
+//! A tablet sees too little to tell the two apart. So its floor never passes the middle of the
+//! plain count, which is below every lane.
+//!
+//! The caller itself goes on above the value, unless that is another node's key beyond the early
+//! rounds: nodes that followed each other there would climb to the end of the range. The founder
+//! counts on from the value, one by one, as far as no other node can have those values. Any other
+//! node goes on in its own share: it could not know how far the founder has counted meanwhile.
 
 use std::ops::Range;
 
@@ -42,12 +46,15 @@ pub(super) struct Setting {
     keys: Floor,
     /// Whether the value is one that some node handed out.
     is_handed_out: bool,
+    /// Whether the caller goes on where it was, rather than above the value.
+    stays: bool,
 }
 
 /// Tells the values that nodes have handed out from those that an application chose.
 ///
 /// To take one for the application's by mistake could put the floor at the end of the range, and
-/// stop the fleet's inserts. So a key needs no mark: it is enough that its lane is being counted in.
+/// stop the fleet's inserts. So a key needs no mark, which may come in a later commit: it is enough
+/// that some node has its lane, unless no node is known to have counted in any lane.
 struct HandedOut {
     layout: Layout,
     marked: AddressSet,
@@ -69,7 +76,8 @@ impl HandedOut {
         if let Some(share) = running.count.share(terms) {
             found.marked.insert_all(&share.used);
         }
-        if holds_everything(snapshot) && !terms.layout.is_wide() {
+        let has_all_marks = running.is_depot(snapshot) && !terms.layout.is_wide();
+        if has_all_marks {
             found
                 .marked
                 .insert_all(&used_by_all(subject, snapshot, terms.layout_id)?);
@@ -78,14 +86,15 @@ impl HandedOut {
                 .ranges()
                 .filter_map(|range| Lane::containing(range.start));
             found.active_lanes = lanes.collect();
-        } else {
-            // Without the others' marks, any lane may be active.
-            found.active_lanes = lanes_of_others(terms, snapshot)?;
-            found
-                .active_lanes
-                .extend(terms.lane().filter(|_| !terms.is_founder()));
-            found.active_lanes.sort_unstable();
+            if found.active_lanes.is_empty() {
+                return Ok(found);
+            }
         }
+        let lanes = &mut found.active_lanes;
+        lanes.extend(lanes_of_others(terms, snapshot)?);
+        lanes.extend(terms.lane().filter(|_| !terms.is_founder()));
+        lanes.extend(terms.slot.and_then(Lane::banks).into_iter().flatten());
+        lanes.sort_unstable();
         Ok(found)
     }
 
@@ -109,6 +118,7 @@ impl Setting {
             position,
             keys: Floor::NONE,
             is_handed_out: false,
+            stays: false,
         };
         if subject.sequence.cycle {
             return Ok(setting);
@@ -125,7 +135,7 @@ impl Setting {
         let furthest = furthest_key(RANK_LIMIT, &|_| true)?;
         let is_greatest_key =
             furthest.is_some_and(|key| (key..=key + layout.step).contains(&value));
-        let is_partial = !holds_everything(&snapshot);
+        let is_partial = !running.is_depot(&snapshot);
         let is_key = furthest.map_or(is_partial, |key| value <= key + layout.step);
         setting.is_handed_out = handed_out.has(value, is_key)
             || handed_out.has(value - layout.step, is_key)
@@ -135,9 +145,18 @@ impl Setting {
             return Ok(setting);
         };
 
+        let is_late_key = is_key && (layout.early_rounds_end()..layout.end).contains(&value);
+        if is_late_key
+            && (setting.is_handed_out || is_partial)
+            && let Some(own) = running.count.next_stretch(&running.terms)
+        {
+            // If its own next value is a key already, the application has loaded keys there.
+            setting.stays = furthest_key(own.first, &|_| true)? != Some(own.first);
+        }
+
         // A dump of another fleet has keys in many lanes, while its `setval` tells of only one.
         let narrow_end = match layout.is_wide() {
-            _ if !holds_everything(&snapshot) => layout.plain_end,
+            _ if is_partial => tablet_floor_max(subject.sequence, &layout),
             true => Layout::narrow(subject.sequence, running.column_max()).end,
             false => layout.end,
         };
@@ -150,7 +169,7 @@ impl Setting {
         if let Some(narrow) = narrow {
             setting.keys = Floor::within_layout(narrow + 1);
         }
-        if holds_everything(&snapshot) && is_foreign(furthest) {
+        if !is_partial && is_foreign(furthest) {
             setting.keys.wide = furthest + 1;
         }
         Ok(setting)
@@ -163,11 +182,16 @@ impl Running {
         let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
         let position = setting.position;
         let next = position.next_rank(&self.terms.layout);
-        let change = match setting.is_handed_out {
+        let is_depot = self.is_depot(&snapshot);
+        let may_bind_others = is_depot
+            || self.terms.is_founder()
+            || sequence.cycle
+            || next <= tablet_floor_max(sequence, &self.terms.layout);
+        let change = match setting.is_handed_out || !may_bind_others {
             true => Change::raise(setting.keys),
             false => Change {
                 floor: setting.keys.max(Floor::at(next)),
-                replaces: holds_everything(&snapshot),
+                replaces: is_depot,
             },
         };
         if self.floors().would_change(change, self.terms.is_founder()) {
@@ -185,7 +209,9 @@ impl Running {
             }
         } else {
             self.raise_plain_count(setting.keys.narrow);
-            self.move_on(position);
+            if !setting.stays {
+                self.move_on(position);
+            }
         }
         self.turn();
         let stretch = self.count.next_stretch(&self.terms);
@@ -337,6 +363,11 @@ impl Running {
         }
         Ok(position)
     }
+}
+
+/// The highest floor that a tablet's `setval` sets: the middle of the plain count.
+fn tablet_floor_max(sequence: &Sequence, layout: &Layout) -> Rank {
+    layout.rank(sequence.start).midpoint(layout.plain_end)
 }
 
 fn holds_everything(snapshot: &Snapshot) -> bool {
