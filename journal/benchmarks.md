@@ -49,3 +49,33 @@ millisecond late, which is the timer's grain. IP and UDP headers are not counted
 
 - All nodes share one machine's disk and page cache. A tablet's reads are warmer than a real tablet's would be.
 - `fleet` counts rows, not bytes, for what a depot receives, and takes the depot's word for them.
+
+## What a round of fixes cost
+
+Versions grew wider, moves gained signatures, sessions began to count their memory, and connections to probe for their MTU. To find what that
+cost, we ran `f01b2e4` and `3f3e443` side by side, on a machine with a load of 50 to 200 on 32 cores. Times mean little there, and it cannot
+count instructions, so these are the node's CPU seconds for a fixed amount of work. They are medians, with ranges.
+
+| | runs | `f01b2e4` | `3f3e443` |
+| --- | --- | --- | --- |
+| pgbench select-only, 24,000 simple | 5 | 0.59 (0.49-0.70) | 0.59 (0.44-0.67) |
+| prepared | 5 | 0.41 (0.35-0.53) | 0.48 (0.41-0.52) |
+| pgbench TPC-B, 1,600 simple | 5 | 1.23 (1.11-1.26) | 1.18 (1.14-1.27) |
+| prepared | 5 | 1.29 (1.25-1.32) | 1.25 (1.17-1.28) |
+| One COPY of a million rows, until the node is idle | 3 | 12.4 (11.8-15.7) | 14.1 (12.8-14.3) |
+| Loading `local --scale 0.2` | 3 | 23.5 (22.2-25.3) | 23.1 (20.3-25.8) |
+| `return --table-scale 0.1`, both nodes | 3 | 11.9 (11.7-12.9) | 11.5 (9.7-12.1) |
+| `enrol --table-scale 0.1`, the tablet | 3 | 5.1 (4.8-5.3) | 5.3 (5.0-5.9) |
+| the depot | 3 | 1.70 (1.67-1.95) | 1.82 (1.79-1.95) |
+
+The 18 queries of `local --scale 0.2` took 1.02 times the CPU by geometric mean. Single ones ranged from 0.83 to 1.24 times, and the two
+commits' ranges overlapped for each that was slower. We did not profile those, nor prepared select-only. In a profile of one more COPY,
+the sessions took the same, publishing 5% more, and compaction 40% more, which we did not explain. The one clear loss was in loops that
+build arrays; [memory-limits.md](memory-limits.md) has that, and JSON.
+
+Those runs of `return` took 10.85, 10.57 and 9.18 s before, and 11.30, 11.07 and 9.32 s after. Only an idle machine can say whether that is a
+loss: see [the results](../docs/benchmarks.md#one-tablet-returns).
+
+C code has since been given a single `malloc` arena, which the SQL parser might have contended for. It does not. With 32 clients and five runs each,
+`580554c` ran select-only at 307,000 a second against `f01b2e4`'s 280,000, and statements that differ in a column's name at 201,000 against
+194,000. glibc's allocator was under 0.5% of the profile. With 8 clients and three short runs, the latter gave 87,000 against 93,000.
