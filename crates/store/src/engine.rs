@@ -10,6 +10,7 @@ use rocksdb::{
 };
 use tempfile::TempPath;
 
+use crate::Summary;
 use crate::folder::Folder;
 use crate::health::{Health, check_room, check_room_to_flush, check_scratch_room};
 use crate::keys::{self, Sink};
@@ -28,7 +29,8 @@ const MEDIUM_EXTRA_FILES: u64 = 32;
 const THROTTLE_MAX: Duration = Duration::from_secs(30);
 
 /// An open database, with the options that its files are written by, and the reason if it could be opened only for reading.
-pub(crate) struct Database(DB, rocksdb::Options, Option<Error>, Pages);
+/// Last comes the number of writes that its log has ever had.
+pub(crate) struct Database(DB, rocksdb::Options, Option<Error>, Pages, u64);
 
 pub(crate) struct Engine {
     pub(crate) db: DB,
@@ -39,6 +41,8 @@ pub(crate) struct Engine {
     pub(crate) health: Health,
     watermark: Mutex<Watermark>,
     runway: Mutex<Runway>,
+    /// How many writes the log has ever had. It changes only while `runway` is locked.
+    logged_writes: AtomicU64,
     /// How many files compaction is waiting for, in a rush.
     files_put_off: AtomicU64,
     /// Last, so that the folder stays locked until RocksDB has closed.
@@ -65,13 +69,15 @@ impl Engine {
             }
             Err(error) => return Err(error),
         };
-        if db.latest_sequence_number() < Level::read(&path).sequence {
+        let logged_writes = count_logged_writes(&db)?;
+        if logged_writes < Level::read(&path).writes {
             return Err(Error::damaged("the end of the log"));
         }
-        Ok(Database(db, options, read_only, pages))
+        Ok(Database(db, options, read_only, pages, logged_writes))
     }
 
-    pub(crate) fn new(Database(db, options, read_only, pages): Database, folder: Folder) -> Self {
+    pub(crate) fn new(database: Database, folder: Folder) -> Self {
+        let Database(db, options, read_only, pages, logged_writes) = database;
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
         if folder.has(LIMPING) {
             health.note_damage();
@@ -89,6 +95,7 @@ impl Engine {
             health,
             watermark,
             runway,
+            logged_writes: AtomicU64::new(logged_writes),
             files_put_off,
             folder,
         }
@@ -115,18 +122,21 @@ impl Engine {
     }
 
     /// Applies `writes` atomically. They are on disk before any reader can see them.
-    pub(crate) fn write(&self, writes: Writes) -> Result<()> {
+    pub(crate) fn write(&self, mut writes: Writes) -> Result<()> {
         check_room(self.db.path(), writes.0.size_in_bytes() as u64)?;
         let mut options = WriteOptions::default();
         options.set_sync(true);
         let mut runway = self.runway.lock();
+        let number = self.logged_writes.load(Ordering::Relaxed) + 1;
+        writes.count_as(number);
         if self.read_only.is_none() {
             runway.prepare(self.db.path(), writes.0.size_in_bytes());
         }
         let written = self.change(|db| db.write_opt(writes.0, &options));
         self.pages.note_keys(&writes.1);
         written?;
-        self.raise_watermark(self.db.latest_sequence_number());
+        self.logged_writes.store(number, Ordering::Relaxed);
+        self.raise_watermark(number);
         Ok(())
     }
 
@@ -152,8 +162,8 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn raise_watermark(&self, sequence: u64) {
-        self.watermark.lock().raise(sequence);
+    pub(crate) fn raise_watermark(&self, writes: u64) {
+        self.watermark.lock().raise(writes);
     }
 
     /// The number of the last change, if it is in no table yet.
@@ -219,6 +229,38 @@ impl Engine {
 /// Changes for [`Engine::write`].
 #[derive(Default)]
 pub(crate) struct Writes(WriteBatch, ChangedKeys);
+
+impl Writes {
+    /// Makes this the write to the log that is numbered `number`. See [`count_logged_writes`].
+    fn count_as(&mut self, number: u64) {
+        let counting = |count| {
+            Summary {
+                count,
+                ..Summary::EMPTY
+            }
+            .encode()
+        };
+        self.0.merge(keys::WRITES_ADDED_UP, counting(1));
+        self.0.put(keys::WRITES_STATED, counting(number));
+    }
+}
+
+/// How many writes the log has ever had. Fails if some are missing before the last.
+///
+/// RocksDB's sequence numbers cannot tell, since ingested files take some too. It has two logs
+/// during a flush, and opens without a word if the older is gone. So each write adds one to a sum,
+/// and also states what the sum should then be.
+fn count_logged_writes(db: &DB) -> Result<u64> {
+    let read = |key: &[u8]| match db.get(key)? {
+        Some(bytes) => Summary::decode(&bytes).map(|summary| summary.count),
+        None => Ok(0),
+    };
+    let stated = read(keys::WRITES_STATED)?;
+    if read(keys::WRITES_ADDED_UP)? < stated {
+        return Err(Error::damaged("the log"));
+    }
+    Ok(stated)
+}
 
 impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {

@@ -14,6 +14,8 @@
 //! o | sequence | index                  footprint      the rows of a tablet's recent transactions
 //! s | set | scope | level | start       summary        added up by RocksDB's merge operator
 //! t | table                             summary        the same; counts the table's visible rows
+//! u | +                                 summary        the same; counts the writes to the log
+//! u | =                                 summary        how many there had been by the last of them
 //! w | table | row                       -              rows that have lived in another scope
 //! ```
 //!
@@ -38,6 +40,9 @@ pub(crate) const WANDERER: u8 = b'w';
 
 pub(crate) const ROW_ID_LEN: usize = 16;
 
+pub(crate) const WRITES_ADDED_UP: &[u8] = b"u+";
+pub(crate) const WRITES_STATED: &[u8] = b"u=";
+
 pub(crate) const EPOCH: &[u8] = b"mepoch";
 pub(crate) const FLEET: &[u8] = b"mfleet";
 pub(crate) const HOLDINGS: &[u8] = b"mholdings";
@@ -52,7 +57,7 @@ pub(crate) trait Sink {
 }
 
 pub(crate) fn is_additive(key: &[u8]) -> bool {
-    matches!(key.first(), Some(&(SUMMARY | TABLE_SIZE)))
+    matches!(key.first(), Some(&(SUMMARY | TABLE_SIZE))) || key == WRITES_ADDED_UP
 }
 
 /// The part of a key that goes into the Bloom filters. For an entry that is all but the row's id, so that looking a key up in

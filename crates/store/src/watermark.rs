@@ -4,7 +4,7 @@
 //! ago. After each write we therefore note how far both had got:
 //!
 //! ```text
-//! rows/WATERMARK   | last sequence number: 8 | the list's number: 8 | the list's length: 8 | checksum: 4 |
+//! rows/WATERMARK   | writes to the log: 8 | the list's number: 8 | the list's length: 8 | checksum: 4 |
 //! ```
 //!
 //! The file is never synced, which makes it cheap. It only ever names what is on disk already, so an older form of it is
@@ -22,7 +22,7 @@ const LIST_PREFIX: &str = "MANIFEST-";
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Level {
-    pub(crate) sequence: u64,
+    pub(crate) writes: u64,
     list_number: u64,
     list_length: u64,
 }
@@ -44,7 +44,7 @@ impl Level {
         let (numbers, checksum) = bytes.split_last_chunk()?;
         let mut reader = Reader(numbers);
         let level = Self {
-            sequence: reader.u64()?,
+            writes: reader.u64()?,
             list_number: reader.u64()?,
             list_length: reader.u64()?,
         };
@@ -52,7 +52,7 @@ impl Level {
     }
 
     fn encode(self) -> Vec<u8> {
-        let mut bytes = [self.sequence, self.list_number, self.list_length]
+        let mut bytes = [self.writes, self.list_number, self.list_length]
             .map(u64::to_be_bytes)
             .concat();
         bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
@@ -76,9 +76,9 @@ impl Watermark {
         }
     }
 
-    /// All writes up to `sequence` are on disk. A failure here costs only a later check, so it fails no write.
-    pub(crate) fn raise(&mut self, sequence: u64) {
-        self.level.sequence = self.level.sequence.max(sequence);
+    /// The first `writes` to the log are on disk. A failure here costs only a later check, so it fails no write.
+    pub(crate) fn raise(&mut self, writes: u64) {
+        self.level.writes = self.level.writes.max(writes);
         self.files = self.record().ok().flatten();
     }
 

@@ -281,6 +281,32 @@ fn commits_after_a_damaged_one_in_the_log_are_not_dropped() {
     );
 }
 
+/// While a memtable is being flushed there are two logs, and the newer can outlive the older.
+#[test]
+fn commits_that_are_missing_before_the_end_of_the_log_are_noticed() {
+    let (depot, tablet, keys) = pair();
+    // Starting again empties the log.
+    let tablet = tablet.restart_after(|_| ());
+    tablet.set(&keys[2..3], LEFT, 1);
+    depot.pull(&tablet);
+    tablet.set(&keys[3..4], LEFT, 2);
+    let expected = tablet.rows();
+
+    let tablet = tablet.restart_after(|rows| {
+        let path = largest(rows, |name| name.ends_with(".log"));
+        let log = fs::read(&path).unwrap();
+        // A record has a header of 7 bytes, with its length at 4.
+        let length = |at: usize| usize::from(u16::from_le_bytes([log[at + 4], log[at + 5]]));
+        let (mut last, mut end) = (0, 0);
+        while end < log.len() {
+            (last, end) = (end, end + 7 + length(end));
+        }
+        fs::write(path, &log[last..end]).unwrap();
+    });
+    recover(&tablet, &depot);
+    assert_eq!(tablet.rows(), expected);
+}
+
 /// A crash in the middle of a write leaves the watermark where it was.
 #[test]
 fn a_half_written_last_commit_is_not_damage() {
