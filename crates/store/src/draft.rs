@@ -187,7 +187,7 @@ impl Draft {
                 .map(|cell| cell.erasure(scope, keep)),
         );
         for cell in seen.columns() {
-            self.note_replaced(cell);
+            self.note_replaced(seen, cell);
         }
         self.add(key, Document::from_cells(cells))
     }
@@ -206,7 +206,7 @@ impl Draft {
             let stored = self.shared.snapshot().document(key)?;
             for cell in change.cells() {
                 if let Some(replaced) = stored.cell(cell.column) {
-                    self.note_replaced(replaced);
+                    self.note_replaced(&stored, replaced);
                 }
             }
         }
@@ -247,9 +247,20 @@ impl Draft {
         outcome
     }
 
-    fn note_replaced(&mut self, cell: &Cell) {
-        if let Some(footprint) = &mut self.footprint {
-            footprint.note_replaced(cell);
+    /// `cell` is one of `row`'s.
+    fn note_replaced(&mut self, row: &Document, cell: &Cell) {
+        let Some(footprint) = &mut self.footprint else {
+            return;
+        };
+        footprint.note_replaced(cell);
+        // A cell that a move has copied is not where its transaction put it, so its place does not
+        // say what a peer must have first.
+        let is_same_write = |other: &Cell| {
+            other.scope != cell.scope
+                && (other.column, other.version) == (cell.column, cell.version)
+        };
+        if row.has_fragments() && row.cells().iter().any(is_same_write) {
+            self.footprint = None;
         }
     }
 
@@ -334,7 +345,7 @@ impl Draft {
             let (floors, micros) = replaced.version.time.to_beat(self.began);
             version.time.floors = floors;
             self.replaces = self.replaces.max(micros);
-            self.note_replaced(replaced);
+            self.note_replaced(seen, replaced);
         }
         Cell {
             scope,
