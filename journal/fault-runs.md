@@ -131,6 +131,30 @@ When the run was widened to scopes, backups, collection and lost files, it found
 - Its clients of other machines had no keepalives, so three of them waited for good on a machine whose power had been cut.
 - It excused every `23505`, which could have hidden a repeated `bigserial` value.
 
+## The runs on `4df1060` and `f42c920`
+
+All on virtual machines with 8 cores, one fleet to a machine unless it says otherwise. The node was as in commit `4df1060`:
+
+| run | size | outcome |
+| --- | --- | --- |
+| All 25 faults | 20 nodes; 28 runs of 130 s, so 61 minutes. 557,865 commits, 73,849 snapshots and 3,645 faults | 27 had no violation. **Seed 8002 broke `SerialKeys`**, as told below. The slowest fleet agreed after 20.7 s. |
+| All faults, as in CI | 9 nodes; seeds 8300-8312 for 40 s | No violation |
+| `--faults damage` | 12 nodes; seeds 201-208 for 12 s | No violation |
+| `--faults damage,damaged-log,lost-file` | 12 nodes; seeds 8201-8208 for 12 s. With the row above, 107 damaged files | No violation |
+| `--url`, with unsynced writes really lost | 3 depots, a strict node and 18 tablets on 3 machines; 90 s. 6 power cuts and 14,867 commits | No violation |
+| The same | 150 s. 12 power cuts, three of them at once, and 24,213 commits | No violation. The URLs had no keepalives, so the strict node's clients hung from its first cut on, and agreement was not looked for until a minute after the last write. |
+
+The seeds of the first row were 7021, 8000-8005, 8010-8015, 8020-8023, 8030-8033, 8040-8043 and 8050-8052.
+
+On `f42c920`, which lacks only a five-line fix to released moves, there were 32 runs of 120 s with 20 nodes, so 64 minutes, with 587,252 commits
+and 3,927 faults. 31 had no violation, and **seed 7021 broke `SerialKeys`**.
+
+Those two had one cause, which has since been fixed. A depot was restored from a backup and started offline. It then used, or lent again, `smallserial`
+values that it had lent after the backup was made, and in 7021 went on doing so once it had caught up. No row was lost. For a time the
+check excused such values. Seeds 8000-8015 ran before that and the other 16 with the excuse, which is gone again.
+
+The simulation passed 99,999 of seeds 0 to 99,999 on `4df1060`. [Its journal](simulation.md) has the one that failed, which is fixed.
+
 ## A second reading, with fresh seeds
 
 Someone who had written none of the node ran fresh seeds while signed moves, new sequences, overtaking and the rest came in, on virtual
@@ -154,7 +178,7 @@ commits and no violation.
 | seeds | what was wrong | now |
 | --- | --- | --- |
 | 9012 | A damaged tablet lost its readable commits in a scope that it had been told to give up. | Fixed. |
-| 9600, 9511, 9800, 10000, 10030, 10410 | A tablet and its clone chased each other to the top of a `serial`, and `setval(max(id))` then left no values for any node. | **Open.** One way to it was fixed in `d1fa4ce`, and 10410 still ran dry after that. |
+| 9600, 9511, 9800, 10000, 10030, 10410 | A tablet and its clone chased each other to the top of a `serial`, and `setval(max(id))` then left no values for any node. | One way to it was fixed in `d1fa4ce`, and 10410 still ran dry after that. Fixed in `580554c`. |
 | 9512 | A transaction overtook a held batch without one whose value it had read under a lock. | Fixed. |
 | 9103 | A strict commit that waited while its row was collected was listed without its key. | Fixed. |
 | 9520, 9531, 9801 | `siding.reached_depot()` was false for good after a scope was handed over and the node crashed. | Fixed. |
@@ -173,8 +197,8 @@ The simulation ran 2,000 fresh seeds of each kind on `ca69e1b` and `0981443`, 3,
   They pass on `f6d5eab`. A change can shift what a seed does, so that alone does not show that each cause is gone.
 - 800 seeds of each kind passed on `a620d35`, and 400 on `f6d5eab`.
 
-`siding-lab migrations` failed 4 of the seeds 50000 to 50399 on `566912c`. Two still fail on `f6d5eab`: in 50397 a late value is lost and not
-listed, and in 50170 a child is listed although its parent kept its key.
+`siding-lab migrations` failed 4 of the seeds 50000 to 50399 on `566912c`. Two still failed on `f6d5eab`: 50397, which
+[was the check's fault](schema-changes.md#what-random-migrations-found), and 50170, where a child was listed although its parent kept its key. All four pass on `d14aba6`.
 
 **Promises that nothing had checked under faults.** The founder now keeps converting two columns while all nodes write to them
 (`Conversions`), and any node refreshes a materialized view of a scoped table (`MaterializedViews`). The node as it was on `f01b2e4` fails
@@ -183,5 +207,36 @@ this workload within 2 s: a tablet shows all regions in the view, and late write
 **Checks that had become looser, and are strict again.** The simulation's ledger no longer noticed a cell whose floors were altered. The
 excuse for a shared name also covered a node that had only lost the end of its log, or whose clone had been emptied first.
 
-**Still not checked under faults:** `check` and `not_null` conflicts, renumbered keys, that a repeated serial value is listed, that a strict
-commit answers in 5 s, that a commit does not wait for a merge, SERIALIZABLE, and hostile peers other than a forged version.
+## The last check
+
+A third reader, who had written none of the node either, ran new seeds before the last fixes and again after them. A large run has 20 nodes and all
+faults for 130 s. A small one has 9 nodes and all faults for 40 s. The runs that were still going on `580554c` when the last fix came were stopped, and are not counted.
+
+| commit | large runs | failed | small runs | failed | other runs |
+| --- | --- | --- | --- | --- | --- |
+| `a98ac70` | 41 | 20142 | 138 | 21184 | 7,000 seeds of each kind of simulation. 2021735 of `wrong_clocks` failed. |
+| `580554c` | 14 | 9511 | 28 | | 2 real power cuts and more simulation seeds, with no failure |
+| `d14aba6` | 48 | 40142 | 172 | | [The guarantees](../docs/guarantees.md#what-has-been-run) list them. |
+
+On `d14aba6` the large runs had the old seeds 7021, 8002, 9003, 9511, 10410 and 20142, and the first three or four from each multiple of 20 between
+40000 and 40220. The small ones had 1, 10020, 21184, the first nine to eleven from each of 41000, 41030 and so on to 41390, and on 2 cores 42000 to 42031.
+The simulation had the first 1,750 to 2,250 from each of 4000000, 4020000, 4040000 and 4060000. Since a seed does not replay a fault run exactly, an old
+seed that passes shows little. So the causes of 21184 and 9511 were each confirmed with a script that fails every time.
+
+| seed | what was wrong | now |
+| --- | --- | --- |
+| 21184 | A depot's log was deleted, and it started without noticing. It served a row with NULLs for good, and never agreed. A node that is killed during a flush has two logs, and the newer one reached the watermark. The script showed 64 of 126 acknowledged commits. | Fixed in `27b3302`. The script's node now reports damage. |
+| 2021735 | A transaction passed a held batch without one whose value it had overwritten. The row had moved in between. | Fixed in `d14aba6`, and among CI's seeds. |
+| 20142 | The `serial` ran dry, as in 10410. | Fixed in `580554c`. None of the 262 runs since has run dry. |
+| 9511 | Collection waited for an emptied tablet's old key. The tablet had joined again through a depot whose clock was a day slow. Our first guess was its salvage, in the middle of a roll call. | **Open.** |
+| 40142 | The strict node was still collecting when its 60 s were up. | **Open.** A run of seed 7021 on an overloaded machine had once ended alike, with one depot that kept tombstones and waited for nobody. That may have been the same, which was not confirmed. |
+| 4020589, 80378 | See [the guarantees](../docs/guarantees.md#what-has-been-run). | **Open.** |
+
+**Checks that had become looser, and are strict again.**
+
+- The fault run no longer demanded that a repeated serial value is listed. The tickets have their unique key back, and a `23505` is excused only if it
+  names a value that the node itself or its twin has taken. On `d14aba6`, 45 of 220 runs ended with repeated tickets, and each listed exactly as many rows.
+- The revocation that was added for seed 9143 took every dead key of the shared name. That hid a bug which the run had found before, where
+  collection waited for a key that an emptied tablet had merely replaced. It now takes only the key that was cloned.
+- Random migrations had stopped demanding that a listing shows a late NULL which a `USING` read. That holds again for a NULL that an `UPDATE` wrote.
+  A NULL that a row was inserted with stays exempt, since it has no cell.
