@@ -80,3 +80,8 @@ It was not profiled. The tablet has everything after 4.3 s and is counted until 
 C code has since been given a single `malloc` arena, which the SQL parser might have contended for. It does not. With 32 clients and five runs each,
 `580554c` ran select-only at 307,000 a second against `f01b2e4`'s 280,000, and statements that differ in a column's name at 201,000 against
 194,000. glibc's allocator was under 0.5% of the profile. With 8 clients and three short runs, the latter gave 87,000 against 93,000.
+
+**A lead on the tablet's CPU.** Three more full-size runs of `return` at `d14aba6`, on a machine that was loading another depot for part of the time, gave
+the tablet 9.3, 5.5 and 4.8 s against 5.4, 5.4 and 5.3 s at `f01b2e4`. Over the tablet's whole life, which includes writing the week and checking the
+answers, RocksDB's compaction threads took 28, 14 and 18 s against 8 s each time. So the tablet compacts about twice as much as it did, and the
+runs that look dear are probably those in which that falls before the clock stops. Why it compacts more is not known.

@@ -170,12 +170,24 @@ impl siding_sync::Authority for Authority {
                 .into_iter()
                 .filter(|member| member.shut_out.is_none()),
         );
-        let mut newest = HashMap::<String, u64>::new();
+        // An old key never hears of the one that replaced it. That orders the two whatever the
+        // depots' clocks said when they joined, so the times only settle what it leaves open.
+        let by_key = HashMap::<NodeId, &Member>::from_iter(members.iter().map(|it| (it.node, it)));
+        let mut replaced = HashSet::new();
         for member in &members {
-            let joined_at = newest.entry(member.name.clone()).or_default();
-            *joined_at = member.joined_at.max(*joined_at);
+            for other in member.namesakes.iter().filter_map(|node| by_key.get(node)) {
+                if other.name == member.name && !other.namesakes.contains(&member.node) {
+                    replaced.insert(other.node);
+                }
+            }
         }
-        let is_newest = |member: &Member| member.joined_at == newest[&member.name];
+        let rank = |member: &Member| (!replaced.contains(&member.node), member.joined_at);
+        let mut newest = HashMap::<String, (bool, u64)>::new();
+        for member in &members {
+            let highest = newest.entry(member.name.clone()).or_default();
+            *highest = rank(member).max(*highest);
+        }
+        let is_newest = |member: &Member| rank(member) == newest[&member.name];
         let newest_nodes = members.iter().filter(|member| is_newest(member));
         let newest_nodes = HashSet::<NodeId>::from_iter(newest_nodes.map(|member| member.node));
         // But a node that has heard of its newest namesake runs beside it, and does answer.

@@ -283,3 +283,25 @@ fn a_node_starts_every_time_and_syncs_under_libfaketime() {
         }
     }
 }
+
+#[test]
+fn collection_passes_over_an_emptied_nodes_old_key_although_the_depots_clock_went_back() {
+    let fleet = fleet();
+    let clock = Clock::new(&fleet, "+0");
+    let depot = fleet.node("depot").arguments(["--collect-every-ms", "100"]);
+    let depot = clock.install(depot).start().unwrap();
+    depot.run("CREATE TABLE t AS SELECT 1 AS n");
+    let join = |folder: &str| {
+        let tablet = fleet.node("tablet").data(fleet.folder().join(folder));
+        let tablet = tablet.join(depot.invite(&["1"]).unwrap());
+        let tablet = tablet.peer(depot.sync_address()).start().unwrap();
+        tablet.wait_for_sync().unwrap();
+        tablet
+    };
+    drop(join("lost"));
+    clock.set("-1h");
+    let _again = join("new");
+    clock.set("+0");
+    depot.run("DELETE FROM t");
+    depot.eventually("SELECT count(*) FROM siding.collection", &["0"]);
+}
