@@ -9,7 +9,7 @@ delivered them after two minutes, and neither had a full depot. There were two m
 - A commit was counted as unsynced before it was written. One that was then refused could never be confirmed by a peer, and kept
   `siding.reached_depot()` false.
 
-**What was built** (`crates/sync/src/shortage.rs`). The batch is thrown away, and a new round's terms ask that peer to send nothing. A new round was
+**What was built** (`crates/sync/src/staging/shortage.rs`). The batch is thrown away, and a new round's terms ask that peer to send nothing. A new round was
 already the answer to everything unusual, so the protocol grew by one flag. Scratch and staging files leave 2 MB free. Commits are counted after
 their write.
 

@@ -4,7 +4,7 @@
 850 rows lost writes that way. Merging those rows again before ingesting cured it, but the trial had no summaries, deletes,
 concurrent merges or effects across rows.
 
-**What was built** (`crates/store/src/publish.rs`), and how each of those was met:
+**What was built** (`crates/store/src/write/merge.rs`), and how each of those was met:
 
 - *Summaries* are added, not overwritten. A row that is merged again subtracts what its earlier file added.
 - *Deletes and index entries.* A row that is merged again takes away every key of both earlier forms and writes all of the new

@@ -20,7 +20,7 @@ RocksDB's did so in none of 15 million.
 
 **Choice.** RocksDB with ingestion. It costs 25 CPU-minutes of C++ for each build profile, which is why the scripts use one.
 
-**Settings that turned out to matter** (`crates/store/src/tuning.rs`):
+**Settings that turned out to matter** (`crates/store/src/rocks/tuning.rs`):
 
 - One column family, because the Rust binding cannot ingest into several atomically.
 - RocksDB's write stalls are off. They stop commits for what a merge did; the merge waits instead.

@@ -10,7 +10,7 @@ use std::io::{BufReader, BufWriter, Read, Write};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use siding_store::{FleetId, Head, Holdings, RowKey, ScopeId, WriterId};
+use siding_store::{FleetId, Head, RowKey, ScopeId, ScopeSet, WriterId};
 
 const MAGIC: &[u8; 13] = b"siding-backup";
 const VERSION: u32 = 2;
@@ -27,7 +27,7 @@ pub struct Header {
     /// The name of the node that wrote it.
     pub node: String,
     pub fleet: FleetId,
-    pub holdings: Holdings,
+    pub holdings: ScopeSet,
 }
 
 impl Header {

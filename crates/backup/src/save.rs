@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::{Result, ensure};
-use siding_store::{Document, Holdings, Snapshot, Store, WriterId};
+use siding_store::{Document, ScopeSet, Snapshot, Store, WriterId};
 
 use crate::file::{Bytes, Header, Record, Writer};
 
@@ -15,7 +15,7 @@ const PROGRESS_ROWS: u64 = 16_384;
 pub enum Contents {
     Backup,
     /// These scopes, or with none all that the node holds.
-    Seed(Option<Holdings>),
+    Seed(Option<ScopeSet>),
 }
 
 /// `progress` is told now and then how many of how many rows have been read, and may call the work off.
@@ -78,7 +78,7 @@ fn write_identity(
 fn write_heads(
     store: &Store,
     snapshot: &Snapshot,
-    holdings: &Holdings,
+    holdings: &ScopeSet,
     out: &mut Writer<impl Write>,
 ) -> Result<()> {
     for scope in snapshot
@@ -102,7 +102,7 @@ fn write_heads(
 
 fn write_rows(
     snapshot: &Snapshot,
-    holdings: &Holdings,
+    holdings: &ScopeSet,
     writer: &mut Writer<impl Write>,
     progress: &mut dyn FnMut(u64, u64) -> Result<()>,
 ) -> Result<()> {

@@ -7,8 +7,8 @@ use std::time::Instant;
 use siding_members::{Caller, Invite, Membership, Scopes, Terms};
 use siding_net::greeting::{Hello, Notice, Rejection, Run, decode_opening, encode_opening};
 use siding_store::{
-    ColumnId, Document, Heads, Holdings, Item, Location, Need, NodeId, Options, Place, Publication,
-    RowId, RowKey, ScopeId, Store, TableId, Unindexed, WriterId,
+    ColumnId, Dependency, Document, Dot, Item, Location, NodeId, Options, Publication, RowId,
+    RowKey, ScopeId, ScopeSet, Store, TableId, Unindexed, VersionVector, WriterId,
 };
 use siding_sync::strict::Message;
 use siding_sync::{Authority, Replica, Review, Rights, Role, Session, inspect};
@@ -69,7 +69,7 @@ pub const STRICT: Target = Target {
             document.cells()[0].version,
             vec![(key, disk::encode(&document))],
         );
-        let after = vec![Need {
+        let after = vec![Dependency {
             scope: ScopeId(1),
             writer: id.author,
             position: 1,
@@ -154,7 +154,7 @@ fn merge(store: &Store, key: RowKey, document: &[u8]) -> siding_store::Result<()
         .cells()
         .chunk_by(|one, other| one.scope == other.scope)
     {
-        let place = Place::new(WriterId(1), POSITION.fetch_add(1, Ordering::Relaxed));
+        let place = Dot::new(WriterId(1), POSITION.fetch_add(1, Ordering::Relaxed));
         batch.add(Item {
             key,
             scope: cells[0].scope,
@@ -162,7 +162,7 @@ fn merge(store: &Store, key: RowKey, document: &[u8]) -> siding_store::Result<()
             cells: cells.to_vec(),
         })?;
     }
-    store.publish(Publication::new(vec![batch], Heads::new()))
+    store.publish(Publication::new(vec![batch], VersionVector::new()))
 }
 
 fn invite(specimen: &Specimen) -> Invite {
@@ -233,14 +233,14 @@ fn conversation(specimen: &Specimen, name: &str) -> (Vec<Vec<u8>>, Vec<Vec<u8>>)
 struct Open;
 
 impl Authority for Open {
-    fn members(&self) -> Vec<(NodeId, Holdings)> {
+    fn members(&self) -> Vec<(NodeId, ScopeSet)> {
         Vec::new()
     }
 
     fn rights(&self, _: &NodeId) -> Option<Rights> {
         Some(Rights {
-            read: Holdings::Everything,
-            write: Holdings::Everything,
+            read: ScopeSet::Everything,
+            write: ScopeSet::Everything,
         })
     }
 

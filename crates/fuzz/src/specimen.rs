@@ -7,7 +7,7 @@ use std::time::Duration;
 use postgres::{Client, NoTls};
 use siding_net::Network;
 use siding_sql::Engine;
-use siding_store::{Document, Options, Place, RowKey, ScopeId, Store};
+use siding_store::{Document, Dot, Options, RowKey, ScopeId, Store};
 use siding_tables::Database;
 use siding_wire::{Limits, Server};
 use tempfile::TempDir;
@@ -71,7 +71,7 @@ impl Specimen {
     /// Every row, those of the schema and the membership included.
     pub(crate) fn documents(&self) -> Vec<(RowKey, Document)> {
         let snapshot = self.store.snapshot();
-        let items = |scope: ScopeId| snapshot.items(scope, Place::MIN..=Place::MAX);
+        let items = |scope: ScopeId| snapshot.items(scope, Dot::MIN..=Dot::MAX);
         let mut keys = Vec::from_iter(
             snapshot
                 .scopes()

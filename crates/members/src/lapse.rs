@@ -7,7 +7,7 @@
 //! A lapse does not make anything that a node has accepted void, since the nodes would then have to agree on what came
 //! before it. It limits whom *news* is taken from. What one depot has accepted, every other takes from it.
 
-use siding_store::{Cell, Holdings, Item, NodeId, ScopeId};
+use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet};
 
 use crate::certificate::{Certificate, InviteId};
 use crate::layout::{self, Kind, decode, invite_row, node_row};
@@ -28,7 +28,7 @@ impl Member {
     }
 
     /// The scopes in which writes are taken from this node.
-    pub fn writable(&self, now: u64) -> &Holdings {
+    pub fn writable(&self, now: u64) -> &ScopeSet {
         if self.has_lapsed(now) {
             &self.holdings
         } else {
@@ -56,7 +56,7 @@ impl Member {
             return false;
         }
         let holds_more = receiver.holdings.union(&sender.holdings) != sender.holdings;
-        receiver.holdings == Holdings::Everything || (self.node == sender.node && holds_more)
+        receiver.holdings == ScopeSet::Everything || (self.node == sender.node && holds_more)
     }
 
     /// The rights that the node has now, which a revoked one does not.
@@ -136,7 +136,7 @@ impl Roster {
             return Ok(None);
         }
         let is_watched =
-            |node: &NodeId| receiver.holdings == Holdings::Everything || *node == sender.node;
+            |node: &NodeId| receiver.holdings == ScopeSet::Everything || *node == sender.node;
         for cell in &item.cells {
             let Some(signer) = guarantor(item, cell).filter(is_watched).and_then(&member) else {
                 continue;

@@ -21,7 +21,7 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_store::{Cell, ColumnId, Document, Need, NodeId, RowId, RowKey, TableId};
+use siding_store::{Cell, ColumnId, Dependency, Document, NodeId, RowId, RowKey, TableId};
 
 use crate::certificate::{InviteId, digest};
 use crate::slots::Slot;
@@ -104,7 +104,7 @@ pub(crate) fn invite_row(invite: InviteId) -> RowKey {
     RowKey::new(INVITES, RowId::named(&[b"invite", &invite.0]))
 }
 
-pub(crate) fn release_row(need: &Need) -> RowKey {
+pub(crate) fn release_row(need: &Dependency) -> RowKey {
     RowKey::new(
         RELEASES,
         RowId::named(&[

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use siding_store::{ColumnId, Holdings, Location, Need, NodeId, RowKey, Store};
+use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Store};
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
@@ -154,7 +154,7 @@ impl Membership {
         };
         let (offer, snapshot) = (enrolment.certificate.offer(), self.store.snapshot());
         // This is how a store looks that has lost those settings.
-        if snapshot.fleet() != offer.fleet || *snapshot.holdings() == Holdings::Everything {
+        if snapshot.fleet() != offer.fleet || *snapshot.holdings() == ScopeSet::Everything {
             self.store.enrol(offer.fleet, offer.scopes.holdings())?;
         }
         self.commit(Change {
@@ -466,7 +466,7 @@ impl Membership {
 
     /// Gives up, for the whole fleet, what the held-back batches of the nodes with this name are waiting for.
     /// Tells whether there was anything.
-    pub fn release(&self, name: &str, awaited: impl Fn(NodeId) -> Vec<Need>) -> Result<bool> {
+    pub fn release(&self, name: &str, awaited: impl Fn(NodeId) -> Vec<Dependency>) -> Result<bool> {
         let (roster, _) = self.administrator()?;
         let mut change = Change::default();
         for node in roster.named(name)? {

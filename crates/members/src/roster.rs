@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{ColumnId, Document, Holdings, Need, NodeId, RowKey, Snapshot};
+use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeSet, Snapshot};
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
@@ -32,9 +32,9 @@ pub struct Member {
     pub joined_at: u64,
     pub scopes: Scopes,
     /// The ids of `scopes`.
-    pub holdings: Holdings,
+    pub holdings: ScopeSet,
     /// Every scope that the node ever had. It may still have writes there to deliver.
-    pub ever_held: Holdings,
+    pub ever_held: ScopeSet,
     /// When the scopes and rights that it has lost stop counting, in seconds since 1970, if that is settled.
     pub lapses_at: Option<u64>,
     pub rights: Rights,
@@ -48,7 +48,7 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Release {
     /// What was given up.
-    pub need: Need,
+    pub need: Dependency,
     /// The peer whose batch was held back.
     pub peer: NodeId,
     /// Microseconds since 1970.
@@ -128,7 +128,7 @@ impl Roster {
     }
 
     /// Whether nothing is to wait for `need` any more.
-    pub fn is_released(&self, need: &Need) -> Result<bool> {
+    pub fn is_released(&self, need: &Dependency) -> Result<bool> {
         Ok(releases_in(&self.document(release_row(need))?)
             .any(|release| release.need.position >= need.position))
     }
@@ -322,13 +322,13 @@ impl History {
             .max_by_key(|change| (change.number, change.signer))
     }
 
-    pub fn ever_held(&self) -> Holdings {
+    pub fn ever_held(&self) -> ScopeSet {
         let granted = self
             .certificates
             .iter()
             .map(|certificate| &certificate.offer().scopes);
         let all = granted.chain(self.changes.iter().map(|change| &change.scopes));
-        all.fold(Holdings::only([]), |held, scopes| {
+        all.fold(ScopeSet::only([]), |held, scopes| {
             held.union(&scopes.holdings())
         })
     }

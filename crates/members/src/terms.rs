@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Holdings, ScopeId};
+use siding_store::{ScopeId, ScopeSet};
 
 use crate::{Error, Result};
 
@@ -25,10 +25,10 @@ impl Scopes {
         Self::Only(names.into_iter().map(Into::into).collect())
     }
 
-    pub fn holdings(&self) -> Holdings {
+    pub fn holdings(&self) -> ScopeSet {
         match self {
-            Self::Everything => Holdings::Everything,
-            Self::Only(names) => Holdings::only(names.iter().map(|name| ScopeId::named(name))),
+            Self::Everything => ScopeSet::Everything,
+            Self::Only(names) => ScopeSet::only(names.iter().map(|name| ScopeId::named(name))),
         }
     }
 

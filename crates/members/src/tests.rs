@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use siding_store::{Item, Location, Options, Place, ScopeId, Store, Unindexed};
+use siding_store::{Dot, Item, Location, Options, ScopeId, Store, Unindexed};
 use tempfile::TempDir;
 
 use crate::certificate::{Certificate, Offer, encode};
@@ -103,7 +103,7 @@ impl Node {
         let item = Item {
             key,
             scope: ScopeId::GLOBAL,
-            place: Place::MIN,
+            place: Dot::MIN,
             cells,
         };
         Review::new(judge.store.fleet(), judge.membership.roster(), &[&item])

@@ -16,7 +16,7 @@ use siding_members::{Credential, Refusal, Witness};
 use siding_store::NodeId;
 use siding_sync::Progress;
 
-use crate::Sighting;
+use crate::LastSeen;
 
 /// The version of all that peers say to each other, sync's frames included.
 pub const VERSION: u16 = 2;
@@ -83,7 +83,7 @@ pub enum Notice {
     /// The sender, which may have greeted as one that is joining, has its first copy.
     Joined,
     /// Between nodes that hold everything: when other nodes were last heard from.
-    Sightings(Vec<(NodeId, Sighting)>),
+    LastSeenTable(Vec<(NodeId, LastSeen)>),
     /// How much has arrived of the large batch that the receiver is sending, if there is one.
     Arrived(Option<Progress>),
 }

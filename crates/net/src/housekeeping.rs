@@ -6,11 +6,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::connection::Connection;
 use crate::error::Trouble;
+use crate::fleet::last_seen;
 use crate::node::{Node, briefly};
-use crate::partners::RESTING_INTERVAL;
-use crate::{Result, local, sightings};
+use crate::peer::connection::Connection;
+use crate::peer::partners::RESTING_INTERVAL;
+use crate::{Result, local};
 
 /// The pause after passing a change on, for each connection. One peer hears of a commit at once; a hundred peers hear of
 /// many commits together, rather than costing a hundred exchanges for each.
@@ -30,7 +31,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     tokio::spawn(review(node.clone()));
     tokio::spawn(visit_resting_links(node.clone()));
     tokio::spawn(scrub(node.clone()));
-    tokio::spawn(sightings::keep_saving(node.clone()));
+    tokio::spawn(last_seen::keep_saving(node.clone()));
 }
 
 async fn wake_sessions(node: Arc<Node>) {

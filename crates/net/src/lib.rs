@@ -14,37 +14,26 @@
 //! `partners` keeps a mesh from sending everything many times, and `catching_up` decides when a node may answer queries.
 //! `strict` holds commits back until peers have them.
 
-mod authority;
-mod barrier;
-mod calls;
-mod catching_up;
-mod collection;
 mod config;
-mod connection;
-mod delivery;
 mod error;
+mod fleet;
 pub mod greeting;
 mod housekeeping;
 mod local;
 mod network;
 mod node;
-mod pace;
-mod partners;
-mod peers;
-mod report;
-mod sightings;
+mod peer;
 mod signal;
-mod standing;
 mod strict;
 pub mod transport;
 
-pub use catching_up::note_restored;
-pub use collection::Collection;
 pub use config::Config;
 pub use error::{Error, Result};
+pub use fleet::catching_up::note_restored;
+pub use fleet::collection::Collection;
+pub use fleet::last_seen::LastSeen;
 pub use network::Network;
-pub use pace::Transfer;
-pub use report::PeerReport;
+pub use peer::pace::Transfer;
+pub use peer::report::PeerReport;
 pub use siding_sync::strict::Strict;
-pub use sightings::Sighting;
 pub use strict::InDoubt;

@@ -9,18 +9,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use siding_members::{Membership, Refusal};
-use siding_store::{Holdings, NodeId, Reached, Store, Unsynced};
+use siding_store::{NodeId, Reached, ScopeSet, Store, Unsynced};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::calls::{self, Diallers};
-use crate::connection::Connection;
 use crate::error::Trouble;
+use crate::fleet::collection;
 use crate::node::Node;
+use crate::peer::calls::{self, Diallers};
+use crate::peer::connection::Connection;
 use crate::strict::StrictGate;
 use crate::transport::Listener;
-use crate::{
-    Collection, Config, Error, InDoubt, PeerReport, Result, Sighting, collection, housekeeping,
-};
+use crate::{Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, housekeeping};
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
 const LONGEST_SHUTDOWN: Duration = Duration::from_secs(3);
@@ -201,14 +200,14 @@ impl Network {
     }
 
     /// When each node was last heard from, by this node or by a depot that has told it.
-    pub fn last_seen(&self) -> BTreeMap<NodeId, Sighting> {
+    pub fn last_seen(&self) -> BTreeMap<NodeId, LastSeen> {
         self.node.sightings()
     }
 
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         // A depot's own disk counts, for as long as it is a depot of its fleet.
-        let holds_everything = *self.node.store.snapshot().holdings() == Holdings::Everything;
+        let holds_everything = *self.node.store.snapshot().holdings() == ScopeSet::Everything;
         if reached == Reached::Depot && holds_everything && self.shut_out().is_none() {
             return None;
         }

@@ -9,18 +9,19 @@ use parking_lot::Mutex;
 use siding_members::{Invite, Lineage, Member, Membership};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
-use siding_sync::strict::Clerk;
+use siding_sync::strict::Coordinator;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::authority::Authority;
-use crate::catching_up::CatchUp;
-use crate::connection::Connection;
 use crate::error::Trouble;
-use crate::peers::Peers;
+use crate::fleet::authority::Authority;
+use crate::fleet::catching_up::CatchUp;
+use crate::fleet::last_seen;
+use crate::fleet::standing::Standing;
+use crate::peer::connection::Connection;
+use crate::peer::table::Peers;
 use crate::signal::Signal;
-use crate::standing::Standing;
 use crate::transport::Line;
-use crate::{Config, Error, Result, Strict, local, sightings};
+use crate::{Config, Error, Result, Strict, local};
 
 /// What to do about a folder that is in the wrong fleet.
 pub(crate) const HOW_TO_CHANGE_FLEETS: &str = "Its rows are untouched. To join the other fleet, first save \
@@ -64,7 +65,7 @@ pub(crate) struct Node {
     pub standing: Standing,
     pub listens: bool,
     pub strict: Option<Strict>,
-    pub clerk: Arc<Clerk>,
+    pub clerk: Arc<Coordinator>,
     pub wakers: Arc<Wakers>,
     /// Raised whenever a connection has come or got further.
     pub progress: Signal,
@@ -91,7 +92,7 @@ impl Node {
             recorded => recorded?,
         }
         let catch_up = CatchUp::start(&store, membership.roster().member(store.node())?.is_some())?;
-        let mut peers = Peers::new(store.node(), sightings::load(&store));
+        let mut peers = Peers::new(store.node(), last_seen::load(&store));
         for address in &config.peers {
             if peers.dials.iter().all(|dial| dial.address != *address) {
                 peers.add_dial(
@@ -128,7 +129,7 @@ impl Node {
             id: store.node(),
             membership,
             authority,
-            clerk: Clerk::new(replica.clone()),
+            clerk: Coordinator::new(replica.clone()),
             replica,
             peers: Mutex::new(peers),
             catch_up,

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use siding_store::{NodeId, ROW_BYTES_MAX};
-use siding_sync::strict::{Channel, Clerk, Keeper, KeptCopy, Request};
+use siding_sync::strict::{Channel, Coordinator, KeptCopy, Participant, Request};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 pub(crate) use gate::StrictGate;
 
-use crate::connection::{Connection, Ending};
 use crate::node::Node;
+use crate::peer::connection::{Connection, Ending};
 use crate::transport::{FrameReader, FrameWriter};
 use crate::{Error, Result};
 
@@ -42,7 +42,7 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    pub fn new(clerk: Arc<Clerk>, peer: NodeId) -> Self {
+    pub fn new(clerk: Arc<Coordinator>, peer: NodeId) -> Self {
         let has_frames = Arc::<Notify>::default();
         let notified = has_frames.clone();
         Self {
@@ -98,7 +98,10 @@ async fn keep(
     connection: &Arc<Connection>,
     mut inbox: mpsc::UnboundedReceiver<Queued>,
 ) -> Ending {
-    let (mut keeper, mut queued) = (Keeper::new(connection.strict.channel.clone()), Vec::new());
+    let (mut keeper, mut queued) = (
+        Participant::new(connection.strict.channel.clone()),
+        Vec::new(),
+    );
     loop {
         if !queued.is_empty() || keeper.is_waiting() {
             let (connection, (requests, room)): (_, (_, Vec<_>)) =

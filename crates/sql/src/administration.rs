@@ -9,7 +9,7 @@ use std::time::Duration;
 
 pub use relations::{relation, relations, rows};
 use siding_members::{Rights, Scopes, Terms};
-use siding_store::{Place, Reached, ScopeId};
+use siding_store::{Dot, Reached, ScopeId};
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{RowId, Table, TableLock, Wait, from_coded, from_members, from_store};
 use siding_values::{
@@ -337,7 +337,7 @@ fn reached_depot(call: &Call) -> Result<Value> {
 fn fingerprint(call: &Call) -> Result<Value> {
     let snapshot = runner(call)?.engine().database.store().snapshot();
     let summary = match call.has(0) {
-        true => snapshot.summary(ScopeId::named(call.text(0)), Place::MIN..=Place::MAX),
+        true => snapshot.summary(ScopeId::named(call.text(0)), Dot::MIN..=Dot::MAX),
         false => snapshot.fingerprint(),
     };
     summary

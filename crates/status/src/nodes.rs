@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use siding_members::Member;
-use siding_net::{PeerReport, Sighting, Transfer};
+use siding_net::{LastSeen, PeerReport, Transfer};
 use siding_store::NodeId;
 
 const PAGE_NODES: usize = 50;
@@ -129,7 +129,7 @@ pub(crate) fn transfers(peers: &[PeerReport]) -> Vec<RunningTransfer> {
 pub(crate) fn gather(
     peers: &[PeerReport],
     members: Vec<Member>,
-    sightings: &BTreeMap<NodeId, Sighting>,
+    sightings: &BTreeMap<NodeId, LastSeen>,
 ) -> Vec<Node> {
     let members = BTreeMap::from_iter(members.into_iter().map(|member| (member.node, member)));
     let describe = |id: Option<NodeId>, peer| {

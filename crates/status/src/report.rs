@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use serde::Serialize;
 use siding_members::Member;
 use siding_net::PeerReport;
-use siding_store::{Holdings, Reached};
+use siding_store::{Reached, ScopeSet};
 
 use crate::conflicts::Conflict;
 use crate::nodes::{self, Listing, RunningTransfer, seconds};
@@ -169,7 +169,7 @@ impl Watcher {
             key: store.node().to_string(),
             version: env!("CARGO_PKG_VERSION"),
             holds: own.map_or_else(String::new, |own| own.scopes.to_string()),
-            lists_fleet: *snapshot.holdings() == Holdings::Everything
+            lists_fleet: *snapshot.holdings() == ScopeSet::Everything
                 || network.local_address().is_some(),
             ready: readiness.is_ok(),
             healthy: readiness.is_ok() && shut_out.is_none(),

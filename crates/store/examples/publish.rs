@@ -83,7 +83,7 @@ fn update(store: &Store, rows: &[RowKey], random: &mut StdRng) -> Result<()> {
 
 fn pull(to: &Store, from: &Store, label: &str) -> Result<()> {
     let (start, ours, theirs) = (Instant::now(), to.snapshot(), from.snapshot());
-    let (mut batch, mut heads, mut adding) = (to.batch(), Heads::new(), Duration::ZERO);
+    let (mut batch, mut heads, mut adding) = (to.batch(), VersionVector::new(), Duration::ZERO);
     for found in theirs.heads(ScopeId::GLOBAL, WriterId::MIN..=WriterId::MAX) {
         let (writer, head) = found?;
         let covered = ours
@@ -91,7 +91,7 @@ fn pull(to: &Store, from: &Store, label: &str) -> Result<()> {
             .map_or(0, |head| head.position);
         for item in theirs.items(
             ScopeId::GLOBAL,
-            Place::new(writer, covered + 1)..=Place::new(writer, u64::MAX),
+            Dot::new(writer, covered + 1)..=Dot::new(writer, u64::MAX),
         ) {
             let (item, start) = (item?, Instant::now());
             batch.add(item)?;
@@ -153,7 +153,7 @@ fn main() -> Result<()> {
     };
     let (sender, receiver, mut random) =
         (open("sender")?, open("receiver")?, StdRng::seed_from_u64(1));
-    receiver.enrol(sender.fleet(), Holdings::Everything)?;
+    receiver.enrol(sender.fleet(), ScopeSet::Everything)?;
 
     let (start, mut keys) = (Instant::now(), Vec::new());
     while keys.len() < rows {

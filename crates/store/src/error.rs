@@ -36,10 +36,10 @@ pub enum Error {
     RowTooBig,
     #[error("the scope was written while it was being dropped; try again")]
     ScopeChanged,
-    /// The [`Gate`](crate::Gate) refused the commit, which is visible nowhere.
+    /// The [`CommitHook`](crate::CommitHook) refused the commit, which is visible nowhere.
     #[error("{0}")]
     Refused(String),
-    /// The transaction is committed here, but the [`Gate`](crate::Gate) could not confirm it elsewhere.
+    /// The transaction is committed here, but the [`CommitHook`](crate::CommitHook) could not confirm it elsewhere.
     #[error("{0}")]
     Unconfirmed(String),
 }

@@ -7,7 +7,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use crate::bytes::put_sized;
-use crate::keys::{self, Sink};
+use crate::rocks::keys::{self, Sink};
 use crate::{ColumnId, Document, RowKey, TableId};
 
 /// The stack for any thread that may call a [`Schema`]. Values and expressions nest a thousand deep, a peer can send

@@ -7,14 +7,14 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::bytes::Reader;
-use crate::engine::{Engine, Writes};
-use crate::folder::KEY_FILE;
-use crate::keys::{self, Sink};
-use crate::ranges::{decode_head, head_key};
-use crate::recent::Recent;
-use crate::snapshot::Facts;
+use crate::read::ranges::{decode_head, head_key};
+use crate::read::recent::Recent;
+use crate::read::snapshot::Facts;
+use crate::rocks::data_directory::KEY_FILE;
+use crate::rocks::engine::{Engine, Writes};
+use crate::rocks::keys::{self, Sink};
 use crate::{
-    Direction, Error, FleetId, Holdings, NodeKey, Options, Result, Schema, Snapshot, Summary,
+    Direction, Error, Fingerprint, FleetId, NodeKey, Options, Result, Schema, ScopeSet, Snapshot,
     TableId,
 };
 
@@ -38,7 +38,7 @@ pub(crate) fn load(
         options.key.unwrap_or(random.random()),
         FleetId(random.random()),
     );
-    let (holdings, (row_counts, merged)) = (Arc::new(Holdings::Everything), Default::default());
+    let (holdings, (row_counts, merged)) = (Arc::new(ScopeSet::Everything), Default::default());
     let mut facts = Facts {
         fleet,
         sequence: 0,
@@ -66,7 +66,7 @@ pub(crate) fn load(
                 .ok_or_else(|| Error::damaged("a table's count of rows"))?;
             Ok((
                 TableId(u32::from_be_bytes(table)),
-                Summary::decode(value)?.count,
+                Fingerprint::decode(value)?.count,
             ))
         });
     facts.row_counts = Arc::new(counts.collect::<Result<_>>()?);

@@ -1,7 +1,7 @@
 //! Opening the store, and the two ways in: [`Store::commit`] and [`Store::publish`].
 //!
-//! Both sort a change by [`Size`]. A small one joins a group commit (`group.rs`), and the others are prepared to the
-//! side (`publish.rs`). Each size has a writer of its own, so each can hand out positions without waiting for another.
+//! Both sort a change by [`Size`]. A small one joins a group commit (`write/group.rs`), and the others are prepared to the
+//! side (`write/merge.rs`). Each size has a writer of its own, so each can hand out positions without waiting for another.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -13,29 +13,29 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::changes::{Changes, join_rows, stamp};
-use crate::draft::LocalWrites;
-use crate::engine::{Engine, Writes};
-use crate::evolution::BusyTables;
-use crate::folder::Folder;
-use crate::group::Queue;
-use crate::keys::{self, Sink};
-use crate::outbox;
-use crate::parallel::share_out;
-use crate::placer::Placer;
-use crate::publish::{Publisher, Written};
-use crate::recent::Recent;
-use crate::row_ids::RowIds;
-use crate::rush::Rush;
-use crate::salvage;
-use crate::snapshot::Facts;
-use crate::stamp::Clock;
+use crate::crdt::stamp::Clock;
+use crate::read::recent::Recent;
+use crate::read::snapshot::Facts;
+use crate::repair::salvage;
+use crate::rocks::data_directory::Folder;
+use crate::rocks::deferred_compaction::DeferredCompaction;
+use crate::rocks::engine::{Engine, Writes};
+use crate::rocks::keys::{self, Sink};
 use crate::start::{self, Loaded};
-use crate::tally::{Tally, Uncounted};
-use crate::undecided::{Ticket, Undecided};
+use crate::write::changes::{Changes, join_rows, stamp};
+use crate::write::evolution::BusyTables;
+use crate::write::group::Queue;
+use crate::write::merge::{Publisher, Written};
+use crate::write::outbox;
+use crate::write::parallel::share_out;
+use crate::write::placer::Placer;
+use crate::write::row_ids::RowIds;
+use crate::write::undecided::{Ticket, Undecided};
+use crate::write::unsynced::{Uncounted, UnsyncedCommits};
+use crate::write::write_set::LocalWrites;
 use crate::{
-    Batch, Draft, Error, FleetId, Gate, Head, Heads, Holdings, NodeId, NodeKey, Options, Origin,
-    Proposal,
+    Batch, CommitHook, Error, FleetId, Head, NodeId, NodeKey, Options, Origin, Proposal, ScopeSet,
+    VersionVector, WriteSet,
 };
 use crate::{
     Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId,
@@ -55,14 +55,14 @@ pub(crate) enum Size {
     Small,
     /// A local commit that is too large for that, and still within [`Options::medium_rows`].
     Medium,
-    /// Any other change, every change of the scopes, and a change of the schema unless it passes a merge (`evolution.rs`).
+    /// Any other change, every change of the scopes, and a change of the schema unless it passes a merge (`write/evolution.rs`).
     Large,
 }
 
 /// What only the holder of the commit lock may touch. Every change becomes visible under that lock.
 pub(crate) struct CommitLock {
     pub(crate) written: Written,
-    writable: Holdings,
+    writable: ScopeSet,
 }
 
 /// All that there is to a change besides its rows.
@@ -86,14 +86,14 @@ enum Source {
         footprint: Option<Vec<u8>>,
     },
     Peer {
-        heads: Heads,
+        heads: VersionVector,
     },
 }
 
 impl Default for Source {
     fn default() -> Self {
         Self::Peer {
-            heads: Heads::new(),
+            heads: VersionVector::new(),
         }
     }
 }
@@ -119,7 +119,7 @@ impl Terms {
         !matches!(self.source, Source::Local { checked_at: Some(sequence), .. } if sequence >= last_merge)
     }
 
-    pub(crate) fn check(&self, lock: &CommitLock, holdings: &Holdings) -> Result<()> {
+    pub(crate) fn check(&self, lock: &CommitLock, holdings: &ScopeSet) -> Result<()> {
         let is_allowed =
             |scope| holdings.contains(scope) && (self.is_merge() || lock.writable.contains(scope));
         self.scopes
@@ -189,8 +189,8 @@ pub(crate) struct Shared {
     pub(crate) note_numbers: AtomicU64,
     /// Since the footprints were last trimmed.
     pub(crate) outbox_bytes_added: AtomicU64,
-    pub(crate) tally: Mutex<Tally>,
-    rush: Rush,
+    pub(crate) tally: Mutex<UnsyncedCommits>,
+    rush: DeferredCompaction,
     current: RwLock<Snapshot>,
     recent: Mutex<Recent>,
     listeners: RwLock<Vec<Listener>>,
@@ -208,7 +208,7 @@ impl Shared {
     }
 
     /// Writes what stays on this node of the `changes` that are to follow the snapshot `now`. The caller passes the
-    /// result to [`Tally::count`] once it has tried to write `sink`.
+    /// result to [`UnsyncedCommits::count`] once it has tried to write `sink`.
     pub(crate) fn write_local(
         &self,
         changes: &[&Terms],
@@ -254,7 +254,7 @@ pub struct Store {
     clock: Mutex<Clock>,
     undecided: Undecided,
     row_ids: Mutex<RowIds>,
-    gate: RwLock<Option<Arc<dyn Gate>>>,
+    gate: RwLock<Option<Arc<dyn CommitHook>>>,
     sequel: OnceLock<Sequel>,
     own_merges: AtomicU64,
     pub(crate) salvage_turn: Mutex<()>,
@@ -291,8 +291,11 @@ impl Store {
         let writers = Writers::new(key.id(), random.random());
         let snapshot = Snapshot::new(&engine, facts);
         let shared = Arc::new(Shared {
-            tally: Mutex::new(Tally::load(&snapshot, engine.folder.has(salvage::DAMAGED))?),
-            rush: Rush::default(),
+            tally: Mutex::new(UnsyncedCommits::load(
+                &snapshot,
+                engine.folder.has(salvage::DAMAGED),
+            )?),
+            rush: DeferredCompaction::default(),
             current: RwLock::new(snapshot),
             engine,
             options,
@@ -300,7 +303,7 @@ impl Store {
             writers: RwLock::new(writers),
             commit_lock: Mutex::new(CommitLock {
                 written: Written::default(),
-                writable: Holdings::Everything,
+                writable: ScopeSet::Everything,
             }),
             large_turn: Mutex::default(),
             medium_turn: Mutex::default(),
@@ -327,7 +330,7 @@ impl Store {
     }
 
     /// Makes an empty store part of `fleet`, holding `holdings`. On a store of that fleet with data, it does nothing.
-    pub fn enrol(&self, fleet: FleetId, holdings: Holdings) -> Result<()> {
+    pub fn enrol(&self, fleet: FleetId, holdings: ScopeSet) -> Result<()> {
         let (_turns, lock) = self.shared.lock_all();
         let now = self.snapshot();
         if !now.scopes()?.is_empty() {
@@ -410,12 +413,12 @@ impl Store {
         self.shared.note_numbers.load(Ordering::Relaxed)
     }
 
-    pub fn set_gate(&self, gate: Option<Arc<dyn Gate>>) {
+    pub fn set_gate(&self, gate: Option<Arc<dyn CommitHook>>) {
         *self.gate.write() = gate;
     }
 
     /// Refuses local commits outside `scopes` from now on, even where the node still holds them. Not kept over a restart.
-    pub fn set_writable(&self, scopes: Holdings) {
+    pub fn set_writable(&self, scopes: ScopeSet) {
         self.shared.commit_lock.lock().writable = scopes;
     }
 
@@ -426,7 +429,7 @@ impl Store {
     }
 
     /// Up to `count` heads in `scopes`, those that changed last coming first. This does survive a restart.
-    pub fn recent_heads(&self, scopes: &Holdings, count: usize) -> Vec<(ScopeId, WriterId)> {
+    pub fn recent_heads(&self, scopes: &ScopeSet, count: usize) -> Vec<(ScopeId, WriterId)> {
         self.shared
             .recent
             .lock()
@@ -450,12 +453,12 @@ impl Store {
     }
 
     /// Starts a transaction's writes. `checked` is the oldest snapshot against which it checked a constraint.
-    pub fn draft(&self, checked: &Snapshot) -> Draft {
-        Draft::new(self.shared.clone(), checked.sequence())
+    pub fn draft(&self, checked: &Snapshot) -> WriteSet {
+        WriteSet::new(self.shared.clone(), checked.sequence())
     }
 
     /// Returns once the writes are on disk and visible, all at once.
-    pub fn commit(&self, draft: Draft) -> Result<Receipt> {
+    pub fn commit(&self, draft: WriteSet) -> Result<Receipt> {
         if draft.scopes.is_empty() && draft.local.is_empty() {
             return Ok(Receipt {
                 reach: Vec::new(),
@@ -475,9 +478,9 @@ impl Store {
     }
 
     /// The first half of [`Store::commit`], which gives the transaction its version and writes nothing.
-    pub fn propose(&self, draft: Draft) -> Result<Proposal> {
+    pub fn propose(&self, draft: WriteSet) -> Result<Proposal> {
         let mut size = draft.size()?;
-        let Draft {
+        let WriteSet {
             mut changes,
             local,
             unsigned,
@@ -616,7 +619,7 @@ impl Store {
 
     /// Stores heads under which this node is sending cells that it already has. Unlike own heads
     /// that a peer brings, they are no sign of a copied folder.
-    pub fn store_own_heads(&self, heads: Heads) -> Result<()> {
+    pub fn store_own_heads(&self, heads: VersionVector) -> Result<()> {
         assert!(heads.values().all(|head| head.origin.node == self.node()));
         self.merge(Publication::new(Vec::new(), heads))
     }

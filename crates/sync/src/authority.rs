@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Holdings, Item, Need, NodeId, ScopeId, SignedMove};
+use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rights {
     /// The scopes that it is to hold.
-    pub read: Holdings,
+    pub read: ScopeSet,
     /// Those, and the scopes that were taken from it, so that it can deliver its last writes before it drops them.
-    pub write: Holdings,
+    pub write: ScopeSet,
 }
 
 /// Answers who may do what.
@@ -21,7 +21,7 @@ pub trait Authority: Send + Sync {
     /// Whether this node may give a scope up on this peer's word that it has it. A stolen tablet's word is worth nothing.
     fn may_take_over(&self, peer: &NodeId) -> bool {
         self.rights(peer)
-            .is_some_and(|rights| rights.read == Holdings::Everything)
+            .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this one may change.
@@ -35,7 +35,7 @@ pub trait Authority: Send + Sync {
     }
 
     /// The members that are not shut out, each with the scopes that it is to hold. None if they cannot be read.
-    fn members(&self) -> Vec<(NodeId, Holdings)>;
+    fn members(&self) -> Vec<(NodeId, ScopeSet)>;
 
     /// Is shown all unpublished catalog items while a batch is held back. If they take a scope from this node, its
     /// [rights](Self::rights) must say so now: the peers no longer send that scope, so the batch waits for it to be given up.
@@ -58,14 +58,14 @@ pub trait Review: Send + Sync {
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or beyond.
-    fn is_released(&self, need: &Need) -> bool;
+    fn is_released(&self, need: &Dependency) -> bool;
 }
 
 /// Whether the peer may write everywhere.
 pub(crate) fn is_depot(authority: &dyn Authority, peer: &NodeId) -> bool {
     authority
         .rights(peer)
-        .is_some_and(|rights| rights.write == Holdings::Everything)
+        .is_some_and(|rights| rights.write == ScopeSet::Everything)
 }
 
 /// The limit on the times that a peer sends.

@@ -30,7 +30,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// The store's error, if this node's disk is full or failing. That ends no session: see `shortage.rs`.
+    /// The store's error, if this node's disk is full or failing. That ends no session: see `staging/shortage.rs`.
     pub(crate) fn of_bad_disk(&self) -> Option<&siding_store::Error> {
         match self {
             Self::Store(error) if error.is_bad_disk() => Some(error),

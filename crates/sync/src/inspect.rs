@@ -1,9 +1,9 @@
 //! Decodes frames without acting on them, for the fuzzer. It deals in a frame's *body*, which has no checksum.
 
-use crate::codec::{seal, unseal};
 use crate::error::Result;
-use crate::frame::Frame;
-use crate::message::Message;
+use crate::proto::codec::{seal, unseal};
+use crate::proto::frame::Frame;
+use crate::proto::message::Message;
 
 pub fn body(frame: &[u8]) -> Result<&[u8]> {
     unseal(frame)
@@ -19,6 +19,6 @@ pub fn bulk(body: &[u8]) -> Result<()> {
     if chunk.is_empty() {
         Ok(())
     } else {
-        crate::chunk::decode(chunk, |_| Ok(()))
+        crate::proto::chunk::decode(chunk, |_| Ok(()))
     }
 }

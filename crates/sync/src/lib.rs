@@ -1,9 +1,9 @@
 //! The peer protocol, as state machines with no sockets, threads or clocks.
 //!
 //! A node has one [`Replica`], and one [`Session`] for each connection. A session compares heads with its peer
-//! (`descent.rs`), sends what the peer lacks as a *batch* (`outflow.rs`), and then a further batch for each change.
-//! What arrives is staged (`inflow.rs`), and the replica publishes it once it can be shown without tearing a
-//! transaction (`readiness.rs`). `sharing.rs` keeps several peers from sending the same rows. `audit.rs` finds and mends what is missing behind the heads. docs/protocol.md tells
+//! (`reconcile/reconciler.rs`), sends what the peer lacks as a *batch* (`session/sender.rs`), and then a further batch for each change.
+//! What arrives is staged (`session/receiver.rs`), and the replica publishes it once it can be shown without tearing a
+//! transaction (`apply/readiness.rs`). `fanout/sharing.rs` keeps several peers from sending the same rows. `reconcile/audit.rs` finds and mends what is missing behind the heads. docs/protocol.md tells
 //! the whole story.
 //!
 //! # Driving it
@@ -14,60 +14,27 @@
 //!
 //! After any call, any change of the store, any wake and at the session's deadlines, ask again for
 //! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_publication`]. Any error ends the session:
-//! close the connection, show the error and dial again. A full disk is no error: see `shortage.rs`.
+//! close the connection, show the error and dial again. A full disk is no error: see `staging/shortage.rs`.
 
-// What is said.
-mod chunk;
-mod codec;
-mod error;
-mod frame;
-pub mod inspect;
-mod manifest;
-mod message;
-
-// With one peer.
-mod audit;
-mod descent;
-mod hand_over;
-mod inflow;
-mod job;
-mod outflow;
-mod questions;
-mod round;
-mod session;
-mod sets;
-mod upload;
-
-// For the whole node.
+mod apply;
 mod authority;
-mod backlog;
-mod cache;
-mod collector;
-mod inbox;
-mod moves;
-mod overtaking;
-mod piece;
-mod positions;
-mod publication;
-mod quota;
-mod readiness;
-mod reissue;
-mod relay;
+mod error;
+mod fanout;
+mod gc;
+pub mod inspect;
+mod proto;
+mod reconcile;
 mod replica;
-mod roll_call;
-mod sharing;
-mod shortage;
+mod session;
 mod staging;
-
-// Holding commits back until peers have them.
 pub mod strict;
 
+pub use apply::publication::Publication;
 pub use authority::{Authority, Review, Rights};
-pub use codec::MAX_FRAME_BYTES;
-pub use collector::Collection;
 pub use error::{Error, Result};
-pub use job::{Demand, Job};
-pub use publication::Publication;
-pub use questions::Ticket;
+pub use gc::collector::Collection;
+pub use proto::codec::MAX_FRAME_BYTES;
 pub use replica::{Config, Replica};
+pub use session::job::{Demand, Job};
+pub use session::questions::Ticket;
 pub use session::{Progress, Role, Session, Status};

@@ -7,26 +7,26 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{Need, NodeId, ScopeId, Snapshot, Store};
+use siding_store::{Dependency, NodeId, ScopeId, Snapshot, Store};
 
+use crate::apply::backlog::Backlog;
+use crate::apply::publication::{Merge, Publication, Task};
+use crate::apply::readiness::{Group, Judge};
 use crate::authority::Authority;
-use crate::backlog::Backlog;
-use crate::cache::ChunkCache;
-use crate::chunk::MAX_ITEMS;
-use crate::collector::Collector;
 use crate::error::Result;
-use crate::frame::Frame;
-use crate::hand_over::{Bookmark, HandOver};
-use crate::inbox::{Entry, Inbox, Stage};
-use crate::manifest::Manifest;
-use crate::piece::{Contents, Fate, Piece};
-use crate::publication::{Merge, Publication, Task};
-use crate::quota::Quotas;
-use crate::readiness::{Group, Judge};
-use crate::reissue::Reissuers;
-use crate::sharing::Setbacks;
-use crate::shortage::Shortages;
-use crate::staging::StagingFile;
+use crate::fanout::cache::ChunkCache;
+use crate::fanout::sharing::Setbacks;
+use crate::gc::collector::Collector;
+use crate::proto::chunk::MAX_ITEMS;
+use crate::proto::frame::Frame;
+use crate::proto::manifest::Manifest;
+use crate::session::hand_over::{Bookmark, HandOver};
+use crate::session::reissue::Reissuers;
+use crate::staging::files::StagingFile;
+use crate::staging::inbox::{Entry, Inbox, Stage};
+use crate::staging::piece::{Contents, Fate, Piece};
+use crate::staging::quota::Quotas;
+use crate::staging::shortage::Shortages;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -192,7 +192,7 @@ impl Replica {
     }
 
     /// What this peer's held-back batches wait for, whether or not it is connected. `siding.release` records these.
-    pub fn awaited(&self, peer: &NodeId) -> Vec<Need> {
+    pub fn awaited(&self, peer: &NodeId) -> Vec<Dependency> {
         let (inbox, snapshot) = (self.inbox.lock(), self.store.snapshot());
         let is_held = |entry: &Entry| {
             entry.piece.peer == *peer && entry.piece.is_held.load(Ordering::Relaxed)

@@ -1,5 +1,15 @@
 //! Sync with one peer, in both directions, for the life of one connection: a succession of rounds.
 
+pub(crate) mod hand_over;
+pub(crate) mod job;
+pub(crate) mod overtaking;
+pub(crate) mod questions;
+pub(crate) mod receiver;
+pub(crate) mod reissue;
+pub(crate) mod round;
+pub(crate) mod sender;
+pub(crate) mod upload;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,20 +17,20 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use siding_store::{Holdings, NodeId, ScopeId};
+use siding_store::{NodeId, ScopeId, ScopeSet};
 
 use crate::error::{Error, Result};
-use crate::frame::Frame;
-use crate::job::Job;
-use crate::manifest::Span;
-use crate::message::{Body, Message};
-use crate::outflow::Outflow;
-use crate::piece::{Fate, Piece};
-use crate::questions::Ticket;
+use crate::proto::frame::Frame;
+use crate::proto::manifest::Span;
+use crate::proto::message::{Body, Message};
+use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
-use crate::round::{Round, Setting, View};
-use crate::sets::is_within;
-use crate::shortage::Unfitting;
+use crate::session::job::Job;
+use crate::session::questions::Ticket;
+use crate::session::round::{Round, Setting, View};
+use crate::session::sender::Sender;
+use crate::staging::piece::{Fate, Piece};
+use crate::staging::shortage::Unfitting;
 
 /// A peer that does not read what it is sent must not make replies pile up.
 const MAX_UNSENT: usize = 256;
@@ -287,7 +297,7 @@ impl Session {
     }
 
     /// [`Status::peer_shows`], with the scopes that it is true of.
-    pub fn peer_shows(&self) -> Option<(u64, Holdings)> {
+    pub fn peer_shows(&self) -> Option<(u64, ScopeSet)> {
         let state = self.state.lock();
         let outflow = state.round.as_ref()?.outflow.as_ref()?;
         Some((outflow.shown_sequence?, outflow.scopes.clone()))
@@ -319,7 +329,7 @@ impl Session {
             holding_back: inflow.is_holding_back(),
             out_of_room: !round.setting.has_room,
             peer_out_of_room: round.is_peer_out_of_room(),
-            sending: outflow.as_ref().and_then(Outflow::progress),
+            sending: outflow.as_ref().and_then(Sender::progress),
             receiving: inflow.progress(),
             ..status
         }
@@ -340,7 +350,7 @@ impl State {
         &mut self,
         number: u64,
         view: View,
-        scopes: Holdings,
+        scopes: ScopeSet,
         now: Instant,
     ) -> Result<&mut Round> {
         // First, so that what was arriving counts as staged.
@@ -375,7 +385,7 @@ impl State {
 
     /// Opens a round later than `after`, on no more than the scopes `within`. The dialler's are odd and the listener's
     /// even, so if both open one at once, both know which counts.
-    fn open_round(&mut self, after: u64, within: &Holdings, now: Instant) -> Result<()> {
+    fn open_round(&mut self, after: u64, within: &ScopeSet, now: Instant) -> Result<()> {
         let number = after + 1 + u64::from((after % 2 == 1) == (self.role == Role::Dialler));
         let view = View::new(&self.replica, &self.peer)?;
         let scopes = view.scopes.intersection(within);
@@ -385,7 +395,7 @@ impl State {
     }
 
     fn reopen(&mut self, now: Instant) -> Result<()> {
-        self.open_round(self.round_number(), &Holdings::Everything, now)
+        self.open_round(self.round_number(), &ScopeSet::Everything, now)
     }
 
     fn receive(
@@ -413,7 +423,7 @@ impl State {
                 .as_ref()
                 .is_some_and(|round| round.setting.view != view)
             {
-                return self.open_round(number, &Holdings::Everything, now);
+                return self.open_round(number, &ScopeSet::Everything, now);
             }
             if !is_within(&terms.scopes, &view.scopes) {
                 return self.open_round(number, &terms.scopes, now);
@@ -455,7 +465,7 @@ impl State {
             .outflow
             .iter_mut()
             .filter(|_| round.inflow.has_begun())
-            .for_each(Outflow::collect_relays);
+            .for_each(Sender::collect_relays);
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_request(now)?);
         bodies.extend(round.next_audit(now)?);

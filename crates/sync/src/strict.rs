@@ -18,7 +18,7 @@
 //!
 //! Transactions do not wait for each other at any step, and the copies that arrive together share an fsync.
 //!
-//! A node has one [`Clerk`]. Each connection has a [`Channel`], over an ordered stream of its own, and a [`Keeper`]. Each
+//! A node has one [`Coordinator`]. Each connection has a [`Channel`], over an ordered stream of its own, and a [`Participant`]. Each
 //! transaction is a [`Commit`].
 
 mod channel;
@@ -33,13 +33,13 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use siding_store::{Need, NodeId, RowKey, Version};
+use siding_store::{Dependency, NodeId, RowKey, Version};
 
 pub use channel::Channel;
 use channel::Channels;
 pub use commit::{Commit, Count, Required, Strict};
 pub use copies::KeptCopy;
-pub use keeper::Keeper;
+pub use keeper::Participant;
 
 use crate::error::{Error, Result};
 use crate::replica::Replica;
@@ -60,12 +60,12 @@ pub enum Message {
     Prepare {
         id: Version,
         rows: u64,
-        after: Vec<Need>,
+        after: Vec<Dependency>,
     },
     /// It is committed. Answer when your heads meet `reach`.
     Confirm {
         id: Version,
-        reach: Vec<Need>,
+        reach: Vec<Dependency>,
     },
     /// It was refused.
     Discard {
@@ -75,7 +75,7 @@ pub enum Message {
     /// you need its copy no more. What I have handed over since must come to you from others.
     Decided {
         id: Version,
-        reach: Vec<Need>,
+        reach: Vec<Dependency>,
     },
 
     /// From the peer.
@@ -97,11 +97,11 @@ impl Message {
     }
 }
 
-/// A message that needs the disk, on its way to the [`Keeper`].
+/// A message that needs the disk, on its way to the [`Participant`].
 pub struct Request(Message);
 
 /// What a node's channels, keepers and commits share.
-pub struct Clerk {
+pub struct Coordinator {
     replica: Arc<Replica>,
     /// The commits that are at the gate.
     undecided: Mutex<HashMap<Version, Votes>>,
@@ -117,7 +117,7 @@ struct Votes {
     wake: Box<dyn Fn() + Send>,
 }
 
-impl Clerk {
+impl Coordinator {
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
         Arc::new(Self {
             replica,
@@ -144,7 +144,7 @@ impl Clerk {
         let mut reach = snapshot.dropped_heads(id.author)?;
         for scope in snapshot.scopes()? {
             if let Some(head) = snapshot.head(scope, id.author)? {
-                reach.push(Need {
+                reach.push(Dependency {
                     scope,
                     writer: id.author,
                     position: head.position,
@@ -156,9 +156,9 @@ impl Clerk {
     }
 
     /// The peer is told only of the scopes that it holds.
-    fn send_decision(&self, id: Version, reach: &[Need], channel: &Channel) {
+    fn send_decision(&self, id: Version, reach: &[Dependency], channel: &Channel) {
         let rights = self.replica.authority.rights(&channel.peer);
-        let is_held = |need: &Need| {
+        let is_held = |need: &Dependency| {
             rights
                 .as_ref()
                 .is_some_and(|it| it.read.contains(need.scope))

@@ -16,8 +16,8 @@
 //! that it can win too.
 
 use siding_store::{
-    ColumnId, Derived, Direction, Document, Draft, Location, RowId, RowKey, ScopeId, Snapshot,
-    Store, TableId,
+    ColumnId, Derived, Direction, Document, Location, RowId, RowKey, ScopeId, Snapshot, Store,
+    TableId, WriteSet,
 };
 use siding_values::{Result, Value, cell};
 
@@ -38,7 +38,7 @@ pub(crate) fn is_placeholder(document: &Document) -> bool {
 }
 
 /// Records that `view` has been refreshed, and has no rows.
-pub(crate) fn insert_placeholder(store: &Store, view: &Table, draft: &mut Draft) -> Result<()> {
+pub(crate) fn insert_placeholder(store: &Store, view: &Table, draft: &mut WriteSet) -> Result<()> {
     let scope = match view.scope {
         ScopeRule::Depots => ScopeId::DEPOTS,
         _ => ScopeId::GLOBAL,

@@ -33,7 +33,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::{Draft, RowKey, Store};
+use siding_store::{RowKey, Store, WriteSet};
 use siding_values::Result;
 
 pub(crate) use self::columns::Columns;
@@ -250,8 +250,8 @@ impl Sequences {
         store: &Store,
         catalog: &Catalog,
         uses: Uses,
-        mut draft: Draft,
-        commit: impl FnOnce(Draft) -> bool,
+        mut draft: WriteSet,
+        commit: impl FnOnce(WriteSet) -> bool,
     ) -> Result<()> {
         let subject = |oid: Oid| {
             let sequence = catalog.sequence(oid)?;

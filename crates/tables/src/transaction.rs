@@ -104,7 +104,7 @@ struct State {
     /// The stored rows that its foreign keys were found to point to.
     referred_to: Vec<siding_store::RowKey>,
     /// Where the cells were of the rows that it locked. A merge may have replaced them since.
-    locked_cells: siding_store::Places,
+    locked_cells: siding_store::DotSet,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     warnings: Vec<String>,

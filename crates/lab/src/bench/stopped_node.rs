@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
-use siding_store::{ColumnId, Location, Options, Place, RowKey, ScopeId, Store, TableId};
+use siding_store::{ColumnId, Dot, Location, Options, RowKey, ScopeId, Store, TableId};
 use siding_tables::Database;
 
 /// A system table that nothing reads.
@@ -21,7 +21,7 @@ pub(super) fn lose_rows(data: &Path, count: usize, seed: u64) -> Result<()> {
         let snapshot = store.snapshot();
         let mut rows = BTreeSet::new();
         for scope in snapshot.scopes()? {
-            for item in snapshot.item_keys(scope, Place::MIN..=Place::MAX) {
+            for item in snapshot.item_keys(scope, Dot::MIN..=Dot::MAX) {
                 rows.extend(Some(item?.1).filter(|row| row.table >= TableId::FIRST_USER));
             }
         }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use siding_store::{Admission, Error, Gate, Proposal, Receipt, Result};
+use siding_store::{Admission, CommitHook, Error, Proposal, Receipt, Result};
 use siding_sync::strict::{Commit, Count, Required};
 
 use crate::Strict;
@@ -29,7 +29,7 @@ impl StrictGate {
     }
 }
 
-impl Gate for StrictGate {
+impl CommitHook for StrictGate {
     fn admit(&self, proposal: &Proposal) -> Result<Box<dyn Admission>> {
         let node = self
             .node

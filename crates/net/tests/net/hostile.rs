@@ -18,9 +18,9 @@ use siding_net::greeting::{
 };
 use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
 use siding_store::{
-    Ceiling, Cell, ColumnId, Document, Head, Heads, Holdings, Item, Location, Need, NodeId,
-    NodeKey, Origin, Place, Publication, RowId, RowKey, ScopeId, Store, TableId, Time, Version,
-    WriterId,
+    Ceiling, Cell, ColumnId, Dependency, Document, Dot, Head, HybridTimestamp, Item, Location,
+    NodeId, NodeKey, Origin, Publication, RowId, RowKey, ScopeId, ScopeSet, Store, TableId,
+    Version, VersionVector, WriterId,
 };
 use siding_sync::strict::Message;
 use siding_sync::{Authority, MAX_FRAME_BYTES, Replica, Review, Rights, Role, Session};
@@ -57,8 +57,8 @@ impl Scene {
 
     /// Makes the stolen store believe that it holds everything.
     fn widen(&self) {
-        let mut publication = Publication::new(Vec::new(), Heads::new());
-        publication.gained = Some(Holdings::Everything);
+        let mut publication = Publication::new(Vec::new(), VersionVector::new());
+        publication.gained = Some(ScopeSet::Everything);
         self.stolen.publish(publication).unwrap();
     }
 
@@ -72,7 +72,7 @@ impl Scene {
 
     /// Syncs as a node that takes itself to have `claimed`, until that is done or `patience` is over.
     /// An error is the depot's reason for hanging up.
-    fn sync(&self, claimed: Holdings, patience: Duration) -> Result<(), String> {
+    fn sync(&self, claimed: ScopeSet, patience: Duration) -> Result<(), String> {
         let config = siding_sync::Config::new(self.folder.folder.path().join("thief"));
         let anarchy = Arc::new(Anarchy(self.stolen.node(), claimed));
         let replica = Replica::open(
@@ -92,7 +92,7 @@ impl Scene {
     }
 
     fn sync_own_scope(&self) -> Result<(), String> {
-        self.sync(Holdings::only([scope("3")]), PATIENCE)
+        self.sync(ScopeSet::only([scope("3")]), PATIENCE)
     }
 
     #[track_caller]
@@ -105,10 +105,10 @@ impl Scene {
 }
 
 /// Lets everybody do everything.
-struct Anarchy(NodeId, Holdings);
+struct Anarchy(NodeId, ScopeSet);
 
 impl Authority for Anarchy {
-    fn members(&self) -> Vec<(NodeId, Holdings)> {
+    fn members(&self) -> Vec<(NodeId, ScopeSet)> {
         Vec::new()
     }
 
@@ -116,7 +116,7 @@ impl Authority for Anarchy {
         let scopes = if *node == self.0 {
             self.1.clone()
         } else {
-            Holdings::Everything
+            ScopeSet::Everything
         };
         Some(Rights {
             read: scopes.clone(),
@@ -138,7 +138,7 @@ impl Review for Anarchy {
         Ok(())
     }
 
-    fn is_released(&self, _: &Need) -> bool {
+    fn is_released(&self, _: &Dependency) -> bool {
         false
     }
 }
@@ -208,7 +208,7 @@ impl Call {
                 Notice::Neighbours(_)
                 | Notice::ClockStep(_)
                 | Notice::Joined
-                | Notice::Sightings(_)
+                | Notice::LastSeenTable(_)
                 | Notice::Arrived(_) => {}
                 Notice::Rejection(rejection) => return rejection.to_string(),
                 Notice::Failure(text) => return text,
@@ -280,7 +280,7 @@ fn the_thief_can_do_what_the_tablet_could() {
 fn it_cannot_read_another_scope() {
     let scene = Scene::new();
     scene.widen();
-    _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
+    _ = scene.sync(ScopeSet::Everything, Duration::from_secs(2));
     let snapshot = scene.stolen.snapshot();
     assert!(
         snapshot.document(row(2, "4")).unwrap().is_empty()
@@ -298,7 +298,7 @@ fn it_cannot_write_in_another_scope() {
         &[(2, "4", "overwritten"), (3, "4", "planted")],
     )
     .unwrap();
-    _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
+    _ = scene.sync(ScopeSet::Everything, Duration::from_secs(2));
     assert!(!scene.depot.has(3));
     scene.assert_unharmed();
 }
@@ -323,7 +323,7 @@ fn forge_version(scene: &Scene, number: u64) {
         .unwrap()
         .clone();
     cell.version = Version {
-        time: Time {
+        time: HybridTimestamp {
             floors: [number; 2],
             micros: number,
         },
@@ -362,14 +362,14 @@ fn it_cannot_make_a_cell_unwritable() {
 /// The thief's word that a row went from one scope to another, in a fragment of its own scope.
 fn invented_move(to: &str) -> Document {
     let version = Version {
-        time: Time::at(siding_store::system_clock()),
+        time: HybridTimestamp::at(siding_store::system_clock()),
         author: WriterId(1),
     };
     let cell = |column, value| Cell {
         scope: scope("3"),
         column,
         version,
-        place: Place::MIN,
+        place: Dot::MIN,
         erased: false,
         value,
         seal: None,
@@ -402,7 +402,7 @@ fn it_cannot_reach_another_scope_by_inventing_a_move() {
 #[test]
 fn it_cannot_pass_an_invented_move_off_as_released() {
     invent_moves(|scene| {
-        let need = Need {
+        let need = Dependency {
             scope: scope("5"),
             writer: WriterId(7),
             position: 1,
@@ -428,7 +428,7 @@ fn it_cannot_pass_an_invented_move_off_as_released() {
             signature: None,
         };
         head.sign(scene.stolen.fleet(), scope("3"), scene.stolen.key());
-        let heads = Heads::from([((scope("3"), origin.writer()), head)]);
+        let heads = VersionVector::from([((scope("3"), origin.writer()), head)]);
         scene
             .stolen
             .publish(Publication::new(Vec::new(), heads))
@@ -472,15 +472,15 @@ fn invent_moves(prepare: impl Fn(&Scene)) {
             .unwrap();
         scene
             .stolen
-            .publish(Publication::new(vec![batch], Heads::new()))
+            .publish(Publication::new(vec![batch], VersionVector::new()))
             .unwrap();
         let before = scene
             .depot
             .store
             .snapshot()
-            .summary(scope("4"), Place::MIN..=Place::MAX)
+            .summary(scope("4"), Dot::MIN..=Dot::MAX)
             .unwrap();
-        _ = scene.sync(Holdings::only([scope("3")]), Duration::from_secs(2));
+        _ = scene.sync(ScopeSet::only([scope("3")]), Duration::from_secs(2));
         eventually("the batch is in", || {
             scene
                 .depot
@@ -495,7 +495,7 @@ fn invent_moves(prepare: impl Fn(&Scene)) {
                 .depot
                 .store
                 .snapshot()
-                .summary(scope("4"), Place::MIN..=Place::MAX)
+                .summary(scope("4"), Dot::MIN..=Dot::MAX)
                 .unwrap(),
             before
         );
@@ -619,7 +619,10 @@ fn it_cannot_move_another_writers_head_on() {
     head.position += 1000;
     scene
         .stolen
-        .publish(Publication::new(Vec::new(), Heads::from([(lane, head)])))
+        .publish(Publication::new(
+            Vec::new(),
+            VersionVector::from([(lane, head)]),
+        ))
         .unwrap();
     scene.sync_own_scope().unwrap_err();
     assert_eq!(
@@ -655,7 +658,10 @@ fn rows_that_it_withholds_behind_a_true_head_are_repaired() {
         .unwrap();
     honest.store.sign_head(lane.0, &mut head);
     stolen
-        .publish(Publication::new(Vec::new(), Heads::from([(lane, head)])))
+        .publish(Publication::new(
+            Vec::new(),
+            VersionVector::from([(lane, head)]),
+        ))
         .unwrap();
 
     let scene = Scene {
@@ -683,7 +689,7 @@ fn rows_that_it_withholds_behind_a_true_head_are_repaired() {
 fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
     let scene = Scene::new();
     let id = Version {
-        time: Time::at(siding_store::system_clock()),
+        time: HybridTimestamp::at(siding_store::system_clock()),
         author: WriterId(1),
     };
     for (key, scope) in [
@@ -694,7 +700,7 @@ fn it_cannot_leave_a_forgery_for_an_administrator_to_settle() {
             scope,
             column: TEXT,
             version: id,
-            place: Place::MIN,
+            place: Dot::MIN,
             erased: false,
             value: [1][..].into(),
             seal: None,

@@ -33,11 +33,11 @@ impl Node {
         batch.add(Item {
             key,
             scope: cell.scope,
-            place: Place::new(WriterId(7), 1 + u64::from(key.row.counter())),
+            place: Dot::new(WriterId(7), 1 + u64::from(key.row.counter())),
             cells: vec![cell],
         })?;
         self.store
-            .publish(Publication::new(vec![batch], Heads::new()))
+            .publish(Publication::new(vec![batch], VersionVector::new()))
     }
 }
 
@@ -92,7 +92,7 @@ fn the_later_edit_wins_whatever_clocks_wrote_the_row_before() {
     ];
     // With a `small_rows` of 0 every commit goes through sorted files.
     for small_rows in [512, 0] {
-        let [first, second] = [(); 2].map(|()| Node::new(Holdings::Everything, small_rows));
+        let [first, second] = [(); 2].map(|()| Node::new(ScopeSet::Everything, small_rows));
         for skews in histories {
             let key = first.insert(Location::GLOBAL, 1)[0];
             for (value, skew) in (1..).zip(skews) {
@@ -138,7 +138,7 @@ fn a_write_beats_any_version_that_a_node_takes_and_other_nodes_take_the_write() 
     for floors in [[0, 0], [top, 0], [0, top], [top, top]] {
         let key = one.insert(Location::of(home), 1)[0];
         let version = Version {
-            time: Time {
+            time: HybridTimestamp {
                 floors,
                 micros: top,
             },
@@ -178,7 +178,7 @@ fn a_time_that_could_not_be_beaten_is_refused() {
     let max = u64::MAX;
     for (floors, micros) in [([0, 0], max), ([max, 0], 1), ([1, max], 1), ([max; 2], max)] {
         let mut forged = node.row(key).cell(LEFT).unwrap().clone();
-        forged.version.time = Time { floors, micros };
+        forged.version.time = HybridTimestamp { floors, micros };
         assert!(matches!(
             node.merge_forged(key, forged),
             Err(Error::Malformed(_))
@@ -194,7 +194,7 @@ fn a_node_with_a_slow_clock_takes_writes_over_the_greatest_time_that_it_has() {
     tablet.pull(&slow);
     let top = Ceiling::Low.at(system_clock());
     let mut forged = slow.row(key).cell(LEFT).unwrap().clone();
-    forged.version.time = Time {
+    forged.version.time = HybridTimestamp {
         floors: [top, top],
         micros: top,
     };

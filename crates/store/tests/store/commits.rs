@@ -89,9 +89,9 @@ fn a_range_summary_is_the_sum_of_its_items() {
     node.set(&keys[100..400], LEFT, 1);
     node.set(&keys[100..400], RIGHT, 1);
     let (snapshot, writer) = (node.store.snapshot(), node.store.writers()[1]);
-    let within = |first, last| Place::new(writer, first)..=Place::new(writer, last);
+    let within = |first, last| Dot::new(writer, first)..=Dot::new(writer, last);
     for places in [
-        Place::MIN..=Place::MAX,
+        Dot::MIN..=Dot::MAX,
         within(1, 1),
         within(3, 39_000),
         within(256, 511),
@@ -192,7 +192,7 @@ fn the_check_finds_a_missing_index_and_mending_builds_it() {
 #[test]
 fn the_times_of_a_strict_writer_never_go_back() {
     struct Refusing;
-    impl Gate for Refusing {
+    impl CommitHook for Refusing {
         fn admit(&self, _: &Proposal) -> Result<Box<dyn Admission>> {
             unreachable!("nothing is committed")
         }
@@ -222,12 +222,12 @@ fn the_times_of_a_strict_writer_never_go_back() {
 #[test]
 fn commits_in_a_scope_that_was_handed_over_stay_delivered_after_a_crash() {
     let [kept, lost] = [ScopeId(1), ScopeId(2)];
-    let node = Node::new(Holdings::only([kept, lost]), 512);
+    let node = Node::new(ScopeSet::only([kept, lost]), 512);
     node.insert(Location::of(lost), 1);
     let (store, delivered) = (&node.store, node.store.snapshot());
     store.note_synced(delivered.sequence(), delivered.holdings(), Reached::Depot);
     store
-        .drop_scopes(&Holdings::only([kept]), &delivered)
+        .drop_scopes(&ScopeSet::only([kept]), &delivered)
         .unwrap();
     drop(delivered);
     assert_eq!(node.restart().store.unsynced(Reached::Depot), None);

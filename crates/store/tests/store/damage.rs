@@ -42,7 +42,7 @@ fn pair() -> (Node, Node, Vec<RowKey>) {
 fn recover(tablet: &Node, depot: &Node) {
     assert!(tablet.store.needs_salvage() && tablet.rows().is_empty());
     tablet.pull(depot);
-    tablet.store.salvage(&Holdings::only([])).unwrap();
+    tablet.store.salvage(&ScopeSet::only([])).unwrap();
     assert!(!tablet.store.needs_salvage());
     assert_eq!(
         tablet.store.snapshot().local(b"login").unwrap().as_deref(),
@@ -171,10 +171,10 @@ fn salvaged_commits_are_unsynced_until_a_peer_shows_them() {
     let confirm = |sequence| {
         tablet
             .store
-            .note_synced(sequence, &Holdings::Everything, Reached::Depot)
+            .note_synced(sequence, &ScopeSet::Everything, Reached::Depot)
     };
     confirm(copied);
-    tablet.store.salvage(&Holdings::only([])).unwrap();
+    tablet.store.salvage(&ScopeSet::only([])).unwrap();
     confirm(copied);
     assert_eq!(tablet.store.unsynced(Reached::Peer), Some(unsynced));
     confirm(tablet.store.snapshot().sequence());

@@ -20,9 +20,9 @@ fn child_of(parent: RowKey, scope: ScopeId) -> Location {
 fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
     for small_rows in [0, 512] {
         let [depot, in_a, in_b] = [
-            Holdings::Everything,
-            Holdings::only([A]),
-            Holdings::only([B]),
+            ScopeSet::Everything,
+            ScopeSet::only([A]),
+            ScopeSet::only([B]),
         ]
         .map(|holdings| Node::new(holdings, small_rows));
         let parent = depot.insert(Location::of(A), 1)[0];
@@ -51,7 +51,7 @@ fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
 
 #[test]
 fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
-    let (depot, tablet) = (Node::depot(), Node::new(Holdings::only([A, B]), 512));
+    let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A, B]), 512));
     let keys = [
         tablet.insert(Location::of(A), 1),
         tablet.insert(Location::of(B), 1),
@@ -60,13 +60,13 @@ fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     let too_early = tablet.store.snapshot();
     tablet.set(&keys, LEFT, 1);
     assert!(matches!(
-        tablet.store.drop_scopes(&Holdings::only([A]), &too_early),
+        tablet.store.drop_scopes(&ScopeSet::only([A]), &too_early),
         Err(Error::ScopeChanged)
     ));
     depot.pull(&tablet);
     tablet
         .store
-        .drop_scopes(&Holdings::only([A]), &tablet.store.snapshot())
+        .drop_scopes(&ScopeSet::only([A]), &tablet.store.snapshot())
         .unwrap();
     assert_eq!(
         (
@@ -77,7 +77,7 @@ fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     );
 
     let mut regain = Publication::default();
-    regain.gained = Some(Holdings::only([B]));
+    regain.gained = Some(ScopeSet::only([B]));
     tablet.store.publish(regain).unwrap();
     tablet.insert(Location::of(B), 1);
     tablet.pull(&depot);
@@ -99,8 +99,8 @@ fn every_row_ends_in_one_scope_with_its_parent() {
 fn random_moves(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let partial = [&SCOPES[..1], &SCOPES[..2], &SCOPES[1..]]
-        .map(|scopes| Holdings::only(scopes.iter().copied()));
-    let holdings = [Holdings::Everything, Holdings::Everything]
+        .map(|scopes| ScopeSet::only(scopes.iter().copied()));
+    let holdings = [ScopeSet::Everything, ScopeSet::Everything]
         .into_iter()
         .chain(partial);
     let nodes: Vec<_> = holdings
@@ -172,7 +172,7 @@ fn random_moves(seed: u64) {
         assert_eq!(node.rows(), expected, "seed {seed}");
         for scope in snapshot.scopes().unwrap() {
             let summary =
-                |snapshot: &Snapshot| snapshot.summary(scope, Place::MIN..=Place::MAX).unwrap();
+                |snapshot: &Snapshot| snapshot.summary(scope, Dot::MIN..=Dot::MAX).unwrap();
             assert_eq!(summary(&snapshot), summary(&depot), "seed {seed}");
         }
         node.assert_sound();
@@ -183,8 +183,8 @@ fn random_moves(seed: u64) {
 fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
     for small_rows in [0, 512] {
         let (depot, tablet) = (
-            Node::new(Holdings::Everything, small_rows),
-            Node::new(Holdings::only([A]), 512),
+            Node::new(ScopeSet::Everything, small_rows),
+            Node::new(ScopeSet::only([A]), 512),
         );
         let theirs = depot.insert(Location::of(B), 3);
         let own = tablet.insert(Location::of(A), 1)[0];
@@ -202,10 +202,10 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
         for (position, (key, column, value)) in (2..).zip(forged) {
             let (version, place) = (
                 Version {
-                    time: Time::at(1 << 57),
+                    time: HybridTimestamp::at(1 << 57),
                     author: writer,
                 },
-                Place::new(writer, position),
+                Dot::new(writer, position),
             );
             let cell = Cell {
                 scope: A,
@@ -227,7 +227,7 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
         }
         depot
             .store
-            .publish(Publication::new(vec![batch], Heads::new()))
+            .publish(Publication::new(vec![batch], VersionVector::new()))
             .unwrap();
         assert_eq!(depot.rows(), before);
 
@@ -242,8 +242,8 @@ fn a_tablet_cannot_reach_into_another_scope_by_inventing_a_move() {
 fn a_row_without_a_location_is_no_way_into_another_scope() {
     for small_rows in [0, 512] {
         let (depot, tablet) = (
-            Node::new(Holdings::Everything, small_rows),
-            Node::new(Holdings::only([A]), 512),
+            Node::new(ScopeSet::Everything, small_rows),
+            Node::new(ScopeSet::only([A]), 512),
         );
         let theirs = depot.insert(Location::of(B), 1)[0];
         let invented = tablet.insert(Location::of(A), 1)[0];
@@ -251,7 +251,7 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
             depot
                 .store
                 .snapshot()
-                .summary(B, Place::MIN..=Place::MAX)
+                .summary(B, Dot::MIN..=Dot::MAX)
                 .unwrap()
         };
         let (before, writer) = (all_of_b(), tablet.store.writers()[0]);
@@ -267,10 +267,10 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
         for (position, (key, (column, value))) in (2..).zip(forged) {
             let (version, place) = (
                 Version {
-                    time: Time::at(1 << 57),
+                    time: HybridTimestamp::at(1 << 57),
                     author: writer,
                 },
-                Place::new(writer, position),
+                Dot::new(writer, position),
             );
             let mut batch = depot.store.batch();
             let cell = Cell {
@@ -292,7 +292,7 @@ fn a_row_without_a_location_is_no_way_into_another_scope() {
                 .unwrap();
             depot
                 .store
-                .publish(Publication::new(vec![batch], Heads::new()))
+                .publish(Publication::new(vec![batch], VersionVector::new()))
                 .unwrap();
             assert_eq!(
                 (all_of_b(), depot.rows()),
@@ -375,7 +375,7 @@ fn a_row_that_has_outgrown_a_write_moves_in_several_items() {
     let items = depot
         .store
         .snapshot()
-        .items(B, Place::MIN..=Place::MAX)
+        .items(B, Dot::MIN..=Dot::MAX)
         .map(Result::unwrap);
     let sizes = items.map(|item| {
         item.cells
@@ -407,7 +407,7 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
                     continue;
                 }
                 heads += 1;
-                let news = Place::new(writer, first)..=Place::new(writer, head.position);
+                let news = Dot::new(writer, first)..=Dot::new(writer, head.position);
                 for item in after.items(scope, news) {
                     items += 1;
                     cells += item.unwrap().cells.len();
@@ -422,8 +422,8 @@ fn a_move_writes_no_more_for_the_scopes_that_the_row_has_visited() {
 /// Publishes cells in scope A as a tablet's next item, with no head. Links' signatures are for sync
 /// to check, so any bytes will do for those.
 fn publish_forgery(depot: &Node, key: RowKey, cells: &[(ColumnId, Version, &[u8])]) {
-    let known = depot.store.snapshot().items(A, Place::MIN..=Place::MAX);
-    let place = Place::new(WriterId(666), known.count() as u64 + 1);
+    let known = depot.store.snapshot().items(A, Dot::MIN..=Dot::MAX);
+    let place = Dot::new(WriterId(666), known.count() as u64 + 1);
     let cells = cells.iter().map(|(column, version, value)| Cell {
         scope: A,
         column: *column,
@@ -441,13 +441,13 @@ fn publish_forgery(depot: &Node, key: RowKey, cells: &[(ColumnId, Version, &[u8]
     };
     let mut batch = depot.store.batch();
     batch.add(item).unwrap();
-    let publication = Publication::new(vec![batch], Heads::new());
+    let publication = Publication::new(vec![batch], VersionVector::new());
     depot.store.publish(publication).unwrap();
 }
 
 fn version_at(micros: u64) -> Version {
     Version {
-        time: Time::at(micros),
+        time: HybridTimestamp::at(micros),
         author: WriterId::MIN,
     }
 }
@@ -455,7 +455,7 @@ fn version_at(micros: u64) -> Version {
 #[test]
 fn a_chain_of_moves_counts_only_if_it_starts_where_the_row_was_born() {
     for small_rows in [0, 512] {
-        let depot = Node::new(Holdings::Everything, small_rows);
+        let depot = Node::new(ScopeSet::Everything, small_rows);
         let birthplace = ScopeId(10);
         let key = depot.insert(Location::of(birthplace), 1)[0];
         let claim = Location::of(A).encode();
@@ -490,7 +490,7 @@ fn a_chain_of_moves_counts_only_if_it_starts_where_the_row_was_born() {
 #[test]
 fn a_claim_neither_keeps_a_deleted_row_from_being_collected_nor_brings_it_back() {
     for small_rows in [0, 512] {
-        let depot = Node::new(Holdings::Everything, small_rows);
+        let depot = Node::new(ScopeSet::Everything, small_rows);
         let keys = depot.insert(Location::of(B), 2);
         let row = depot.store.snapshot().document(keys[0]).unwrap();
         let root = row.cell(ColumnId::LOCATION).unwrap();
@@ -506,7 +506,7 @@ fn a_claim_neither_keeps_a_deleted_row_from_being_collected_nor_brings_it_back()
         publish_forgery(&depot, keys[1], &claim);
 
         let snapshot = depot.store.snapshot();
-        assert_eq!(snapshot.items(B, Place::MIN..=Place::MAX).count(), 0);
+        assert_eq!(snapshot.items(B, Dot::MIN..=Dot::MAX).count(), 0);
         assert!(
             keys.iter()
                 .all(|key| snapshot.document(*key).unwrap().is_empty())
@@ -517,7 +517,7 @@ fn a_claim_neither_keeps_a_deleted_row_from_being_collected_nor_brings_it_back()
 
 #[test]
 fn an_edit_to_a_moved_row_that_was_lost_here_is_kept_until_its_proof_is_back() {
-    let (depot, tablet) = (Node::depot(), Node::new(Holdings::only([B]), 512));
+    let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([B]), 512));
     let key = depot.insert(Location::of(A), 1)[0];
     depot.relocate(key, Location::of(B));
     tablet.pull(&depot);
@@ -529,7 +529,7 @@ fn an_edit_to_a_moved_row_that_was_lost_here_is_kept_until_its_proof_is_back() {
 
     let mut batch = depot.store.batch();
     batch.add_row(key, whole).unwrap();
-    let mut repair = Publication::new(vec![batch], Heads::new());
+    let mut repair = Publication::new(vec![batch], VersionVector::new());
     repair.mends = Some(depot.store.snapshot().sequence());
     depot.store.publish(repair).unwrap();
     assert_eq!(depot.rows(), [(key, (B, 7, 0))].into());
@@ -539,8 +539,8 @@ fn an_edit_to_a_moved_row_that_was_lost_here_is_kept_until_its_proof_is_back() {
 #[test]
 fn what_a_thief_has_left_for_a_row_does_not_count_when_the_row_comes_to_its_scope() {
     for small_rows in [0, 512] {
-        let depot = Node::new(Holdings::Everything, small_rows);
-        let mate = Node::new(Holdings::only([A]), small_rows);
+        let depot = Node::new(ScopeSet::Everything, small_rows);
+        let mate = Node::new(ScopeSet::only([A]), small_rows);
         let parent = depot.insert(Location::of(B), 1)[0];
         let child = depot.insert(child_of(parent, B), 1)[0];
         let future = version_at(system_clock() + 1_000_000_000);
@@ -563,7 +563,7 @@ fn what_a_thief_has_left_for_a_row_does_not_count_when_the_row_comes_to_its_scop
 #[test]
 fn a_census_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
     let depot = Node::depot();
-    let [tablet, mate] = [(); 2].map(|()| Node::new(Holdings::only([B]), 512));
+    let [tablet, mate] = [(); 2].map(|()| Node::new(ScopeSet::only([B]), 512));
     let key = depot.insert(Location::of(A), 1)[0];
     depot.relocate(key, Location::of(B));
     depot.delete(depot.insert(Location::of(B), 1)[0]);

@@ -97,14 +97,14 @@ pub struct Node {
 
 impl Node {
     /// With a low `small_rows`, even a few rows go through sorted files.
-    pub fn new(holdings: Holdings, small_rows: usize) -> Self {
+    pub fn new(holdings: ScopeSet, small_rows: usize) -> Self {
         let node = Self::open(tempfile::tempdir().unwrap(), small_rows);
         node.store.enrol(FLEET, holdings).unwrap();
         node
     }
 
     pub fn depot() -> Self {
-        Self::new(Holdings::Everything, 512)
+        Self::new(ScopeSet::Everything, 512)
     }
 
     pub fn restart(self) -> Self {
@@ -141,7 +141,7 @@ impl Node {
         }
     }
 
-    pub fn commit(&self, write: impl FnOnce(&mut Draft, &Snapshot)) {
+    pub fn commit(&self, write: impl FnOnce(&mut WriteSet, &Snapshot)) {
         let snapshot = self.store.snapshot();
         let mut draft = self.store.draft(&snapshot);
         write(&mut draft, &snapshot);
@@ -223,7 +223,7 @@ impl Node {
 
     pub fn fetch(&self, peer: &Self) -> Publication {
         let (ours, theirs) = (self.store.snapshot(), peer.store.snapshot());
-        let (mut batch, mut heads) = (self.store.batch(), Heads::new());
+        let (mut batch, mut heads) = (self.store.batch(), VersionVector::new());
         for scope in theirs
             .scopes()
             .unwrap()
@@ -238,7 +238,7 @@ impl Node {
                     .head(scope, writer)
                     .unwrap()
                     .map_or(0, |head| head.position);
-                let tail = Place::new(writer, covered + 1)..=Place::new(writer, head.position);
+                let tail = Dot::new(writer, covered + 1)..=Dot::new(writer, head.position);
                 theirs
                     .items(scope, tail)
                     .for_each(|item| batch.add(item.unwrap()).unwrap());

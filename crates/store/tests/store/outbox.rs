@@ -7,7 +7,7 @@ use siding_store::*;
 use crate::node::*;
 
 fn tablet() -> Node {
-    Node::new(Holdings::only([]), 512)
+    Node::new(ScopeSet::only([]), 512)
 }
 
 /// Whether the transaction that inserted `key` could go to a peer that has none of this node's work.
@@ -18,9 +18,9 @@ fn is_separable(node: &Node, key: RowKey) -> bool {
         behind.insert((ScopeId::GLOBAL, head.unwrap().0), 0);
     }
     let peer = PeerView {
-        scopes: &Holdings::Everything,
+        scopes: &ScopeSet::Everything,
         behind: &behind,
-        early: &Places::default(),
+        early: &DotSet::default(),
     };
     let found = snapshot.separable(&peer, 0, u64::MAX).unwrap();
     let root = snapshot.document(key).unwrap().cells()[0].clone();

@@ -107,7 +107,7 @@ fn change(node: &Node, keys: &mut Vec<RowKey>, random: &mut StdRng) {
 #[test]
 fn readers_of_old_and_new_snapshots_see_what_is_stored_while_rows_change_and_pages_are_evicted() {
     // With few `small_rows`, the larger changes come as files.
-    let node = Node::new(Holdings::Everything, 20);
+    let node = Node::new(ScopeSet::Everything, 20);
     let (mut keys, mut random) = (
         node.insert(Location::GLOBAL, 2000),
         StdRng::seed_from_u64(0),

@@ -201,7 +201,7 @@ fn merges_end_and_indexes_stay_right_under_endless_random_changes_of_the_schema(
     }
     for seed in 0..8 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (node, peer) = (Node::new(Holdings::Everything, 16), Node::depot());
+        let (node, peer) = (Node::new(ScopeSet::Everything, 16), Node::depot());
         let home = Location::of(ScopeId(1));
         let rows = TABLES.map(|table| peer.insert_into(table, home, 300));
         node.pull(&peer);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_store::NodeId;
 
-use super::{Clerk, Message, Request, malformed};
+use super::{Coordinator, Message, Request, malformed};
 use crate::error::Result;
 
 /// The most answers that may wait for a peer that does not read them.
@@ -25,7 +25,7 @@ enum Outgoing {
 }
 
 pub struct Channel {
-    pub(super) clerk: Arc<Clerk>,
+    pub(super) clerk: Arc<Coordinator>,
     pub(super) peer: NodeId,
     queue: Mutex<VecDeque<Outgoing>>,
     wake: Box<dyn Fn() + Send + Sync>,
@@ -33,7 +33,11 @@ pub struct Channel {
 
 impl Channel {
     /// `wake` is called, from any thread, when there is a frame to send.
-    pub fn new(clerk: Arc<Clerk>, peer: NodeId, wake: Box<dyn Fn() + Send + Sync>) -> Arc<Self> {
+    pub fn new(
+        clerk: Arc<Coordinator>,
+        peer: NodeId,
+        wake: Box<dyn Fn() + Send + Sync>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             clerk,
             peer,
@@ -71,7 +75,7 @@ impl Channel {
         Ok(None)
     }
 
-    /// Takes a frame from the peer, without reading the disk. What it returns is for the [`Keeper`](super::Keeper).
+    /// Takes a frame from the peer, without reading the disk. What it returns is for the [`Participant`](super::Participant).
     pub fn receive(&self, frame: &[u8]) -> Result<Option<Request>> {
         self.check_queue()?;
         match postcard::from_bytes(frame).map_err(|_| malformed("it cannot be read"))? {

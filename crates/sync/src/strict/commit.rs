@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{Error, Need, NodeId, Proposal, Receipt, Result, ScopeId, Snapshot, Version};
+use siding_store::{
+    Dependency, Error, NodeId, Proposal, Receipt, Result, ScopeId, Snapshot, Version,
+};
 
 use super::channel::Channels;
-use super::{Channel, Clerk, Message, Rows, Votes};
+use super::{Channel, Coordinator, Message, Rows, Votes};
 
 /// The shares of the time-out by which the peers must have stored a transaction, and confirmed it. The gap between them
 /// is what makes "committed but unconfirmed" rare.
@@ -65,13 +67,13 @@ enum Phase {
         before: Snapshot,
     },
     Confirming {
-        reach: Vec<Need>,
+        reach: Vec<Dependency>,
     },
 }
 
 /// Poll it until enough peers have stored it, commit, say so, and poll it until they show it. To drop it sooner is to refuse it.
 pub struct Commit {
-    clerk: Arc<Clerk>,
+    clerk: Arc<Coordinator>,
     strict: Strict,
     id: Version,
     scopes: BTreeSet<ScopeId>,
@@ -85,7 +87,7 @@ pub struct Commit {
 impl Commit {
     /// `wake` is called, from any thread, when a peer has answered.
     pub fn begin(
-        clerk: &Arc<Clerk>,
+        clerk: &Arc<Coordinator>,
         strict: Strict,
         proposal: &Proposal,
         wake: Box<dyn Fn() + Send>,
@@ -210,9 +212,9 @@ impl Commit {
         Ok(())
     }
 
-    fn confirm(&self, channel: &Channel, reach: &[Need]) {
+    fn confirm(&self, channel: &Channel, reach: &[Dependency]) {
         let rights = self.clerk.replica.authority.rights(&channel.peer);
-        let is_wanted = |need: &&Need| {
+        let is_wanted = |need: &&Dependency| {
             self.scopes.contains(&need.scope)
                 || rights
                     .as_ref()
@@ -230,7 +232,7 @@ impl Commit {
         peer: NodeId,
         peer_shows: Option<u64>,
         before: &Snapshot,
-    ) -> Result<Option<Vec<Need>>> {
+    ) -> Result<Option<Vec<Dependency>>> {
         let replica = &self.clerk.replica;
         let Some((shown, rights)) = peer_shows.zip(replica.authority.rights(&peer)) else {
             return Ok(None);
@@ -250,7 +252,7 @@ impl Commit {
             .into_iter()
             .filter(|(scope, _)| rights.read.contains(*scope))
         {
-            needs.extend(before.head(scope, writer)?.map(|head| Need {
+            needs.extend(before.head(scope, writer)?.map(|head| Dependency {
                 scope,
                 writer,
                 position: head.position,

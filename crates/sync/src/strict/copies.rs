@@ -11,14 +11,14 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    ColumnId, Document, Holdings, Item, Location, Need, NodeId, Place, ScopeId, Snapshot, Store,
+    ColumnId, Dependency, Document, Dot, Item, Location, NodeId, ScopeId, ScopeSet, Snapshot, Store,
 };
-use siding_store::{Time, Version, WriterId};
+use siding_store::{HybridTimestamp, Version, WriterId};
 
-use super::{Clerk, Rows, malformed};
+use super::{Coordinator, Rows, malformed};
+use crate::apply::moves::{self, Signers};
 use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::error::Result;
-use crate::moves::{self, Signers};
 use crate::replica::Replica;
 
 const DOUBT: &[u8] = b"doubt/";
@@ -29,14 +29,14 @@ pub struct KeptCopy {
     pub writer: NodeId,
     pub id: Version,
     pub rows: u64,
-    after: Vec<Need>,
+    after: Vec<Dependency>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header {
     pub rows: u64,
     /// What the transaction may have seen and this node may have lacked.
-    pub after: Vec<Need>,
+    pub after: Vec<Dependency>,
 }
 
 #[derive(Clone, Copy)]
@@ -68,7 +68,7 @@ impl CopyKey {
             let (writer, rest) = key.strip_prefix(DOUBT)?.split_first_chunk()?;
             let (micros, rest) = rest.split_first_chunk()?;
             let (author, part) = rest.split_first_chunk()?;
-            let time = Time::at(u64::from_be_bytes(*micros));
+            let time = HybridTimestamp::at(u64::from_be_bytes(*micros));
             let id = Version {
                 time,
                 author: WriterId(u64::from_be_bytes(*author)),
@@ -94,7 +94,7 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> siding_store::Result<T> {
 }
 
 /// Whether `snapshot` shows all that `needs` names.
-pub(super) fn is_met(snapshot: &Snapshot, needs: &[Need]) -> Result<bool> {
+pub(super) fn is_met(snapshot: &Snapshot, needs: &[Dependency]) -> Result<bool> {
     for need in needs {
         if snapshot
             .head(need.scope, need.writer)?
@@ -162,7 +162,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
         let item = Item {
             key: *key,
             scope: ScopeId::GLOBAL,
-            place: Place::MIN,
+            place: Dot::MIN,
             cells,
         };
         moves::check_signatures(&replica.store, &**authority, &writer, &item)?;
@@ -186,7 +186,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
 
 /// Whether a node with these scopes can have seen the row, and leaves it within them. The store would
 /// ignore what does not, but the administrator should know that the copy is forged.
-fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool {
+fn stays_within(scopes: &ScopeSet, stored: &Document, change: &Document) -> bool {
     let locations = change
         .cells()
         .iter()
@@ -200,7 +200,7 @@ fn stays_within(scopes: &Holdings, stored: &Document, change: &Document) -> bool
         && destinations.all(|location| scopes.contains(location.scope))
 }
 
-impl Clerk {
+impl Coordinator {
     /// A copy is listed from the moment that it is whole, so those of a healthy writer pass through the list.
     pub fn copies(&self) -> Result<Vec<KeptCopy>> {
         // Each with the number of its next part, or `None` once one is missing. The end of a transaction on one connection
@@ -240,7 +240,7 @@ impl Clerk {
     pub fn commit_copy(
         &self,
         copy: &KeptCopy,
-        writable: &Holdings,
+        writable: &ScopeSet,
     ) -> Result<Result<(), &'static str>> {
         let (store, snapshot) = (&self.replica.store, self.replica.store.snapshot());
         if !is_met(&snapshot, &copy.after)? {

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use siding_store::{Draft, Need, Version};
+use siding_store::{Dependency, Version, WriteSet};
 
 use super::copies::{self, CopyKey, Header, is_met};
 use super::{Channel, Message, Request, encode, malformed};
 use crate::error::Result;
-use crate::questions::Ticket;
 use crate::replica::Replica;
 use crate::session::Session;
+use crate::session::questions::Ticket;
 
 /// More than any node has sessions, each with one commit at a time.
 const MOST_OPEN: usize = 16_384;
@@ -24,11 +24,11 @@ enum Wait {
     #[default]
     Writer,
     /// These heads, to answer "stored".
-    Before(Vec<Need>),
+    Before(Vec<Dependency>),
     /// These heads, to answer "shown".
-    Reach(Vec<Need>),
+    Reach(Vec<Dependency>),
     /// A sync with the writer, and these heads, which bring the transaction if it was committed.
-    Sync(Ticket, Vec<Need>),
+    Sync(Ticket, Vec<Dependency>),
 }
 
 #[derive(Default)]
@@ -37,14 +37,14 @@ struct Open {
     wait: Wait,
 }
 
-pub struct Keeper {
+pub struct Participant {
     channel: Arc<Channel>,
     open: BTreeMap<Version, Open>,
     /// The clerk's count of desertions when the stored copies were last looked through.
     adopted_at: Option<u64>,
 }
 
-impl Keeper {
+impl Participant {
     pub fn new(channel: Arc<Channel>) -> Self {
         Self {
             channel,
@@ -119,7 +119,7 @@ impl Keeper {
         &mut self,
         request: Message,
         session: &Session,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
         ended: &mut Vec<Version>,
     ) -> Result<()> {
         let writer = self.channel.peer;
@@ -185,7 +185,7 @@ impl Keeper {
             store, authority, ..
         } = self.replica();
         let (snapshot, rights) = (store.snapshot(), authority.rights(&store.node()));
-        let is_lost = |need: &Need| {
+        let is_lost = |need: &Dependency| {
             rights
                 .as_ref()
                 .is_some_and(|it| it.write.contains(need.scope) && !it.read.contains(need.scope))
@@ -215,7 +215,7 @@ impl Keeper {
     }
 }
 
-impl Drop for Keeper {
+impl Drop for Participant {
     fn drop(&mut self) {
         if !self.open.is_empty() {
             self.channel.clerk.desertions.fetch_add(1, Ordering::SeqCst);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use siding_store::{Head, Heads, NodeKey, Origin, Publication};
+use siding_store::{Head, NodeKey, Origin, Publication, VersionVector};
 
 use crate::fleet::{Fleet, Tuning, scope};
 
@@ -28,7 +28,7 @@ fn add_past_writers(fleet: &Fleet, count: u64) {
             head,
         )
     };
-    let heads = Heads::from_iter((0..count).map(head));
+    let heads = VersionVector::from_iter((0..count).map(head));
     (0..2).for_each(|index| {
         fleet
             .store(index)

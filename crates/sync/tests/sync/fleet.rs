@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Derived, Document, FleetId, Holdings, Location, NodeId, Options, Place, RowKey,
-    Schema, ScopeId, Store, TableId,
+    ColumnId, Derived, Document, Dot, FleetId, Location, NodeId, Options, RowKey, Schema, ScopeId,
+    ScopeSet, Store, TableId,
 };
-use siding_store::{Position, WriterId};
-use siding_sync::strict::{Channel, Clerk};
+use siding_store::{Seq, WriterId};
+use siding_sync::strict::{Channel, Coordinator};
 use siding_sync::{Config, Publication, Replica, Result, Rights, Role, Session, Status};
 use tempfile::TempDir;
 
@@ -33,15 +33,15 @@ pub fn scope(name: char) -> ScopeId {
 }
 
 /// The scopes that `names` spells, or everything for "all".
-pub fn holdings(names: &str) -> Holdings {
+pub fn holdings(names: &str) -> ScopeSet {
     if names == "all" {
-        Holdings::Everything
+        ScopeSet::Everything
     } else {
-        Holdings::only(names.chars().map(scope))
+        ScopeSet::only(names.chars().map(scope))
     }
 }
 
-pub type Positions = BTreeMap<(ScopeId, WriterId), Position>;
+pub type Positions = BTreeMap<(ScopeId, WriterId), Seq>;
 
 /// A schema with no index, whose tables have [`VALUE`] as their key.
 struct Keyed;
@@ -65,7 +65,7 @@ impl Schema for Keyed {
 pub struct Node {
     /// Handed out and not yet run.
     pub publications: Vec<Publication>,
-    pub clerk: Arc<Clerk>,
+    pub clerk: Arc<Coordinator>,
     pub replica: Arc<Replica>,
     pub membership: Arc<Membership>,
     pub store: Arc<Store>,
@@ -220,7 +220,7 @@ impl Fleet {
             node,
             Node {
                 publications: Vec::new(),
-                clerk: Clerk::new(replica.clone()),
+                clerk: Coordinator::new(replica.clone()),
                 replica,
                 membership,
                 store,
@@ -460,7 +460,7 @@ impl Fleet {
         let summary = |node, name| {
             self.store(node)
                 .snapshot()
-                .summary(scope(name), Place::MIN..=Place::MAX)
+                .summary(scope(name), Dot::MIN..=Dot::MAX)
                 .unwrap()
         };
         names

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{Head, Heads, Holdings, Origin, Place, Publication, WriterId};
+use siding_store::{Dot, Head, Origin, Publication, ScopeSet, VersionVector, WriterId};
 use siding_sync::{Error, Rights};
 
 use crate::fleet::{Fleet, Tuning, holdings, scope};
@@ -15,15 +15,15 @@ use crate::membership::{RELEASES, release};
 /// Has `node` believe that `of` may do everything.
 fn delude(fleet: &Fleet, node: usize, of: usize) {
     let rights = Rights {
-        read: Holdings::Everything,
-        write: Holdings::Everything,
+        read: ScopeSet::Everything,
+        write: ScopeSet::Everything,
     };
     fleet.nodes[&node]
         .membership
         .roll
         .lock()
         .insert(fleet.id(of), rights);
-    fleet.store(node).set_writable(Holdings::Everything);
+    fleet.store(node).set_writable(ScopeSet::Everything);
 }
 
 /// A depot (0), and a tablet (1) of scope a that takes itself for a depot, as does its accomplice (2).
@@ -102,7 +102,7 @@ fn a_tablet_cannot_move_another_writers_head() {
         .next()
         .unwrap()
         .unwrap();
-    let heads = Heads::from([(
+    let heads = VersionVector::from([(
         (scope('a'), writer),
         Head {
             position: 1000,
@@ -140,7 +140,7 @@ fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch(
             let store = fleet.store(1);
             let mut item = store
                 .snapshot()
-                .items(scope('*'), Place::MIN..=Place::MAX)
+                .items(scope('*'), Dot::MIN..=Dot::MAX)
                 .next()
                 .unwrap()
                 .unwrap();
@@ -150,7 +150,7 @@ fn a_tablet_can_neither_sign_nor_alter_the_membership_and_spoils_no_other_batch(
             let mut batch = store.batch();
             batch.add(item).unwrap();
             store
-                .publish(Publication::new(vec![batch], Heads::new()))
+                .publish(Publication::new(vec![batch], VersionVector::new()))
                 .unwrap();
             fleet
                 .store(2)
@@ -193,7 +193,7 @@ fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
         signature: None,
     };
     for node in [0, 1] {
-        let heads = Heads::from([((scope('b'), origin.writer()), head.clone())]);
+        let heads = VersionVector::from([((scope('b'), origin.writer()), head.clone())]);
         fleet
             .store(node)
             .publish(Publication::new(Vec::new(), heads))

@@ -10,8 +10,8 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use siding_store::{
-    Cell, ColumnId, Document, Draft, Holdings, Location, Proposal, RowKey, ScopeId, Snapshot,
-    Store, Version,
+    Cell, ColumnId, Document, Location, Proposal, RowKey, ScopeId, ScopeSet, Snapshot, Store,
+    Version, WriteSet,
 };
 
 use self::causes::Causes;
@@ -92,7 +92,7 @@ impl Ledger {
     pub fn propose(
         &mut self,
         store: &Store,
-        writable: &Holdings,
+        writable: &ScopeSet,
         with_moves: bool,
         random: &mut StdRng,
     ) -> (Proposal, Transaction) {
@@ -171,7 +171,7 @@ impl Ledger {
     pub fn propose_deletes(
         &mut self,
         store: &Store,
-        writable: &Holdings,
+        writable: &ScopeSet,
         inserters: &BTreeSet<Version>,
     ) -> (Proposal, Transaction) {
         let (snapshot, number) = (store.snapshot(), self.count);
@@ -204,7 +204,7 @@ impl Ledger {
         &mut self,
         store: &Store,
         snapshot: &Snapshot,
-        draft: Draft,
+        draft: WriteSet,
         number: u64,
         writes: Vec<(RowKey, ColumnId, ScopeId)>,
     ) -> (Proposal, Transaction) {
@@ -227,7 +227,7 @@ impl Ledger {
     }
 
     /// Where a node that may write in `writable` puts its rows.
-    pub fn scopes(&self, writable: &Holdings) -> Vec<ScopeId> {
+    pub fn scopes(&self, writable: &ScopeSet) -> Vec<ScopeId> {
         let names = SCOPES.chars().skip(usize::from(self.shuns_global_scope));
         Vec::from_iter(names.map(scope).filter(|scope| writable.contains(*scope)))
     }
@@ -237,7 +237,7 @@ impl Ledger {
     pub fn forge(
         &mut self,
         store: &Store,
-        writable: &Holdings,
+        writable: &ScopeSet,
         version: Version,
         random: &mut StdRng,
     ) -> Option<Proposal> {
@@ -286,7 +286,7 @@ impl Ledger {
     }
 
     /// Dismisses an update that lost to a delete, if there is one in `writable`.
-    pub fn dismiss(&mut self, store: &Store, writable: &Holdings, random: &mut StdRng) {
+    pub fn dismiss(&mut self, store: &Store, writable: &ScopeSet, random: &mut StdRng) {
         let snapshot = store.snapshot();
         let mut rows = Vec::from_iter(all_rows(&snapshot));
         rows.retain(|(key, row)| {
@@ -497,7 +497,7 @@ pub fn lost_updates(row: &Document) -> impl Iterator<Item = &Cell> {
 }
 
 /// What queries would return on a node that holds `scopes`.
-pub fn query(snapshot: &Snapshot, scopes: &Holdings) -> Vec<(RowKey, Location, Values)> {
+pub fn query(snapshot: &Snapshot, scopes: &ScopeSet) -> Vec<(RowKey, Location, Values)> {
     let values = |row: &Document| {
         COLUMNS
             .iter()

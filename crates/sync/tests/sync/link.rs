@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use siding_sync::strict::{Channel, Keeper, Request};
+use siding_sync::strict::{Channel, Participant, Request};
 use siding_sync::{Error, Job, Result, Session};
 
 /// The steps by which a frame gets from one session to the other. A test may take them in any order.
@@ -50,7 +50,7 @@ pub struct End {
     pub control: VecDeque<Bytes>,
     pub bulk: VecDeque<Bytes>,
     pub channel: Arc<Channel>,
-    keeper: Keeper,
+    keeper: Participant,
     strict: VecDeque<Bytes>,
     /// What has arrived for the keeper.
     requests: Vec<Request>,
@@ -62,7 +62,7 @@ pub struct End {
 impl End {
     pub fn new(node: usize, session: Session, channel: Arc<Channel>) -> Self {
         let ((jobs, control, bulk, strict, requests), keeper) =
-            (Default::default(), Keeper::new(channel.clone()));
+            (Default::default(), Participant::new(channel.clone()));
         Self {
             node,
             session,

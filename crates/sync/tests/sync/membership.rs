@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Holdings, Item, Location, Need, NodeId, RowKey, ScopeId, Store, TableId,
+    ColumnId, Dependency, Item, Location, NodeId, RowKey, ScopeId, ScopeSet, Store, TableId,
 };
 use siding_sync::{Authority, Review, Rights};
 
@@ -16,7 +16,7 @@ pub type Roll = BTreeMap<NodeId, Rights>;
 
 /// All the scopes that each node has ever been given. The whole fleet shares one, since in a real
 /// fleet the grant of a scope travels with whatever is written under it.
-pub type Grants = Arc<Mutex<BTreeMap<NodeId, Holdings>>>;
+pub type Grants = Arc<Mutex<BTreeMap<NodeId, ScopeSet>>>;
 
 pub struct Membership {
     pub store: Weak<Store>,
@@ -27,7 +27,7 @@ pub struct Membership {
 struct View {
     roll: Roll,
     granted: Grants,
-    released: Vec<Need>,
+    released: Vec<Dependency>,
 }
 
 impl Authority for Membership {
@@ -35,7 +35,7 @@ impl Authority for Membership {
         self.roll.lock().get(node).cloned()
     }
 
-    fn members(&self) -> Vec<(NodeId, Holdings)> {
+    fn members(&self) -> Vec<(NodeId, ScopeSet)> {
         self.roll
             .lock()
             .iter()
@@ -56,7 +56,7 @@ impl Authority for Membership {
             .chain(arriving.iter().flat_map(|item| item.cells.clone()));
         let lists = cells.filter(|cell| cell.column == ColumnId::FIRST_USER);
         let released = lists
-            .flat_map(|cell| postcard::from_bytes::<Vec<Need>>(&cell.value).unwrap())
+            .flat_map(|cell| postcard::from_bytes::<Vec<Dependency>>(&cell.value).unwrap())
             .collect();
         Arc::new(View {
             roll: self.roll.lock().clone(),
@@ -71,7 +71,7 @@ impl Review for View {
         let is_depot = |node| {
             self.roll
                 .get(node)
-                .is_some_and(|rights| rights.write == Holdings::Everything)
+                .is_some_and(|rights| rights.write == ScopeSet::Everything)
         };
         let is_allowed = item
             .cells
@@ -94,15 +94,15 @@ impl Review for View {
         }
     }
 
-    fn is_released(&self, need: &Need) -> bool {
-        let covers = |other: &Need| {
+    fn is_released(&self, need: &Dependency) -> bool {
+        let covers = |other: &Dependency| {
             (other.scope, other.writer) == (need.scope, need.writer) && other >= need
         };
         self.released.iter().any(covers)
     }
 }
 
-pub fn release(store: &Store, needs: &[Need]) {
+pub fn release(store: &Store, needs: &[Dependency]) {
     let (mut draft, key) = (
         store.draft(&store.snapshot()),
         RowKey::new(RELEASES, store.new_row_id(RELEASES, ScopeId::GLOBAL)),

@@ -1,6 +1,6 @@
 //! Settling a strict copy on a node that has missed what became of the transaction.
 
-use siding_store::{Holdings, Location, Proposal, RowKey};
+use siding_store::{Location, Proposal, RowKey, ScopeSet};
 use siding_sync::strict::{Commit, Count, Strict};
 
 use crate::collection::{collect_hastily, delete};
@@ -44,7 +44,7 @@ fn prepare_insert(fleet: &mut Fleet) -> (RowKey, Proposal, Commit) {
 fn settle_copies(fleet: &Fleet) {
     let clerk = &fleet.nodes[&KEEPER].clerk;
     for copy in clerk.copies().unwrap() {
-        let outcome = clerk.commit_copy(&copy, &Holdings::Everything).unwrap();
+        let outcome = clerk.commit_copy(&copy, &ScopeSet::Everything).unwrap();
         assert_eq!(outcome, Ok(()));
         clerk.discard_copy(&copy).unwrap();
     }

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use siding_store::{Holdings, Position, ScopeId, WriterId};
+use siding_store::{ScopeId, ScopeSet, Seq, WriterId};
 use siding_sync::{Error, Ticket};
 
 use self::clocks::Chronicle;
@@ -62,7 +62,7 @@ struct Question {
     link: usize,
     end: usize,
     ticket: Ticket,
-    heads: Vec<((ScopeId, WriterId), Position)>,
+    heads: Vec<((ScopeId, WriterId), Seq)>,
 }
 
 struct Simulation {
@@ -76,7 +76,7 @@ struct Simulation {
     questions: Vec<Question>,
     has_released: bool,
     /// For each node, with the scopes that it had then.
-    checked: BTreeMap<usize, (Holdings, Checked)>,
+    checked: BTreeMap<usize, (ScopeSet, Checked)>,
     undertaker: Option<Undertaker>,
     thief: Option<thief::Thief>,
     is_traced: bool,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
-use siding_store::{Holdings, Location, Proposal, RowKey, ScopeId, Version};
+use siding_store::{Location, Proposal, RowKey, ScopeId, ScopeSet, Version};
 use siding_sync::strict::{Commit, Count, Required, Strict};
 
 use crate::fleet::{Fleet, Positions, TABLE, Tuning, VALUE, scope};
@@ -277,7 +277,7 @@ impl Strictness {
             return;
         };
         let heads = fleet.heads(node);
-        if let Err(reason) = clerk.commit_copy(&copy, &Holdings::Everything).unwrap() {
+        if let Err(reason) = clerk.commit_copy(&copy, &ScopeSet::Everything).unwrap() {
             return assert!(
                 reason.contains("came before")
                     || (reason.contains("deleted since") && ledger.is_collecting),
@@ -315,7 +315,7 @@ impl Strictness {
             .for_each(|promise| _ = promise.excused.insert(node));
     }
 
-    pub fn rescope(&mut self, node: usize, old: &Holdings, new: &Holdings) {
+    pub fn rescope(&mut self, node: usize, old: &ScopeSet, new: &ScopeSet) {
         self.rescoped.insert(node);
         let lost = SCOPES
             .chars()
@@ -373,7 +373,7 @@ fn a_copy_that_an_old_link_stores_after_a_new_one_has_begun_does_not_stay() {
     let old = fleet.connect(0, 1);
     fleet.settle();
     let (proposal, _) =
-        Ledger::default().propose(fleet.store(0), &Holdings::Everything, false, &mut random);
+        Ledger::default().propose(fleet.store(0), &ScopeSet::Everything, false, &mut random);
     let mut commit = Commit::begin(
         &fleet.nodes[&0].clerk,
         Strict::default(),

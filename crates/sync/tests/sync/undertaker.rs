@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{ColumnId, Holdings, RowKey, Snapshot, WriterId};
+use siding_store::{ColumnId, RowKey, ScopeSet, Snapshot, WriterId};
 
 use crate::fleet::{Fleet, TABLE};
 use crate::ledger::{Ledger, visible_rows};
@@ -23,7 +23,7 @@ pub struct Undertaker {
 
 /// What one node has shown since it last changed its disk or its scopes.
 struct Memory {
-    holdings: Holdings,
+    holdings: ScopeSet,
     alive: BTreeSet<RowKey>,
     dead: BTreeSet<RowKey>,
 }

@@ -14,7 +14,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use siding_store::{Holdings, NotePage, RowKey, Store};
+use siding_store::{NotePage, RowKey, ScopeSet, Store};
 use siding_values::{Error, Result, error};
 
 use super::note::Note;
@@ -211,7 +211,7 @@ impl Work {
         self.report(self.sequences.follow_merge(&self.store));
         let stored = self.store.snapshot();
         let is_urgent = StoredSchema::has_noted_unsettled(&**stored.schema(), began);
-        if is_urgent && *stored.holdings() == Holdings::Everything && self.is_ready() {
+        if is_urgent && *stored.holdings() == ScopeSet::Everything && self.is_ready() {
             let mut pages = stored
                 .notes()
                 .filter(|page| !page.as_ref().is_ok_and(|page| page.number < first_note));
@@ -244,7 +244,7 @@ impl Work {
     fn hear_request(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
         if Sequences::is_first_lender(&self.store, key)? {
             self.sequences.lend(&self.store, snapshot.catalog(), key)?;
-        } else if *snapshot.stored.holdings() == Holdings::Everything {
+        } else if *snapshot.stored.holdings() == ScopeSet::Everything {
             let due = Instant::now() + Duration::from_secs(rand::random_range(STEP_IN_AFTER));
             self.overheard.lock().entry(key).or_insert(due);
         }
@@ -306,7 +306,7 @@ impl Work {
 
     fn upkeep<'a>(&'a self, snapshot: &'a Snapshot) -> Option<Upkeep<'a>> {
         let upkeep = Upkeep { snapshot };
-        (*snapshot.stored.holdings() == Holdings::Everything).then_some(upkeep)
+        (*snapshot.stored.holdings() == ScopeSet::Everything).then_some(upkeep)
     }
 
     fn check(&self, snapshot: &Snapshot, pages: &[NotePage]) -> Result<()> {

@@ -6,8 +6,8 @@
 //! all write the same. Several depots may, and their writes merge.
 
 use siding_store::{
-    Cell, Document, Draft, Location, Place, RowId, RowKey, ScopeId, Time, Version, WriterId,
-    system_clock,
+    Cell, Document, Dot, HybridTimestamp, Location, RowId, RowKey, ScopeId, Version, WriteSet,
+    WriterId, system_clock,
 };
 use siding_values::{Result, SqlState, Value, cell, error};
 
@@ -22,7 +22,7 @@ use crate::snapshot::Snapshot;
 use crate::type_history::ConversionId;
 
 /// The time of a default that was filled in. It is the earliest, so that anybody's own write of the column wins.
-pub(crate) const FILLED_AT: Time = Time::at(1000);
+pub(crate) const FILLED_AT: HybridTimestamp = HybridTimestamp::at(1000);
 
 /// The version of a default that is filled in now. Two depots may both fill one in, and the first has
 /// been visible for longer. So in the place of an author it has a number that falls as time passes, with
@@ -61,7 +61,7 @@ pub(super) struct Upkeep<'a> {
 }
 
 impl Upkeep<'_> {
-    pub fn settle(&self, key: RowKey, draft: &mut Draft) -> Result<()> {
+    pub fn settle(&self, key: RowKey, draft: &mut WriteSet) -> Result<()> {
         let document = self.snapshot.stored.document(key).map_err(from_store)?;
         let Some(table) = self
             .snapshot
@@ -90,7 +90,7 @@ impl Upkeep<'_> {
         table: &Table,
         key: RowKey,
         document: &Document,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
     ) -> Result<()> {
         let interpreter = self.snapshot.reader.interpreter.as_ref();
         let Some((interpreter, Location { scope, .. })) = interpreter.zip(document.location())
@@ -137,7 +137,7 @@ impl Upkeep<'_> {
                 scope,
                 column: column.storage.cell,
                 version,
-                place: Place::MIN,
+                place: Dot::MIN,
                 erased: false,
                 value: value.into(),
                 seal: None,

@@ -4,7 +4,7 @@
 //! call `setval` at once, neither is overruled. A depot lowers the floor by clearing the others'.
 
 use serde::{Deserialize, Serialize};
-use siding_store::{ColumnId, Document, Draft, Location, RowKey, ScopeId, Snapshot};
+use siding_store::{ColumnId, Document, Location, RowKey, ScopeId, Snapshot, WriteSet};
 use siding_values::Result;
 
 use super::layout::{Layout, RANK_LIMIT, Rank};
@@ -167,7 +167,7 @@ impl Change {
         snapshot: &Snapshot,
         sequence: &Sequence,
         seat: u64,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
     ) -> Result<()> {
         let stored = Stored {
             is_ascending: sequence.increment > 0,

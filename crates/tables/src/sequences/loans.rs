@@ -7,7 +7,7 @@
 //! and not the whole fleet. It belongs to a data directory, so two clones never share a new loan.
 
 use serde::{Deserialize, Serialize};
-use siding_store::{ColumnId, Document, Draft, Location, NodeId, RowKey, Snapshot};
+use siding_store::{ColumnId, Document, Location, NodeId, RowKey, Snapshot, WriteSet};
 use siding_values::Result;
 
 use super::address_set::AddressSet;
@@ -91,7 +91,7 @@ impl Request {
         key: RowKey,
         seen: &Document,
         location: Location,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
     ) -> Result<()> {
         draft
             .update(key, seen, location, [(REQUEST, to_bytes(self))])
@@ -103,7 +103,7 @@ impl Request {
         key: RowKey,
         seen: &Document,
         values: AddressSet,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
     ) -> Result<()> {
         let Some(location) = seen.location() else {
             return Ok(());

@@ -4,7 +4,7 @@
 //! whichever peer brings the rows back brings the mark too, and no other node hears of it.
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Draft, Location, NodeId, ScopeId, Snapshot};
+use siding_store::{Location, NodeId, ScopeId, Snapshot, WriteSet};
 use siding_values::Result;
 
 use super::address_set::AddressSet;
@@ -73,7 +73,7 @@ impl Mark {
         sequence: Oid,
         author: u64,
         scope: ScopeId,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
     ) -> Result<()> {
         let key = records::key(MARKS, sequence, author, scope);
         let seen = snapshot.document(key).map_err(from_store)?;

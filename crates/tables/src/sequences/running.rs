@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use siding_members::{Lineage, Member, Roster};
-use siding_store::{Draft, Holdings, Location, RowKey, ScopeId, Snapshot, TableId};
+use siding_store::{Location, RowKey, ScopeId, ScopeSet, Snapshot, TableId, WriteSet};
 use siding_values::{Error, Result, error};
 
 use super::Subject;
@@ -239,8 +239,8 @@ impl Running {
     /// Whether this node both may hold every scope and does.
     pub fn is_depot(&self, snapshot: &Snapshot) -> bool {
         let member = self.member.as_ref();
-        let is_granted = member.is_none_or(|member| member.holdings == Holdings::Everything);
-        is_granted && *snapshot.holdings() == Holdings::Everything
+        let is_granted = member.is_none_or(|member| member.holdings == ScopeSet::Everything);
+        is_granted && *snapshot.holdings() == ScopeSet::Everything
     }
 
     pub fn floors(&self) -> Floors {
@@ -614,8 +614,8 @@ impl Running {
     fn home_scope(&self, snapshot: &Snapshot) -> ScopeId {
         let granted = self.member.as_ref().map(|member| &member.holdings);
         match granted.map(|granted| granted.intersection(snapshot.holdings())) {
-            Some(Holdings::Everything) => ScopeId::DEPOTS,
-            Some(Holdings::Only(scopes)) => scopes.first().copied().unwrap_or(ScopeId::GLOBAL),
+            Some(ScopeSet::Everything) => ScopeId::DEPOTS,
+            Some(ScopeSet::Only(scopes)) => scopes.first().copied().unwrap_or(ScopeId::GLOBAL),
             None => ScopeId::GLOBAL,
         }
     }
@@ -628,7 +628,7 @@ impl Running {
             return Ok(());
         };
         // Only a node that holds everything gets all of its loans back after a restore.
-        let holds_everything = *snapshot.holdings() == Holdings::Everything;
+        let holds_everything = *snapshot.holdings() == ScopeSet::Everything;
         if request.layout_id != self.terms.layout_id || !holds_everything {
             return Ok(());
         }
@@ -655,7 +655,7 @@ impl Running {
     }
 
     /// The commit is this node's own business, so it does not wait for strict mode's peers.
-    fn save_with(&mut self, subject: Subject, ahead: u64, mut draft: Draft) -> Result<()> {
+    fn save_with(&mut self, subject: Subject, ahead: u64, mut draft: WriteSet) -> Result<()> {
         let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
         draft.skip_gate();
         let count = self.count_after(sequence, &snapshot, ahead);
@@ -678,7 +678,12 @@ impl Running {
     }
 
     /// Adds the count to a draft just as it stands. It must not change until that is committed.
-    pub fn put_exactly(&mut self, oid: Oid, snapshot: &Snapshot, draft: &mut Draft) -> Result<()> {
+    pub fn put_exactly(
+        &mut self,
+        oid: Oid,
+        snapshot: &Snapshot,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
         self.saved_until = self.taken;
         self.put(oid, self.count.clone(), snapshot, draft)
     }
@@ -695,7 +700,7 @@ impl Running {
         self.taken > 0
     }
 
-    fn put(&self, oid: Oid, count: Count, snapshot: &Snapshot, draft: &mut Draft) -> Result<()> {
+    fn put(&self, oid: Oid, count: Count, snapshot: &Snapshot, draft: &mut WriteSet) -> Result<()> {
         let saved = Saved {
             run: self.run,
             replacement: snapshot.replacement().map_err(from_store)?,
@@ -727,7 +732,7 @@ impl Running {
         &self,
         subject: Subject,
         scopes: &BTreeSet<ScopeId>,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
     ) -> Result<Option<News>> {
         let mut marked_in = Vec::from_iter(scopes.iter().copied());
         marked_in.retain(|scope| self.is_unmarked(Some(*scope)));

@@ -16,7 +16,7 @@
 use std::ops::Range;
 
 use siding_members::Roster;
-use siding_store::{Holdings, Snapshot};
+use siding_store::{ScopeSet, Snapshot};
 use siding_values::Result;
 
 use super::Subject;
@@ -371,7 +371,7 @@ fn tablet_floor_max(sequence: &Sequence, layout: &Layout) -> Rank {
 }
 
 fn holds_everything(snapshot: &Snapshot) -> bool {
-    *snapshot.holdings() == Holdings::Everything
+    *snapshot.holdings() == ScopeSet::Everything
 }
 
 /// What the marks of all nodes cover.

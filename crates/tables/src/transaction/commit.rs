@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use siding_store::{
-    Cell, CellValue, ColumnId, Document, Draft, Location, RowId, RowKey, ScopeId, TableId,
+    Cell, CellValue, ColumnId, Document, Location, RowId, RowKey, ScopeId, TableId, WriteSet,
 };
 use siding_values::Result;
 
@@ -57,7 +57,7 @@ impl Sweep {
 }
 
 struct Drafted {
-    draft: Draft,
+    draft: WriteSet,
     /// The rows that were updated to the values that they had.
     touched: Vec<RowId>,
 }
@@ -240,7 +240,7 @@ impl Transaction {
         sweep: &Sweep,
         catalog: &Catalog,
         latest: &Snapshot,
-        draft: &mut Draft,
+        draft: &mut WriteSet,
     ) -> Result<()> {
         let Some(view) = catalog.table(sweep.table.oid) else {
             return Ok(());
@@ -261,7 +261,7 @@ impl Transaction {
         Ok(())
     }
 
-    fn sweep(&self, sweep: &Sweep, catalog: &Catalog, draft: &mut Draft) -> Result<()> {
+    fn sweep(&self, sweep: &Sweep, catalog: &Catalog, draft: &mut WriteSet) -> Result<()> {
         let Sweep { table, seen, kind } = sweep;
         let cells = sweep.cells();
         let keep = table.key_cells();
@@ -302,7 +302,7 @@ impl Transaction {
 
 /// Erases these cells of a row that lives on. They keep their times, so that only a later write shows.
 pub(crate) fn erase(
-    draft: &mut Draft,
+    draft: &mut WriteSet,
     key: RowKey,
     seen: &Document,
     cells: &[ColumnId],
@@ -341,7 +341,7 @@ impl Table {
 }
 
 struct RowWriter<'a> {
-    draft: Draft,
+    draft: WriteSet,
     locator: Locator<'a>,
     sweeps: &'a [(Tick, Sweep)],
     touched: Vec<RowId>,

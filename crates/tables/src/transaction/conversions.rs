@@ -10,7 +10,7 @@
 //! | the cell that it was made from: 4 | the value |
 //! ```
 
-use siding_store::{Cell, CellValue, ColumnId, Document, Place, ScopeId, Version};
+use siding_store::{Cell, CellValue, ColumnId, Document, Dot, ScopeId, Version};
 use siding_values::Value;
 
 use crate::catalog::Column;
@@ -95,7 +95,7 @@ pub(super) fn converted_cell(
         scope,
         column,
         version,
-        place: Place::MIN,
+        place: Dot::MIN,
         erased: false,
         value: CellValue::from_slice(value),
         seal: None,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{Holdings, RowId};
+use siding_store::{RowId, ScopeSet};
 use siding_values::{Result, Value, bail};
 
 use super::rows::Change;
@@ -250,7 +250,7 @@ impl Transaction {
                 .version(table, row)?
                 .is_some_and(|seen| seen.base == version.base);
         // Only a tablet's transactions can be sent ahead of what they have seen.
-        if *latest.stored.holdings() != Holdings::Everything && !table.is_temporary() {
+        if *latest.stored.holdings() != ScopeSet::Everything && !table.is_temporary() {
             let seen = version.seen()?;
             let locked_cells = &mut self.state.lock().locked_cells;
             for cell in seen.cells() {

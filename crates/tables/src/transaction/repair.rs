@@ -3,7 +3,7 @@
 //! What is listed is a function of the documents, so dismissing is a write like any other. It erases the late cells
 //! that it saw, replicates, and leaves a still later write to be listed again.
 
-use siding_store::{ColumnId, Document, Draft, Location, RowId, RowKey};
+use siding_store::{ColumnId, Document, Location, RowId, RowKey, WriteSet};
 use siding_values::{Result, Value, cell};
 
 use super::Transaction;
@@ -92,7 +92,7 @@ fn acceptance(table: &Table, seen: &Document) -> Option<Remedy> {
 }
 
 impl Dismissal {
-    pub fn write(&self, draft: &mut Draft) -> siding_store::Result<()> {
+    pub fn write(&self, draft: &mut WriteSet) -> siding_store::Result<()> {
         let Self { key, seen, remedy } = self;
         match remedy {
             Remedy::Delete(keep) => draft.delete(*key, seen, keep),

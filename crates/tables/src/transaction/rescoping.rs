@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use siding_members::{Lineage, Roster};
-use siding_store::{Holdings, Store};
+use siding_store::{ScopeSet, Store};
 use siding_values::{Result, error};
 
 use super::Transaction;
@@ -54,14 +54,14 @@ impl Transaction {
 
     /// Whether this node holds every scope, as a depot does.
     pub fn holds_everything(&self) -> bool {
-        *self.database().store().snapshot().holdings() == Holdings::Everything
+        *self.database().store().snapshot().holdings() == ScopeSet::Everything
     }
 
     fn require_movable_rows(&self, catalog: &Catalog, table: &Arc<Table>) -> Result<()> {
         let (latest, columns) = (self.latest(), scopes::deciding_columns(table));
         let (mut scan, mut row) = (latest.scan(table, columns)?, table.empty_row());
         while scan.next(&mut row)?.is_some() {
-            if *latest.stored.holdings() != Holdings::Everything {
+            if *latest.stored.holdings() != ScopeSet::Everything {
                 let error = error!(
                     INSUFFICIENT_PRIVILEGE,
                     "this node cannot move the rows of table \"{}\"", table.name

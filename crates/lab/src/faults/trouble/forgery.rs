@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use siding_store::{Ceiling, Document, Store, TableId, Time, Version, WriterId, system_clock};
+use siding_store::{
+    Ceiling, Document, HybridTimestamp, Store, TableId, Version, WriterId, system_clock,
+};
 
 use super::Victim;
 use crate::bench::stopped_node::with_store;
@@ -66,7 +68,7 @@ fn forge(store: &Store, table: TableId) -> Result<()> {
     let (key, row) = rows.next().context("the table to forge has no row")??;
     let mut cell = row.columns().next().context("its row is empty")?.clone();
     cell.version = Version {
-        time: Time {
+        time: HybridTimestamp {
             floors: [top, top],
             micros: top,
         },

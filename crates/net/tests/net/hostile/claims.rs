@@ -1,7 +1,7 @@
 //! The thief claims rows of another scope by their ids, which it is simply told in advance.
 
 use siding_members::Scopes;
-use siding_store::{CellValue, Draft, Options, Unindexed};
+use siding_store::{CellValue, Options, Unindexed, WriteSet};
 
 use super::*;
 
@@ -17,14 +17,14 @@ impl Scene {
     /// Has the stolen store say, with a time from the future, that the row is in scope 3.
     pub(super) fn claim(&self, key: RowKey) {
         let version = Version {
-            time: Time::at(siding_store::system_clock() + 3_600_000_000),
+            time: HybridTimestamp::at(siding_store::system_clock() + 3_600_000_000),
             author: self.stolen.writers()[0],
         };
         let cell = |column, value: CellValue| Cell {
             scope: scope("3"),
             column,
             version,
-            place: Place::MIN,
+            place: Dot::MIN,
             erased: false,
             value,
             seal: None,
@@ -40,7 +40,7 @@ impl Scene {
 
     /// A link that takes the row from `from` to scope 3, signed with the stolen key by a store that
     /// takes itself to have `claimed`.
-    fn sign_move(&self, key: RowKey, from: &str, claimed: Holdings) -> Cell {
+    fn sign_move(&self, key: RowKey, from: &str, claimed: ScopeSet) -> Cell {
         let folder = tempfile::tempdir().unwrap();
         let options = Options {
             key: Some(self.stolen.key().secret()),
@@ -83,7 +83,7 @@ impl Scene {
     }
 }
 
-fn commit(store: &Store, write: impl FnOnce(&mut Draft)) {
+fn commit(store: &Store, write: impl FnOnce(&mut WriteSet)) {
     let mut draft = store.draft(&store.snapshot());
     write(&mut draft);
     store.commit(draft).unwrap();
@@ -147,7 +147,7 @@ fn it_cannot_claim_a_row_that_a_regional_depot_has_yet_to_be_handed() {
 
 #[test]
 fn it_cannot_sign_a_move_out_of_a_scope_that_it_lacks() {
-    for claimed in [Holdings::Everything, Holdings::only(["3", "4"].map(scope))] {
+    for claimed in [ScopeSet::Everything, ScopeSet::only(["3", "4"].map(scope))] {
         let (scene, secret) = (Scene::new(), row(2, "4"));
         let reason = scene.claim_with(secret, scene.sign_move(secret, "4", claimed));
         assert!(reason.contains("outside its scopes"), "{reason}");
@@ -194,7 +194,7 @@ fn it_cannot_sign_a_move_out_of_a_scope_that_has_lapsed() {
         folder,
     };
     scene.sync_own_scope().unwrap();
-    let (secret, once_held) = (row(2, "4"), Holdings::only(["3", "4"].map(scope)));
+    let (secret, once_held) = (row(2, "4"), ScopeSet::only(["3", "4"].map(scope)));
     let reason = scene.claim_with(secret, scene.sign_move(secret, "4", once_held));
     assert!(reason.contains("lapsed"), "{reason}");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use siding_members::{Caller, Refusal, Scopes};
-use siding_store::{ColumnId, Holdings, Location, RowId, RowKey, Store, TableId};
+use siding_store::{ColumnId, Location, RowId, RowKey, ScopeSet, Store, TableId};
 
 use super::Scene;
 use crate::node::{Node, eventually, open_store, scope, write};
@@ -84,7 +84,7 @@ fn it_cannot_write_in_a_scope_that_it_once_had() {
         write(&scene.stolen, &[(5, "4", "planted")]).unwrap();
         write(&scene.stolen, &[(6, "3", "its own")]).unwrap();
         eventually("its own scope is synced", || {
-            _ = scene.sync(Holdings::Everything, Duration::from_secs(2));
+            _ = scene.sync(ScopeSet::Everything, Duration::from_secs(2));
             scene.depot.has(6)
         });
         assert!(!scene.depot.has(5) && scene.stolen.snapshot().holdings().contains(scope("4")));

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use siding_store::{Ceiling, ColumnId, Proposal, RowKey, Snapshot, Time, Version, WriterId};
+use siding_store::{
+    Ceiling, ColumnId, HybridTimestamp, Proposal, RowKey, Snapshot, Version, WriterId,
+};
 
 use super::{NODES, Simulation, run_seeds};
 use crate::ledger::cell_versions;
@@ -143,7 +145,7 @@ impl Simulation {
             .choose(&mut self.random)
             .unwrap();
         let version = Version {
-            time: Time {
+            time: HybridTimestamp {
                 floors,
                 micros: top,
             },

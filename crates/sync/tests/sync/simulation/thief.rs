@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use siding_store::{
-    Cell, CellValue, ColumnId, Document, Draft, Heads, Holdings, Link, Location, Place,
-    Publication, RowId, RowKey, ScopeId, Snapshot, Store, TableId, Time, Version, WriterId,
+    Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, Link, Location, Publication, RowId,
+    RowKey, ScopeId, ScopeSet, Snapshot, Store, TableId, Version, VersionVector, WriteSet,
+    WriterId,
 };
 use siding_sync::Error;
 
@@ -86,7 +87,7 @@ impl Simulation {
         self.thief = self.fleet.nodes.remove(&THIEF).map(Thief);
     }
 
-    fn commit_as_thief(&self, write: impl FnOnce(&mut Draft)) {
+    fn commit_as_thief(&self, write: impl FnOnce(&mut WriteSet)) {
         commit(self.fleet.store(THIEF), write);
     }
 
@@ -203,10 +204,10 @@ impl Simulation {
             scope,
             column,
             version: Version {
-                time: Time::at(micros),
+                time: HybridTimestamp::at(micros),
                 author: FORGER,
             },
-            place: Place::MIN,
+            place: Dot::MIN,
             erased: false,
             value,
             seal: None,
@@ -244,7 +245,7 @@ impl Simulation {
         self.assert_thefts_converged();
         self.ledger.shuns_global_scope = false;
         let values = |snapshot: &Snapshot| {
-            let rows = query(snapshot, &Holdings::Everything).into_iter();
+            let rows = query(snapshot, &ScopeSet::Everything).into_iter();
             Vec::from_iter(rows.map(|(key, _, values)| (key, values)))
         };
         let before = self.fleet.store(0).snapshot();
@@ -281,7 +282,7 @@ impl Simulation {
     }
 }
 
-fn commit(store: &Store, write: impl FnOnce(&mut Draft)) {
+fn commit(store: &Store, write: impl FnOnce(&mut WriteSet)) {
     let mut draft = store.draft(&store.snapshot());
     write(&mut draft);
     store.commit(draft).unwrap();
@@ -298,7 +299,7 @@ fn sign_move(
 ) -> Document {
     fleet.restore(thief);
     let store = fleet.store(thief);
-    let mut gain = Publication::new(Vec::new(), Heads::new());
+    let mut gain = Publication::new(Vec::new(), VersionVector::new());
     gain.gained = Some(holdings(pretended));
     store.publish(gain).unwrap();
     store.set_writable(holdings(pretended));

@@ -1,0 +1,8 @@
+//! This node's place in the fleet: its rights, its standing, and what it owes to others.
+
+pub(crate) mod authority;
+pub(crate) mod catching_up;
+pub(crate) mod collection;
+pub(crate) mod delivery;
+pub(crate) mod last_seen;
+pub(crate) mod standing;

@@ -1,0 +1,267 @@
+//! Answers sync's questions about rights from the membership.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use siding_members::{Credential, Member, Review, Roster};
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Store};
+use siding_sync::Rights;
+
+/// Knows the members that this node deals with, as the newest snapshot has them.
+pub(crate) struct Authority {
+    store: Arc<Store>,
+    /// Of the peers that were admitted in this run. The roster may not have heard of them yet.
+    credentials: Mutex<HashMap<NodeId, Credential>>,
+    /// Who is known to answer at the configured addresses.
+    dialled: Mutex<Vec<NodeId>>,
+    /// The scopes that this node is to hold, according to a batch that is held back.
+    foreseen: Mutex<Option<ScopeSet>>,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    /// Of the snapshot at which `members` were last known to be right.
+    sequence: u64,
+    members: HashMap<NodeId, Arc<Member>>,
+}
+
+impl Authority {
+    pub fn new(store: Arc<Store>) -> Self {
+        Self {
+            store,
+            credentials: Mutex::default(),
+            dialled: Mutex::default(),
+            foreseen: Mutex::default(),
+            cache: Mutex::default(),
+        }
+    }
+
+    pub fn introduce(&self, node: NodeId, credential: Credential) {
+        self.credentials.lock().insert(node, credential);
+        self.forget(node);
+    }
+
+    /// Tells whether that is news.
+    pub fn set_dialled(&self, nodes: Vec<NodeId>) -> bool {
+        let mut dialled = self.dialled.lock();
+        std::mem::replace(&mut *dialled, nodes) != *dialled
+    }
+
+    /// In seconds since 1970.
+    pub fn now(&self) -> u64 {
+        (self.store.options().clock)() / 1_000_000
+    }
+
+    /// For a change that the roster does not show: a new credential.
+    pub fn forget(&self, node: NodeId) {
+        self.cache.lock().members.remove(&node);
+    }
+
+    /// A node, this one included. One whose record cannot be read counts as a stranger.
+    pub fn member(&self, node: NodeId) -> Option<Arc<Member>> {
+        let mut cache = self.cache.lock();
+        let snapshot = self.store.snapshot();
+        if cache.sequence != snapshot.sequence() {
+            let changed = self.store.changed_heads(cache.sequence);
+            if changed.is_none_or(|heads| heads.iter().any(|(scope, _)| *scope == ScopeId::GLOBAL))
+            {
+                cache.members.clear();
+            }
+            cache.sequence = snapshot.sequence();
+        }
+        if let Some(member) = cache.members.get(&node) {
+            return Some(member.clone());
+        }
+        let roster = Roster::new(&snapshot);
+        let found = match self.credentials.lock().get(&node) {
+            _ if node == self.store.node() => {
+                roster.local().map(|own| own.map(|own| self.narrowed(own)))
+            }
+            Some(credential) => roster.bearer(credential).map(Some),
+            None => roster.member(node),
+        };
+        let member = Arc::new(
+            found
+                .inspect_err(|error| tracing::error!(%node, %error, hint = "check the disk", "cannot read a member"))
+                .ok()??,
+        );
+        cache.members.insert(node, member.clone());
+        Some(member)
+    }
+
+    fn narrowed(&self, own: Member) -> Member {
+        let holdings = self
+            .foreseen
+            .lock()
+            .iter()
+            .fold(own.holdings.clone(), |held, foreseen| {
+                held.intersection(foreseen)
+            });
+        Member { holdings, ..own }
+    }
+}
+
+impl siding_sync::Authority for Authority {
+    fn rights(&self, node: &NodeId) -> Option<Rights> {
+        // This node goes on holding its data when it is revoked.
+        let member = self
+            .member(*node)
+            .filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
+        Some(Rights {
+            read: member.holdings.clone(),
+            write: member.writable(self.now()).clone(),
+        })
+    }
+
+    /// A depot may. A node that was given no depot to call has to trust the peers that it was given.
+    fn may_take_over(&self, peer: &NodeId) -> bool {
+        let is_depot = |node: &NodeId| {
+            self.rights(node)
+                .is_some_and(|rights| rights.read == ScopeSet::Everything)
+        };
+        let dialled = self.dialled.lock().clone();
+        is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
+    }
+
+    fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
+        let roster = Roster::new(&self.store.snapshot());
+        let signer =
+            roster.lapsed_signer(item, (&own, &sender), |node| self.member(node), self.now());
+        signer.map_err(|error| error.to_string())?.map_or(Ok(()), |signer| {
+            Err(format!(
+                "a change of the schema or the membership is signed by {}, whose right to make one has lapsed; \
+                 to accept it, call siding.set_scopes for that node again",
+                signer.name
+            ))
+        })
+    }
+
+    fn check_mover(&self, peer: &NodeId, step: &SignedMove) -> Result<(), String> {
+        let Some(signer) = self.member(step.signer) else {
+            return Ok(());
+        };
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
+        if signer.has_lapsed_for_move([step.from, step.to], (&own, &sender), self.now()) {
+            return Err(format!(
+                "a row's move between scopes is signed by {}, whose right to make it has lapsed; \
+                 to accept it, call siding.set_scopes for that node again",
+                signer.name
+            ));
+        }
+        Ok(())
+    }
+
+    fn members(&self) -> Vec<(NodeId, ScopeSet)> {
+        let roster = Roster::new(&self.store.snapshot());
+        let members = roster
+            .members()
+            .inspect_err(|error| tracing::error!(%error, "cannot read the members"))
+            .unwrap_or_default();
+        // An emptied node comes back under its old name with a new key, and its old self will never answer.
+        let mut members = Vec::from_iter(
+            members
+                .into_iter()
+                .filter(|member| member.shut_out.is_none()),
+        );
+        // An old key never hears of the one that replaced it. That orders the two whatever the
+        // depots' clocks said when they joined, so the times only settle what it leaves open.
+        let by_key = HashMap::<NodeId, &Member>::from_iter(members.iter().map(|it| (it.node, it)));
+        let mut replaced = HashSet::new();
+        for member in &members {
+            for other in member.namesakes.iter().filter_map(|node| by_key.get(node)) {
+                if other.name == member.name && !other.namesakes.contains(&member.node) {
+                    replaced.insert(other.node);
+                }
+            }
+        }
+        let rank = |member: &Member| (!replaced.contains(&member.node), member.joined_at);
+        let mut newest = HashMap::<String, (bool, u64)>::new();
+        for member in &members {
+            let highest = newest.entry(member.name.clone()).or_default();
+            *highest = rank(member).max(*highest);
+        }
+        let is_newest = |member: &Member| rank(member) == newest[&member.name];
+        let newest_nodes = members.iter().filter(|member| is_newest(member));
+        let newest_nodes = HashSet::<NodeId>::from_iter(newest_nodes.map(|member| member.node));
+        // But a node that has heard of its newest namesake runs beside it, and does answer.
+        members.retain(|member| {
+            is_newest(member)
+                || member
+                    .namesakes
+                    .iter()
+                    .any(|node| newest_nodes.contains(node))
+                || member.node == self.store.node()
+        });
+        members
+            .into_iter()
+            .map(|member| (member.node, member.holdings))
+            .collect()
+    }
+
+    fn foresee(&self, held_back: &[&Item]) -> bool {
+        let own = || {
+            Review::new(
+                self.store.fleet(),
+                Roster::new(&self.store.snapshot()),
+                held_back,
+            )?
+            .roster()
+            .local()
+        };
+        let foreseen = if held_back.is_empty() {
+            None
+        } else {
+            own().ok().flatten().map(|own| own.holdings)
+        };
+        let is_news = std::mem::replace(&mut *self.foreseen.lock(), foreseen.clone()) != foreseen;
+        if is_news {
+            self.forget(self.store.node());
+        }
+        is_news
+    }
+
+    fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {
+        Arc::new(Verdicts(Review::new(
+            self.store.fleet(),
+            Roster::new(&self.store.snapshot()),
+            arriving,
+        )))
+    }
+}
+
+struct Verdicts(siding_members::Result<Review>);
+
+impl Verdicts {
+    fn ask<T>(
+        &self,
+        question: impl FnOnce(&Review) -> siding_members::Result<T>,
+    ) -> Result<T, String> {
+        self.0
+            .as_ref()
+            .map_err(Clone::clone)
+            .and_then(question)
+            .map_err(|error| error.to_string())
+    }
+}
+
+impl siding_sync::Review for Verdicts {
+    fn check_item(&self, item: &Item) -> Result<(), String> {
+        self.ask(|review| review.check_item(item))
+    }
+
+    fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
+        self.ask(|review| review.check_writer(node, scope))
+    }
+
+    fn is_released(&self, need: &Dependency) -> bool {
+        self.ask(|review| review.roster().is_released(need))
+            .unwrap_or(false)
+    }
+}

@@ -1,0 +1,418 @@
+//! When a node may answer queries.
+//!
+//! An empty folder waits for its first copy. Any other may have been put back from an old copy, and cannot tell that
+//! by itself, so at each start it gives its peers a moment to say so. They know in two ways:
+//!
+//! - A folder counts its starts, and peers remember the count. A copy that is put back shows a count that they have
+//!   already seen, with another run's id.
+//! - Sync finds that a peer has writes of this very node that the folder lacks.
+//!
+//! An old folder catches up with that peer first. If nobody answers, or that peer goes away again, the node answers from
+//! what it has, because working offline is its job. Only a strict node waits on for its peers.
+//!
+//! An emptied node has a new key, so nobody remembers it. It knows itself by its name, and waits for strict callers too.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use siding_store::{NodeId, ScopeSet, Store};
+use tokio::sync::watch;
+
+use crate::error::Trouble;
+use crate::greeting::Run;
+use crate::node::Node;
+use crate::peer::connection::Connection;
+use crate::peer::table::{Dial, Peers};
+use crate::{Result, local};
+
+/// How long a peer has to answer a starting node.
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// A caller takes longer, since it may first have to miss a heartbeat of this node's last run.
+const CALLER_PATIENCE: Duration = Duration::from_millis(1900);
+/// How long an old folder waits for a peer that it had begun to catch up with.
+const RETURN_PATIENCE: Duration = Duration::from_secs(5);
+/// How long it waits for one that is connected and sends nothing, which may be stuck or lying.
+const STALL_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a connected peer has to say whether it has writes that this folder lost, besides three round trips. It may
+/// not know until it has sent all that it owes, and a node that is merely a week behind must not wait for that.
+const VERDICT_PATIENCE: Duration = Duration::from_millis(500);
+/// However slow its peers are, a node that is not known to be old answers after this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(8);
+
+/// What a node knows of its own state from one run to the next.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Saved {
+    runs: u64,
+    /// Known to be an old folder, and not caught up yet.
+    behind: bool,
+}
+
+pub(crate) struct CatchUp {
+    pub run: Run,
+    /// Whether the first copy has come in during this run.
+    pub joined: watch::Sender<bool>,
+    started: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    saved: Saved,
+    has_first_copy: bool,
+    /// Whether it has been behind at any time in this run, or has joined in an earlier node's place.
+    was_old: bool,
+    /// When a damaged node first had a whole new copy.
+    copied_at: Option<Instant>,
+    /// Why queries are not answered yet. Once this is `None`, it stays so.
+    waiting: Option<String>,
+    /// When catching up last got further, and the rows that had then come.
+    advanced_at: Option<Instant>,
+    rows_received: u64,
+    /// The peers that know of a later state than this folder's, and that it has not caught up with.
+    ahead: Vec<NodeId>,
+}
+
+impl CatchUp {
+    /// Counts this start. A node that the roster lists may still have had only part of its scopes from its first peer.
+    pub fn start(store: &Store, is_listed: bool) -> Result<Self> {
+        // A damaged folder can also be made whole while the node is stopped, so that state is not recorded here.
+        if !is_listed && !store.needs_salvage() {
+            local::write(store, local::JOINING, &true)?;
+        }
+        let has_first_copy =
+            local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
+        let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
+        saved.runs += 1;
+        // A start that goes uncounted only makes the next one look like that of an old folder.
+        local::write_if_possible(store, local::SELF, &saved)?;
+        let state = State {
+            saved,
+            has_first_copy,
+            was_old: false,
+            copied_at: None,
+            waiting: Some("it is starting".to_owned()),
+            advanced_at: None,
+            rows_received: 0,
+            ahead: Vec::new(),
+        };
+        let run = Run {
+            number: saved.runs,
+            id: rand::random(),
+        };
+        Ok(Self {
+            run,
+            joined: watch::Sender::new(false),
+            started: Instant::now(),
+            state: state.into(),
+        })
+    }
+
+    pub fn is_joining(&self) -> bool {
+        !self.state.lock().has_first_copy
+    }
+
+    pub fn waiting(&self) -> Option<String> {
+        self.state.lock().waiting.clone()
+    }
+
+    /// A lost folder may have acknowledged writes that only `peer` now has.
+    pub fn note_strict_caller(&self, peer: NodeId) {
+        let mut state = self.state.lock();
+        if state.waiting.is_some() && (!state.has_first_copy || state.was_old) {
+            state.ahead.push(peer);
+            state.advanced_at.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// Takes in the latest of this node's runs that `peer` remembers.
+    pub fn compare_runs(&self, store: &Store, peer: NodeId, remembered: Option<Run>) -> Result<()> {
+        let Some(later) =
+            remembered.filter(|run| run.number >= self.run.number && *run != self.run)
+        else {
+            return Ok(());
+        };
+        let mut state = self.state.lock();
+        // So that the next start is not taken for an old one too. A peer cannot make the count overflow.
+        state.saved.runs = state.saved.runs.max(later.number.min(u64::MAX / 2));
+        if state.waiting.is_some() {
+            state.saved.behind = true;
+            state.ahead.push(peer);
+            state.advanced_at.get_or_insert_with(Instant::now);
+        }
+        local::write_if_possible(store, local::SELF, &state.saved)
+    }
+}
+
+/// For a store that was restored from a backup of a running node. That run went on after the backup, so the next start
+/// is given its number, by which the peers that met it know that this folder is old.
+pub fn note_restored(store: &Store) -> Result<()> {
+    let saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
+    local::write(
+        store,
+        local::SELF,
+        &Saved {
+            runs: saved.runs.saturating_sub(1),
+            ..saved
+        },
+    )
+}
+
+impl State {
+    /// Whether this folder is known to lack something that it once had and that `connection` is bringing.
+    fn is_source(&self, connection: &Connection) -> bool {
+        let status = connection.status();
+        // After a restart in the middle of catching up, it is no longer known which peer was ahead.
+        let is_ahead =
+            self.ahead.contains(&connection.peer) || (self.saved.behind && self.ahead.is_empty());
+        !status.caught_up
+            && !connection.peer_joining
+            && (is_ahead || status.returns_own_writes == Some(true))
+    }
+
+    /// Says how far catching up has come, or `None` if there is none to wait for.
+    fn follow_sources(
+        &mut self,
+        connections: &[Arc<Connection>],
+        is_read_only: bool,
+    ) -> Option<String> {
+        let sources = Vec::from_iter(
+            connections
+                .iter()
+                .filter(|connection| self.is_source(connection)),
+        );
+        let done = connections
+            .iter()
+            .filter(|connection| connection.status().caught_up && !connection.peer_joining);
+        let done = Vec::from_iter(done.map(|connection| connection.peer));
+        self.ahead.retain(|peer| !done.contains(peer));
+        self.saved.behind =
+            !sources.is_empty() || !self.ahead.is_empty() || (self.saved.behind && done.is_empty());
+
+        let statuses = Vec::from_iter(sources.iter().map(|connection| connection.status()));
+        let rows = statuses
+            .iter()
+            .map(|status| status.rows_received)
+            .fold(0, u64::saturating_add);
+        let is_merging = statuses
+            .iter()
+            .filter_map(|status| status.receiving)
+            .any(|it| it.done == it.total);
+        if !sources.is_empty()
+            && (rows > self.rows_received || is_merging || self.advanced_at.is_none())
+        {
+            self.advanced_at = Some(Instant::now());
+        }
+        self.rows_received = rows;
+        // A node that started on a full disk can store nothing, and only looks old if its last start was like that too.
+        let patience = if sources.is_empty() || is_read_only {
+            RETURN_PATIENCE
+        } else {
+            STALL_PATIENCE
+        };
+        let is_advancing =
+            self.saved.behind && self.advanced_at.is_some_and(|at| at.elapsed() < patience);
+        is_advancing.then(|| {
+            sources
+                .first()
+                .map_or("redialling".to_owned(), |source| source.describe_progress())
+        })
+    }
+}
+
+fn describe_dial(dial: &Dial) -> String {
+    dial.trouble.as_ref().map_or_else(
+        || dial.address.clone(),
+        |trouble| format!("{} ({trouble})", dial.address),
+    )
+}
+
+impl Node {
+    /// Decides again whether to answer queries. Called whenever a connection has got further.
+    pub fn review_catch_up(&self) -> Result<()> {
+        let mut state = self.catch_up.state.lock();
+        if state.waiting.is_none() && !state.saved.behind {
+            return Ok(());
+        }
+        let (connections, was_behind) = (self.connections(), state.saved.behind);
+        let has_copy = !state.has_first_copy
+            && self.has_whole_copy(&connections)?
+            && !self.awaits_better_copy(&mut state);
+        if has_copy && self.store.needs_salvage() {
+            // In case the node stops before it has handed over what the salvage takes back.
+            local::write(&self.store, local::JOINING, &true)?;
+            let writable = match self.authority.member(self.id) {
+                Some(own) => own.writable(self.authority.now()).clone(),
+                None => ScopeSet::only([]),
+            };
+            // Logins are turned away meanwhile, and should not have to wait to be told.
+            MutexGuard::unlocked(&mut state, || self.store.salvage(&writable))?;
+            self.wakers.sessions.notify_one();
+        }
+        if has_copy && !self.has_salvaged_scopes_to_hand_over()? {
+            // Before any client is let in, so that the first wait for sync covers it.
+            self.membership.note_namesakes()?;
+            local::write(&self.store, local::JOINING, &false)?;
+            state.has_first_copy = true;
+            state.was_old |= self.listens && self.has_namesake()?;
+            self.catch_up.joined.send_replace(true);
+        }
+        let progress = state.follow_sources(&connections, self.store.is_read_only());
+        state.was_old |= was_behind || state.saved.behind;
+        if state.saved.behind != was_behind {
+            local::write_if_possible(&self.store, local::SELF, &state.saved)?;
+        }
+        if state.waiting.is_some() {
+            state.waiting = match progress {
+                _ if self.store.needs_salvage() => Some(format!(
+                    "its database was damaged; if no peer can supply a new copy, stop it and run `siding salvage`: {}",
+                    self.describe_join()
+                )),
+                _ if !state.has_first_copy => {
+                    Some(format!("it is joining the fleet: {}", self.describe_join()))
+                }
+                Some(progress) => Some(format!(
+                    "its folder is older than what it once had: {progress}"
+                )),
+                None => self.unanswered(state.was_old),
+            };
+            if state.waiting.is_none() {
+                tracing::info!("ready for queries");
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the peers that this node has caught up with hold all of its scopes, or are all the peers that it has.
+    fn has_whole_copy(&self, connections: &[Arc<Connection>]) -> Result<bool> {
+        let done = connections
+            .iter()
+            .filter(|connection| !connection.peer_joining && connection.status().caught_up);
+        let done =
+            Vec::from_iter(done.filter_map(|connection| self.authority.member(connection.peer)));
+        let Some(own) = self
+            .membership
+            .roster()
+            .member(self.id)?
+            .filter(|_| !done.is_empty())
+        else {
+            return Ok(false);
+        };
+        let offered = done
+            .iter()
+            .fold(ScopeSet::only([]), |all, peer| all.union(&peer.holdings));
+        let is_done =
+            |dial: &Dial| dial.is_itself() || done.iter().any(|peer| dial.node == Some(peer.node));
+        // A salvage vouches for all that the damaged database covered, so a copy of a part would leave holes.
+        let will_do = || !self.store.needs_salvage() && self.peers.lock().dials.iter().all(is_done);
+        Ok(offered.union(&own.holdings) == offered || will_do())
+    }
+
+    /// Whether a salvage has brought back a scope that this node is no longer to hold. That scope
+    /// is older than the rest, so queries would see transactions in part until it is handed over.
+    fn has_salvaged_scopes_to_hand_over(&self) -> Result<bool> {
+        let snapshot = self.store.snapshot();
+        let Some(own) = self.authority.member(self.id) else {
+            return Ok(false);
+        };
+        let holds_more = own.holdings.union(snapshot.holdings()) != own.holdings;
+        // Nobody takes a stranded scope, so that wait would never end.
+        Ok(holds_more && snapshot.replacement()? != 0 && !self.has_stranded_scopes())
+    }
+
+    /// What only the damaged database has is salvaged with its holes. Another peer may have those rows whole.
+    fn awaits_better_copy(&self, state: &mut State) -> bool {
+        if !self.store.needs_salvage() {
+            return false;
+        }
+        let (peers, waited) = (
+            self.peers.lock(),
+            state.copied_at.get_or_insert_with(Instant::now).elapsed(),
+        );
+        let is_absent = |dial: &Dial| !dial.is_itself() && peers.connection_for(dial).is_none();
+        let may_call = self.listens
+            && self.catch_up.started.elapsed() < CALLER_PATIENCE
+            && self.has_absent_members(&peers);
+        let is_sending = peers
+            .connections()
+            .any(|it| !it.peer_joining && !it.status().caught_up);
+        may_call
+            || (is_sending && waited < STALL_PATIENCE)
+            || (peers.dials.iter().any(is_absent) && waited < RETURN_PATIENCE)
+    }
+
+    fn describe_join(&self) -> String {
+        let peers = self.peers.lock();
+        let troubles = peers
+            .dials
+            .iter()
+            .filter_map(|dial| Some(format!("{}: {}", dial.address, dial.trouble.as_ref()?)));
+        let progress = peers
+            .connections()
+            .next()
+            .map(|connection| connection.describe_progress());
+        progress
+            .or(troubles.reduce(|all, next| format!("{all}; {next}")))
+            .unwrap_or_else(|| "calling".to_owned())
+    }
+
+    /// Who may still tell this node that its folder is old, if anyone.
+    fn unanswered(&self, was_old: bool) -> Option<String> {
+        let elapsed = self.catch_up.started.elapsed();
+        let peers = self.peers.lock();
+        let has_answered = |connection: &Connection| {
+            let status = connection.status();
+            let patience = VERDICT_PATIENCE + 3 * connection.line.reading().round_trip;
+            status.returns_own_writes.is_some() || status.caught_up || connection.age() > patience
+        };
+        let is_deciding = peers
+            .connections()
+            .any(|connection| !has_answered(connection) && !connection.line.is_lost());
+        let dials: Vec<_> = peers
+            .dials
+            .iter()
+            .filter(|dial| !dial.is_itself())
+            .collect();
+        let absent: Vec<_> = dials
+            .iter()
+            .filter(|dial| peers.connection_for(dial).is_none())
+            .collect();
+        if let Some(strict) = &self.strict
+            && dials.len() - absent.len() < strict.quorum.unwrap_or(dials.len())
+        {
+            let addresses: Vec<_> = absent.iter().map(|dial| describe_dial(dial)).collect();
+            return Some(format!(
+                "it is strict, and waits for {}",
+                addresses.join(", ")
+            ));
+        }
+        let may_answer = absent.iter().any(|dial| match dial.trouble {
+            Some(Trouble::Rejected(_) | Trouble::Rejecting(_)) => false,
+            _ => dial.greeting || elapsed < PATIENCE,
+        });
+        // A node with no peers of its own can only be told by those that call it. One that is known to be old may have
+        // acknowledged a strict caller's writes that its own peers never got.
+        let may_call = (dials.is_empty() || was_old)
+            && elapsed < CALLER_PATIENCE
+            && self.listens
+            && self.has_absent_members(&peers);
+        let is_asking = (is_deciding || may_answer) && elapsed < LONGEST_WAIT;
+        (is_asking || may_call)
+            .then(|| "it is asking its peers whether its folder is up to date".to_owned())
+    }
+
+    fn has_namesake(&self) -> Result<bool> {
+        let roster = self.membership.roster();
+        let name = roster.name(self.id)?;
+        Ok(roster
+            .members()?
+            .iter()
+            .any(|member| member.node != self.id && member.name == name))
+    }
+
+    fn has_absent_members(&self, peers: &Peers) -> bool {
+        self.membership
+            .roster()
+            .is_larger_than(1 + peers.connections().count())
+    }
+}

@@ -1,0 +1,9 @@
+//! Connections to single peers: making them, driving them and reporting on them.
+
+pub(crate) mod barrier;
+pub(crate) mod calls;
+pub(crate) mod connection;
+pub(crate) mod pace;
+pub(crate) mod partners;
+pub(crate) mod report;
+pub(crate) mod table;

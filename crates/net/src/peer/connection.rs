@@ -1,0 +1,646 @@
+//! Drives the sync session of one admitted peer.
+//!
+//! A connection is a handful of loops, one for each end of each lane, and the first to fail ends them all. They share one
+//! task. The small steps that make up a live connection run in that task, since waking a thread for each would cost several
+//! times the step; comparisons and large frames go to blocking threads. A loop that hands a frame to the session does not
+//! read the next until that is done, so a slow disk holds the peer back instead of filling memory.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use siding_store::NodeId;
+use siding_sync::{Demand, Job, MAX_FRAME_BYTES, Session, Status};
+use tokio::sync::{MutexGuard, Notify, mpsc, watch};
+use tokio::task::JoinHandle;
+
+use crate::error::Trouble;
+use crate::fleet::last_seen::Gossip;
+use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
+use crate::node::{Node, briefly};
+use crate::peer::calls::say_last;
+use crate::peer::pace::Paces;
+use crate::peer::table::Acquaintance;
+use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
+use crate::{local, strict};
+
+/// How many frames of rows are encoded ahead of the link, side by side.
+const JOBS_AHEAD: usize = 3;
+/// Frames wait here while QUIC has this much that it has not sent, because what it has cannot be taken back.
+const MOST_UNSENT_BYTES: u64 = 512 << 10;
+/// The fastest links take longer than this to send that much.
+const UNSENT_INTERVAL: Duration = Duration::from_millis(4);
+/// A frame below this size is decoded at once, without waiting for a turn behind other peers' large ones.
+const SMALL_FRAME: usize = 8 << 10;
+/// A control frame of up to this size is an acknowledgement or the like, and asks for no search.
+const TINY_FRAME: usize = 24;
+const LARGE_FRAME: usize = 4 << 20;
+/// How soon sending goes on once a silent peer is heard again.
+const SILENT_INTERVAL: Duration = Duration::from_millis(25);
+/// Clocks further apart than this are worth a warning.
+const NOTABLE_SKEW: Duration = Duration::from_secs(5);
+const LONGEST_FAILURE: usize = 500;
+
+/// What a loop of a connection returns, since it only ever ends by failing.
+pub(crate) type Ending = Result<Infallible, Trouble>;
+
+/// A job that is waiting for its turn on the link.
+enum Encoding {
+    /// It is run when its turn comes.
+    Small(Job),
+    Running(JoinHandle<Result<(Bytes, Option<Job>), Trouble>>),
+}
+
+/// A link whose greeting is done.
+pub(crate) struct Opened {
+    pub link: Link,
+    pub ours: Lanes<FrameWriter>,
+    pub theirs: Lanes<FrameReader>,
+}
+
+pub(crate) struct Connection {
+    pub peer: NodeId,
+    pub name: String,
+    pub run: Run,
+    /// As of the greeting.
+    pub peer_joining: bool,
+    /// Whether the peer has its first copy by now.
+    pub peer_has_joined: AtomicBool,
+    pub clock_skew_micros: AtomicI64,
+    pub line: Line,
+    pub session: Session,
+    pub strict: strict::Lane,
+    /// What the peer has said, besides its batches, to find and confirm the difference.
+    pub control_bytes_received: AtomicU64,
+    gossips: bool,
+    started: Instant,
+    /// When the connection started by our wall clock, which changes if that clock is set.
+    started_at: watch::Sender<i64>,
+    large_frame: Arc<tokio::sync::Mutex<()>>,
+    woken: Notify,
+    /// Why the connection is to end.
+    ending: watch::Sender<Option<Trouble>>,
+    /// Why it did, once it is off the table of peers.
+    ended: watch::Sender<Option<Trouble>>,
+    /// The session's status when it last did something, and when it was last in sync before that.
+    status: Mutex<(Status, Option<SystemTime>)>,
+    pub paces: Paces,
+    our_neighbours: watch::Sender<Vec<u64>>,
+    their_neighbours: Mutex<BTreeSet<u64>>,
+    is_resting: AtomicBool,
+}
+
+impl Connection {
+    pub fn new(
+        node: &Node,
+        line: Line,
+        session: Session,
+        name: String,
+        hello: &Hello,
+        clock_skew_micros: i64,
+    ) -> Arc<Self> {
+        let (peer, started) = (NodeId(line.peer_key), Instant::now());
+        Arc::new(Self {
+            peer,
+            name,
+            run: hello.run,
+            peer_joining: hello.joining,
+            peer_has_joined: AtomicBool::new(!hello.joining),
+            clock_skew_micros: clock_skew_micros.into(),
+            line,
+            session,
+            strict: strict::Lane::new(node.clerk.clone(), peer),
+            control_bytes_received: AtomicU64::new(0),
+            gossips: node.gossips_with(peer),
+            started,
+            started_at: watch::Sender::new((node.store.options().clock)() as i64),
+            large_frame: node
+                .peers
+                .lock()
+                .met
+                .entry(peer)
+                .or_default()
+                .large_frame
+                .clone(),
+            woken: Notify::new(),
+            ending: watch::Sender::new(None),
+            ended: watch::Sender::new(None),
+            status: Mutex::default(),
+            paces: Paces::default(),
+            our_neighbours: watch::Sender::default(),
+            their_neighbours: Mutex::default(),
+            is_resting: AtomicBool::new(false),
+        })
+    }
+
+    /// Has the connection ask its session whether there is anything to send.
+    pub fn wake(&self) {
+        self.woken.notify_one();
+        self.strict.wake();
+    }
+
+    /// The next frame of a lane, and leave to hold it if it is very large.
+    pub async fn read(
+        &self,
+        lane: &mut FrameReader,
+        limit: usize,
+    ) -> io::Result<(Bytes, Option<MutexGuard<'_, ()>>)> {
+        let length = lane.read_length(limit).await?;
+        let leave = if length > LARGE_FRAME {
+            Some(self.large_frame.lock().await)
+        } else {
+            None
+        };
+        Ok((lane.read_body(length).await?, leave))
+    }
+
+    pub fn end(&self, reason: Trouble) {
+        self.ending.send_replace(Some(reason));
+    }
+
+    /// Waits until the connection is off the table of peers, and tells why.
+    pub async fn ended(&self) -> Trouble {
+        reason_in(&self.ended).await
+    }
+
+    pub fn age(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// Has the peer told if our clock was set. It is looked at only when there is work, so an idle node stays idle.
+    fn notice_clock_step(&self, now: u64) {
+        let started_at = now as i64 - self.age().as_micros() as i64;
+        if started_at.abs_diff(*self.started_at.borrow()) > NOTABLE_SKEW.as_micros() as u64 {
+            self.started_at.send_replace(started_at);
+        }
+    }
+
+    /// The status as it was a moment ago. Unlike the session's own, this never waits for the disk.
+    pub fn status(&self) -> Status {
+        self.status.lock().0.clone()
+    }
+
+    fn refresh_status(&self) -> Status {
+        let status = self.session.status();
+        self.paces.observe(&status);
+        let mut known = self.status.lock();
+        if known.0.in_sync {
+            known.1 = Some(self.last_heard());
+        }
+        known.0 = status.clone();
+        status
+    }
+
+    pub fn last_synced_at(&self) -> Option<SystemTime> {
+        let known = self.status.lock();
+        if known.0.in_sync {
+            Some(self.last_heard())
+        } else {
+            known.1
+        }
+    }
+
+    pub fn last_heard(&self) -> SystemTime {
+        SystemTime::now() - self.line.reading().heard_at.elapsed()
+    }
+
+    pub fn describe_progress(&self) -> String {
+        let status = self.status();
+        if status.out_of_room {
+            return format!("the disk has no room for what {} sends", self.name);
+        }
+        match status.receiving {
+            Some(progress) => {
+                format!(
+                    "{} of about {} rows have come from {}",
+                    progress.done, progress.total, self.name
+                )
+            }
+            None => format!("syncing with {}", self.name),
+        }
+    }
+
+    pub fn neighbours(&self) -> BTreeSet<u64> {
+        self.their_neighbours.lock().clone()
+    }
+
+    pub fn announce_neighbours(&self, neighbours: Vec<u64>) {
+        self.our_neighbours
+            .send_if_modified(|told| std::mem::replace(told, neighbours) != *told);
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.is_resting.load(Ordering::Relaxed)
+    }
+
+    pub fn set_resting(&self, rest: bool) {
+        if self.is_resting.swap(rest, Ordering::Relaxed) != rest {
+            self.session.follow(!rest);
+            self.wake();
+        }
+    }
+}
+
+async fn reason_in(channel: &watch::Sender<Option<Trouble>>) -> Trouble {
+    let reason = channel
+        .subscribe()
+        .wait_for(Option::is_some)
+        .await
+        .ok()
+        .and_then(|reason| reason.clone());
+    reason.expect("the sender is borrowed, so the wait ends only with a reason")
+}
+
+/// Runs a connection that is on the table of peers, and takes it off at its end. `reply` is the listener's hello.
+pub(crate) fn start(
+    node: &Arc<Node>,
+    connection: Arc<Connection>,
+    opened: Opened,
+    reply: Option<Bytes>,
+) {
+    let (
+        node,
+        Opened {
+            link,
+            mut ours,
+            mut theirs,
+        },
+    ) = (node.clone(), opened);
+    tracing::info!(peer = connection.name, address = %connection.line.address, "connected");
+    let skew = Duration::from_micros(
+        connection
+            .clock_skew_micros
+            .load(Ordering::Relaxed)
+            .unsigned_abs(),
+    );
+    if skew > NOTABLE_SKEW {
+        tracing::warn!(
+            peer = connection.name,
+            hint = "set both clocks, with NTP if possible",
+            "the clocks differ by {skew:.0?}, so a later write may lose a merge"
+        );
+    }
+    node.note_connections_changed();
+    tokio::spawn(async move {
+        let driver = Driver {
+            node: &node,
+            connection: &connection,
+        };
+        let Err(mut trouble) = driver.run(&mut ours, &mut theirs, reply).await;
+        let peer = connection.peer;
+        if let Trouble::Failed(_) = trouble {
+            if connection.peer_has_joined.load(Ordering::Relaxed) {
+                node.note_failure(&connection.line);
+            }
+            // Sync may be the first to notice a revocation, and can only say that the peer has no rights.
+            trouble = node
+                .blocking(move |node| node.check_standing(peer))
+                .await
+                .err()
+                .unwrap_or(trouble);
+        }
+        tracing::info!(peer = connection.name, "disconnected: {trouble}");
+        node.peers.lock().remove(&connection, trouble.clone());
+        if let Trouble::Rejected(Rejection::Membership(_)) = trouble {
+            let (node, trouble) = (node.clone(), trouble.clone());
+            _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
+        }
+        connection.ended.send_replace(Some(trouble.clone()));
+        node.note_connections_changed();
+        drop(connection);
+        tokio::task::spawn_blocking(move || node.remember(peer));
+        match trouble {
+            Trouble::Failed(text) => {
+                say_last(&mut ours.greeting, encode(&Notice::Failure(text))).await
+            }
+            Trouble::Rejecting(why) => {
+                say_last(&mut ours.greeting, encode(&Notice::Rejection(why))).await
+            }
+            _ => {}
+        }
+        link.line.close();
+    });
+}
+
+#[derive(Clone, Copy)]
+struct Driver<'a> {
+    node: &'a Arc<Node>,
+    connection: &'a Arc<Connection>,
+}
+
+impl Driver<'_> {
+    async fn run(
+        self,
+        ours: &mut Lanes<FrameWriter>,
+        theirs: &mut Lanes<FrameReader>,
+        reply: Option<Bytes>,
+    ) -> Ending {
+        if let Some(reply) = reply {
+            ours.greeting.write(reply).await?;
+        }
+        let (jobs, encodings) = mpsc::channel(JOBS_AHEAD);
+        tokio::select! {
+            // A farewell says more than the errors that follow it.
+            biased;
+            reason = reason_in(&self.connection.ending) => Err(reason),
+            ending = self.hear_notices(&mut theirs.greeting) => ending,
+            silence = self.connection.line.watch() => Err(silence.into()),
+            ending = self.report_silence() => ending,
+            ending = self.hear_control(&mut theirs.control) => ending,
+            ending = self.speak(&mut ours.control, jobs) => ending,
+            ending = strict::serve(self.node, self.connection, &mut ours.strict, &mut theirs.strict) => ending,
+            ending = self.send_rows(&mut ours.bulk, encodings) => ending,
+            ending = self.hear_rows(&mut theirs.bulk) => ending,
+            ending = self.send_notices(&mut ours.greeting) => ending,
+        }
+    }
+
+    /// Has other peers take this one's place while it is silent.
+    async fn report_silence(self) -> Ending {
+        let Connection { line, session, .. } = &**self.connection;
+        loop {
+            line.missed_heartbeat().await;
+            session.set_silent(true, Instant::now());
+            self.node.wakers.review.notify_one();
+            while line.is_silent() {
+                tokio::time::sleep(SILENT_INTERVAL).await;
+            }
+            session.set_silent(false, Instant::now());
+            self.connection.wake();
+        }
+    }
+
+    /// Asks the session what it has to say whenever it may have something, and starts its jobs.
+    async fn speak(self, lane: &mut FrameWriter, jobs: mpsc::Sender<(Demand, Encoding)>) -> Ending {
+        loop {
+            // Commits made during an outage are better sent as one batch at its end than queued one by one.
+            let room = if self.connection.line.is_silent() {
+                0
+            } else {
+                jobs.capacity()
+            };
+            let turn = briefly(|| take_turn(self.node, self.connection, room))?;
+            if turn.has_new_stage {
+                // At once, so that a node is ready by the time that its peer hears that it is in sync.
+                self.node.blocking(|node| node.review_catch_up()).await?;
+                self.node.wakers.review.notify_one();
+            }
+            self.node.progress.raise();
+            for job in turn.jobs {
+                let start =
+                    |job| Encoding::Running(tokio::spawn(encode_rows(self.node.clone(), job)));
+                _ = jobs.try_send((
+                    job.demand(),
+                    if job.is_small() {
+                        Encoding::Small(job)
+                    } else {
+                        start(job)
+                    },
+                ));
+            }
+            for frame in turn.frames {
+                lane.write(frame).await?;
+            }
+            match turn.deadline {
+                Some(deadline) => {
+                    _ = tokio::time::timeout_at(deadline.into(), self.connection.woken.notified())
+                        .await
+                }
+                None => self.connection.woken.notified().await,
+            }
+        }
+    }
+
+    async fn send_rows(
+        self,
+        lane: &mut FrameWriter,
+        mut encodings: mpsc::Receiver<(Demand, Encoding)>,
+    ) -> Ending {
+        // What the count of bytes sent will be, at the least, once all that was written has left.
+        let (sent, mut drained_at) = (|| self.connection.line.reading().bytes_sent, 0);
+        loop {
+            let (demand, encoding) = encodings
+                .recv()
+                .await
+                .expect("the sender lives as long as this loop");
+            let (mut frame, mut rest) = match encoding {
+                Encoding::Small(job) => encode_rows(self.node.clone(), job).await?,
+                Encoding::Running(task) => task.await??,
+            };
+            loop {
+                while drained_at > sent() + MOST_UNSENT_BYTES {
+                    tokio::time::sleep(UNSENT_INTERVAL).await;
+                }
+                if demand.has_ended() {
+                    break;
+                }
+                drained_at = drained_at.max(sent()) + frame.len() as u64;
+                lane.write(frame).await?;
+                let Some(job) = rest else { break };
+                (frame, rest) = encode_rows(self.node.clone(), job).await?;
+            }
+            self.connection.woken.notify_one();
+        }
+    }
+
+    async fn hear_control(self, lane: &mut FrameReader) -> Ending {
+        loop {
+            let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
+            let connection = self.connection.clone();
+            connection
+                .control_bytes_received
+                .fetch_add(frame.len() as u64, Ordering::Relaxed);
+            let (is_tiny, receive) = (frame.len() <= TINY_FRAME, move || {
+                connection.session.receive_control(&frame, Instant::now())
+            });
+            if is_tiny {
+                briefly(receive)?
+            } else {
+                self.node.blocking(move |_| receive()).await?
+            }
+            self.follow_up().await;
+        }
+    }
+
+    async fn hear_rows(self, lane: &mut FrameReader) -> Ending {
+        loop {
+            let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
+            let connection = self.connection.clone();
+            let (is_small, receive) = (frame.len() <= SMALL_FRAME, move || {
+                connection.session.receive_bulk(&frame, Instant::now())
+            });
+            if is_small {
+                briefly(receive)?;
+            } else {
+                let _turn = self.node.decoders.acquire().await;
+                self.node.blocking(move |_| receive()).await?;
+            }
+            self.follow_up().await;
+        }
+    }
+
+    /// It yields, or a peer that never paused could keep this thread from the other loops and connections.
+    async fn follow_up(self) {
+        self.connection.wake();
+        self.node.wakers.publications.notify_one();
+        tokio::task::yield_now().await;
+    }
+
+    async fn hear_notices(self, lane: &mut FrameReader) -> Ending {
+        loop {
+            let notice = postcard::from_bytes(&lane.read(LARGEST_FRAME).await?);
+            match notice
+                .map_err(|_| Trouble::Failed("the peer sent a malformed notice".to_owned()))?
+            {
+                Notice::Neighbours(neighbours) => {
+                    *self.connection.their_neighbours.lock() = BTreeSet::from_iter(neighbours);
+                    self.node.wakers.review.notify_one();
+                }
+                Notice::ClockStep(step) => {
+                    _ = self
+                        .connection
+                        .clock_skew_micros
+                        .fetch_add(step, Ordering::Relaxed)
+                }
+                Notice::Joined => self
+                    .connection
+                    .peer_has_joined
+                    .store(true, Ordering::Relaxed),
+                Notice::LastSeenTable(sightings) if self.connection.gossips => {
+                    self.node.hear_of(sightings)
+                }
+                Notice::LastSeenTable(_) => {}
+                Notice::Arrived(progress) => self.connection.paces.hear(progress),
+                Notice::Rejection(rejection) => return Err(Trouble::Rejected(rejection)),
+                Notice::Failure(text) => {
+                    let printable = text.chars().filter(|character| !character.is_control());
+                    return Err(Trouble::PeerFailed(
+                        printable.take(LONGEST_FAILURE).collect(),
+                    ));
+                }
+            }
+        }
+    }
+
+    async fn send_notices(self, lane: &mut FrameWriter) -> Ending {
+        let (mut neighbours, mut told) = (self.connection.our_neighbours.subscribe(), Vec::new());
+        let mut started_at = self.connection.started_at.subscribe();
+        let mut told_start = *started_at.borrow();
+        let (mut joined, mut has_told_joining) = (self.node.catch_up.joined.subscribe(), false);
+        let (mut gossip, mut told_arrived) = (Gossip::new(self.node), None);
+        loop {
+            let notice = tokio::select! {
+                news = gossip.next(self.node, self.connection), if self.connection.gossips => Notice::LastSeenTable(news),
+                arrived = self.connection.paces.news(told_arrived) => {
+                    told_arrived = arrived;
+                    Notice::Arrived(arrived)
+                }
+                Ok(_) = joined.wait_for(|joined| *joined), if !has_told_joining => {
+                    has_told_joining = true;
+                    Notice::Joined
+                }
+                now = neighbours.wait_for(|now| *now != told) => {
+                    told = now.map(|now| now.clone()).unwrap_or_default();
+                    Notice::Neighbours(told.clone())
+                }
+                Ok(now) = started_at.wait_for(|now| *now != told_start) => {
+                    let step = *now - std::mem::replace(&mut told_start, *now);
+                    self.connection.clock_skew_micros.fetch_sub(step, Ordering::Relaxed);
+                    Notice::ClockStep(step)
+                }
+            };
+            lane.write(encode(&notice)).await?;
+        }
+    }
+}
+
+/// What a session has to send for now.
+struct Turn {
+    frames: Vec<Bytes>,
+    jobs: Vec<Job>,
+    deadline: Option<Instant>,
+    /// Whether something has changed that bears on catching up or on the choice of partners.
+    has_new_stage: bool,
+}
+
+fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
+    connection.notice_clock_step((node.store.options().clock)());
+    let (session, now) = (&connection.session, Instant::now());
+    let jobs: Vec<_> = std::iter::from_fn(|| session.next_bulk(now).transpose())
+        .take(room_for_jobs)
+        .collect::<Result<_, _>>()?;
+    // Second, because starting a batch can make a control message due.
+    let frames =
+        std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
+    let (before, after) = (connection.status(), connection.refresh_status());
+    if after.peer_shows != before.peer_shows {
+        node.note_delivery(connection);
+    }
+    let stage = |status: &Status| {
+        (
+            status.caught_up,
+            status.returns_own_writes,
+            status.holding_back,
+            status.peer_holds_back,
+            status.out_of_room,
+            status.peer_out_of_room,
+        )
+    };
+    let has_new_stage = stage(&before) != stage(&after);
+    // With no room for another job, it is the sending of one that wakes the connection.
+    let bulk_deadline = session
+        .bulk_deadline()
+        .filter(|_| jobs.len() < room_for_jobs);
+    Ok(Turn {
+        frames,
+        jobs,
+        deadline: session.deadline().into_iter().chain(bulk_deadline).min(),
+        has_new_stage,
+    })
+}
+
+async fn encode_rows(node: Arc<Node>, job: Job) -> Result<(Bytes, Option<Job>), Trouble> {
+    if job.is_small() {
+        return briefly(|| job.run());
+    }
+    let _turn = node.encoders.acquire().await;
+    node.blocking(|_| job.run()).await
+}
+
+impl Node {
+    /// Fails if `peer` has been shut out since it was admitted.
+    pub fn check_standing(&self, peer: NodeId) -> Result<(), Trouble> {
+        let refusal = self
+            .authority
+            .member(peer)
+            .and_then(|member| member.shut_out);
+        refusal.map_or(Ok(()), |refusal| {
+            Err(Trouble::Rejecting(Rejection::Membership(refusal)))
+        })
+    }
+
+    /// Keeps which commits were handed on, who a configured peer is and when it was last in sync, for after a restart.
+    fn remember(&self, node: NodeId) -> crate::Result<()> {
+        self.store.save_tally()?;
+        let peers = self.peers.lock();
+        let last_synced_at = peers.met.get(&node).and_then(|peer| peer.last_synced_at);
+        let dials = peers.dials.iter().filter(|dial| dial.node == Some(node));
+        let keys: Vec<_> = dials.map(|dial| local::dial_key(&dial.address)).collect();
+        drop(peers);
+        keys.iter().try_for_each(|key| {
+            local::write(
+                &self.store,
+                key,
+                &Acquaintance {
+                    node,
+                    last_synced_at,
+                },
+            )
+        })
+    }
+}

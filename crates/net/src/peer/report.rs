@@ -1,0 +1,256 @@
+//! The rows of `siding.peers`.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, SystemTime};
+
+use siding_members::Member;
+use siding_store::{NodeId, ScopeId};
+
+use crate::error::Trouble;
+use crate::fleet::collection::scope_name;
+use crate::greeting::Rejection;
+use crate::node::Node;
+use crate::peer::connection::Connection;
+use crate::peer::pace::Transfer;
+use crate::peer::table::{Peer, Totals};
+
+/// How sync with one peer stands. Counts are since this node started.
+#[derive(Clone, Debug)]
+pub struct PeerReport {
+    /// `None` for a configured peer that has never answered.
+    pub node: Option<NodeId>,
+    pub name: Option<String>,
+    /// As configured, or where a caller called from.
+    pub address: String,
+    pub connected: bool,
+    pub in_sync: bool,
+    pub last_synced_at: Option<SystemTime>,
+    /// UDP payload, QUIC's overhead included.
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// The part of that which was not batches: finding the difference, and confirming it.
+    pub control_bytes_received: u64,
+    pub rows_sent: u64,
+    pub rows_received: u64,
+    pub last_error: Option<String>,
+    pub sending: Option<Transfer>,
+    pub receiving: Option<Transfer>,
+    /// Whether a batch of this peer's waits here for the rest of a transaction.
+    pub held_back: bool,
+    /// Whether it does not take this node for a member of its fleet.
+    pub is_refusing: bool,
+    /// Whether two copies of its folder are connected at once.
+    pub is_cloned: bool,
+    pub round_trip_micros: Option<i64>,
+    /// How far the peer's clock is ahead of ours. The merge rule means "latest" only while this is small.
+    pub clock_skew_micros: Option<i64>,
+}
+
+const NO_ROOM: &str =
+    "this node has no room for what this peer sends, and will fetch it once it has";
+const PEER_HAS_NO_ROOM: &str = "this peer has no room for what this node sends, and will fetch it once it has: \
+                                its disk is full or failing; free some space there";
+const STRANDED: &str = "this node holds scopes in which its right to write has lapsed, so it cannot hand them over; \
+                        to let it, call siding.set_scopes for it again on a depot";
+const SHARED_NAME: &str = "another node that is in use has this peer's name; revoke one by its key in siding.nodes, \
+                           and start it with another --name and a new invite";
+
+/// The first few of `names`, and how many more there are.
+fn list_names(names: &BTreeSet<String>) -> String {
+    const SHOWN: usize = 5;
+    let shown = Vec::from_iter(names.iter().take(SHOWN).cloned()).join(", ");
+    if names.len() > SHOWN {
+        format!("{shown} and {} more", names.len() - SHOWN)
+    } else {
+        shown
+    }
+}
+
+/// How late the last packets of a peer's ended run may arrive, after its next run has connected.
+const STRAGGLER_DELAY: Duration = Duration::from_secs(3);
+
+/// Whether one run of the peer has gone on talking well after another had connected.
+fn is_cloned(peer: &Peer) -> bool {
+    let Some((newest, older)) = peer.connections.split_last() else {
+        return false;
+    };
+    let is_overlapping = |old: &Arc<Connection>| {
+        let silence = old.line.reading().heard_at.elapsed();
+        old.run != newest.run && silence + STRAGGLER_DELAY < newest.age()
+    };
+    older.iter().any(is_overlapping)
+}
+
+impl Node {
+    pub fn has_stranded_scopes(&self) -> bool {
+        let Some(own) = self
+            .authority
+            .member(self.id)
+            .filter(|own| own.shut_out.is_none())
+        else {
+            return false;
+        };
+        let writable = own.writable(self.authority.now());
+        writable.union(self.store.snapshot().holdings()) != *writable
+    }
+
+    /// Says what `receiver` waits for before it shows a batch of `sender`'s, and what to do.
+    fn explain_hold(
+        &self,
+        (sender, receiver): (NodeId, NodeId),
+        awaited: &[ScopeId],
+        members: &[Member],
+    ) -> String {
+        let (mut scopes, mut holders) = (BTreeSet::new(), BTreeSet::new());
+        for scope in awaited {
+            scopes.insert(scope_name(*scope, members));
+            for member in members {
+                let is_other = ![sender, receiver].contains(&member.node);
+                if is_other && member.shut_out.is_none() && member.holdings.contains(*scope) {
+                    holders.insert(member.name.clone());
+                }
+            }
+        }
+
+        let mut text = "until the rest of a transaction arrives".to_owned();
+        if !scopes.is_empty() {
+            text += &format!(", which is in scope {}", list_names(&scopes));
+        }
+        text += "; work that does not depend on it is delivered meanwhile; ";
+        if !holders.is_empty() {
+            text += &format!("connect a node that has it ({}), or ", list_names(&holders));
+        }
+        let name = self.authority.member(sender).map(|it| it.name.clone());
+        let name = name
+            .unwrap_or_else(|| sender.to_string())
+            .replace('\'', "''");
+        text + &format!("if it is lost for good, run SELECT siding.release('{name}') on a depot")
+    }
+
+    /// The configured peers in their order, then all others that have called.
+    pub fn reports(&self) -> Vec<PeerReport> {
+        let mut rows = Vec::new();
+        {
+            let peers = self.peers.lock();
+            for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
+                let peer = dial
+                    .node
+                    .and_then(|node| peers.met.get(&node))
+                    .cloned()
+                    .unwrap_or_default();
+                rows.push((dial.node, dial.address.clone(), peer, dial.trouble.clone()));
+            }
+            for (node, peer) in &peers.met {
+                if let Some(address) = peer
+                    .address
+                    .filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node)))
+                {
+                    rows.push((Some(*node), address.to_string(), peer.clone(), None));
+                }
+            }
+        }
+        // They are read only if a batch is held back.
+        let members = OnceCell::new();
+        rows.into_iter()
+            .map(|(node, address, peer, trouble)| {
+                self.report(node, address, &peer, trouble, &members)
+            })
+            .collect()
+    }
+
+    fn report(
+        &self,
+        node: Option<NodeId>,
+        address: String,
+        peer: &Peer,
+        dialling: Option<Trouble>,
+        members: &OnceCell<Vec<Member>>,
+    ) -> PeerReport {
+        let live = peer
+            .connections
+            .last()
+            .filter(|connection| !connection.line.is_lost());
+        let status = live
+            .map(|connection| connection.session.status())
+            .unwrap_or_default();
+        let mut totals: Totals = peer.totals;
+        peer.connections
+            .iter()
+            .for_each(|connection| totals.add(connection, &connection.session.status()));
+        let synced = peer
+            .connections
+            .iter()
+            .map(|connection| connection.last_synced_at());
+        let synced_now = live
+            .filter(|_| status.in_sync)
+            .map(|connection| connection.last_heard());
+        let awaited = node.map_or_else(Vec::new, |node| self.replica.awaited_scopes(&node));
+        let held_back = !awaited.is_empty();
+        // A failure says more than the silence that follows it.
+        let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
+        let absence = dialling
+            .filter(|trouble| !trouble.is_duplicate())
+            .or_else(|| peer.trouble.clone());
+        let trouble = match (live, absence) {
+            (Some(_), _) => failure,
+            (None, Some(refusal @ (Trouble::Rejected(_) | Trouble::Rejecting(_)))) => Some(refusal),
+            (None, absence) => failure.or(absence),
+        };
+        let is_refusing = matches!(trouble, Some(Trouble::Rejected(Rejection::Membership(_))));
+        let shares_name = node.is_some_and(|node| self.has_live_namesake(node));
+        let members =
+            || members.get_or_init(|| self.membership.roster().members().unwrap_or_default());
+        let waiting = match node {
+            Some(node) if held_back => Some(format!(
+                "a batch from this peer is held back {}",
+                self.explain_hold((node, self.id), &awaited, members())
+            )),
+            Some(node) if status.peer_holds_back => Some(format!(
+                "this peer holds a batch of ours back {}",
+                self.explain_hold((self.id, node), &status.peer_awaits, members())
+            )),
+            _ => self.has_stranded_scopes().then(|| STRANDED.to_owned()),
+        };
+        let shortage = live.and_then(|connection| self.replica.shortage(&connection.peer));
+        let shortage = match shortage {
+            Some(error) => Some(format!("{NO_ROOM}: {error}")),
+            None => status.peer_out_of_room.then(|| PEER_HAS_NO_ROOM.to_owned()),
+        };
+        let [sending, receiving] = live
+            .map(|connection| connection.paces.transfers())
+            .unwrap_or_default();
+        PeerReport {
+            node,
+            name: node
+                .and_then(|node| self.authority.member(node))
+                .map(|member| member.name.clone()),
+            address,
+            connected: live.is_some(),
+            in_sync: status.in_sync,
+            last_synced_at: synced
+                .chain([synced_now])
+                .fold(peer.last_synced_at, Option::max),
+            bytes_sent: totals.bytes_sent,
+            bytes_received: totals.bytes_received,
+            control_bytes_received: totals.control_bytes_received,
+            rows_sent: totals.rows_sent,
+            rows_received: totals.rows_received,
+            last_error: shortage
+                .or(waiting)
+                .or(trouble.map(|trouble| trouble.to_string()))
+                .or(shares_name.then(|| SHARED_NAME.to_owned())),
+            sending,
+            receiving,
+            held_back,
+            is_refusing,
+            is_cloned: is_cloned(peer),
+            round_trip_micros: live
+                .map(|connection| connection.line.reading().round_trip.as_micros() as i64),
+            clock_skew_micros: live
+                .map(|connection| connection.clock_skew_micros.load(Ordering::Relaxed)),
+        }
+    }
+}

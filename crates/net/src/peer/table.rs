@@ -1,0 +1,170 @@
+//! The table of peers: the addresses that this node dials, its live connections, and what is left of ended ones.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use siding_store::NodeId;
+use siding_sync::Status;
+
+use crate::error::Trouble;
+use crate::fleet::last_seen::{LastSeen, LastSeenTable};
+use crate::greeting::Rejection;
+use crate::peer::connection::Connection;
+
+/// One `--peer`.
+pub(crate) struct Dial {
+    pub address: String,
+    /// Who answered there last, in this run or an earlier one.
+    pub node: Option<NodeId>,
+    /// Why the last call came to nothing.
+    pub trouble: Option<Trouble>,
+    /// Whether a handshake is done and the greeting is not.
+    pub greeting: bool,
+}
+
+impl Dial {
+    /// Depots may all be given one list of depots, which then has each one's own address in it.
+    pub fn is_itself(&self) -> bool {
+        self.trouble == Some(Trouble::Rejected(Rejection::Itself))
+    }
+}
+
+/// What is remembered about a dialled address from one run to the next.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Acquaintance {
+    pub node: NodeId,
+    pub last_synced_at: Option<SystemTime>,
+}
+
+/// Counts that go on across a peer's connections.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Totals {
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub control_bytes_received: u64,
+    pub rows_sent: u64,
+    pub rows_received: u64,
+}
+
+impl Totals {
+    pub fn add(&mut self, connection: &Connection, status: &Status) {
+        let reading = connection.line.reading();
+        self.bytes_sent += reading.bytes_sent;
+        self.bytes_received += reading.bytes_received;
+        self.control_bytes_received += connection.control_bytes_received.load(Ordering::Relaxed);
+        self.rows_sent = self.rows_sent.saturating_add(status.rows_sent);
+        self.rows_received = self.rows_received.saturating_add(status.rows_received);
+    }
+}
+
+/// A node that this one has met.
+#[derive(Clone, Default)]
+pub(crate) struct Peer {
+    /// Oldest first. There are several only for a moment after the peer restarts, or if its folder was cloned.
+    pub connections: Vec<Arc<Connection>>,
+    /// Of its ended connections.
+    pub totals: Totals,
+    pub address: Option<SocketAddr>,
+    pub last_synced_at: Option<SystemTime>,
+    pub trouble: Option<Trouble>,
+    /// Held while a very large frame of this peer's is in memory, so that there is only ever one.
+    pub large_frame: Arc<tokio::sync::Mutex<()>>,
+}
+
+pub(crate) struct Peers {
+    own: NodeId,
+    pub dials: Vec<Dial>,
+    pub met: BTreeMap<NodeId, Peer>,
+    /// As of each peer's last ended connection, in this run or an earlier one, or as another depot has told.
+    pub last_seen: LastSeenTable,
+}
+
+impl Peers {
+    pub fn new(own: NodeId, last_seen: LastSeenTable) -> Self {
+        Self {
+            own,
+            dials: Vec::new(),
+            met: BTreeMap::new(),
+            last_seen,
+        }
+    }
+
+    pub fn add_dial(&mut self, address: String, known: Option<Acquaintance>) {
+        let node = known.map(
+            |Acquaintance {
+                 node,
+                 last_synced_at,
+             }| {
+                self.met.entry(node).or_default().last_synced_at = last_synced_at;
+                node
+            },
+        );
+        self.dials.push(Dial {
+            address,
+            node,
+            trouble: None,
+            greeting: false,
+        });
+    }
+
+    pub fn connections(&self) -> impl Iterator<Item = &Arc<Connection>> {
+        self.met.values().flat_map(|peer| &peer.connections)
+    }
+
+    pub fn connection_to(&self, node: NodeId) -> Option<&Arc<Connection>> {
+        self.met.get(&node)?.connections.last()
+    }
+
+    /// The connection to whoever answers at a dialled address, whichever side made the call.
+    pub fn connection_for(&self, dial: &Dial) -> Option<&Arc<Connection>> {
+        self.connection_to(dial.node?)
+    }
+
+    /// Lists a new connection, unless one to the same run of the same peer is to be kept instead.
+    ///
+    /// Two nodes that dial each other must choose alike, so both keep the call of the one with the lower key.
+    pub fn add(&mut self, new: &Arc<Connection>) -> Result<(), Rejection> {
+        /// Bounds what one key can make a depot hold.
+        const MOST_CONNECTIONS: usize = 4;
+
+        let is_preferred = new.line.dialled == (self.own < new.peer);
+        let peer = self.met.entry(new.peer).or_default();
+        for old in &peer.connections {
+            if old.run != new.run {
+                old.line.doubt();
+            } else if old.line.dialled == new.line.dialled || is_preferred || old.line.is_silent() {
+                old.end(Trouble::Rejecting(Rejection::Duplicate));
+            } else {
+                return Err(Rejection::Duplicate);
+            }
+        }
+        for oldest in peer.connections.iter().rev().skip(MOST_CONNECTIONS - 1) {
+            oldest.end(Trouble::Rejecting(Rejection::Duplicate));
+        }
+        peer.address = Some(new.line.address);
+        peer.connections.push(new.clone());
+        Ok(())
+    }
+
+    pub fn remove(&mut self, ended: &Arc<Connection>, trouble: Trouble) {
+        self.last_seen.insert(
+            ended.peer,
+            LastSeen {
+                at: ended.last_heard(),
+                by: self.own,
+            },
+        );
+        let peer = self.met.entry(ended.peer).or_default();
+        peer.connections
+            .retain(|connection| !Arc::ptr_eq(connection, ended));
+        peer.totals.add(ended, &ended.status());
+        peer.last_synced_at = peer.last_synced_at.max(ended.last_synced_at());
+        if !trouble.passes() || (peer.connections.is_empty() && !trouble.is_duplicate()) {
+            peer.trouble = Some(trouble);
+        }
+    }
+}

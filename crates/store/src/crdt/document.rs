@@ -1,0 +1,506 @@
+//! A row as a CRDT document, and the merge rule.
+//!
+//! A document is a set of cells, at most one for each scope and column. Merging keeps the greater cell of each pair, so
+//! it is commutative, associative and idempotent, and cannot fail. A change is just a document with fewer cells.
+//!
+//! A row that never moved has cells in one scope. One that moved has a *fragment* in each scope where it has lived.
+//! Each fragment merges by itself, so two nodes agree on a scope whatever else they hold. Queries see the greatest cell
+//! of each column over all fragments; `crdt/location.rs` carries those cells to the fragment where the row lives now.
+//! A fragment that nothing proves (`crdt/provenance.rs`) is stored and synced, and otherwise ignored.
+//!
+//! A delete *erases* each cell that it saw: the value goes and the version stays. A cell of a deleted row that is not
+//! erased is therefore an update that the deleter never saw, or else another node's conversion of one that it did.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::{CellSignature, ColumnId, Dot, Location, RowKey, ScopeId, Version};
+
+/// A cell's value. The store never looks inside those of users' columns.
+pub type CellValue = SmallVec<[u8; 32]>;
+
+/// One last-writer-wins register.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cell {
+    pub scope: ScopeId,
+    pub column: ColumnId,
+    pub version: Version,
+    pub place: Dot,
+    /// Whether a delete saw this write. The value is then empty, unless the column is part of the row's key.
+    pub erased: bool,
+    pub value: CellValue,
+    /// The signature of whoever wrote or erased the cell, in catalog tables only.
+    pub seal: Option<Arc<CellSignature>>,
+}
+
+impl Cell {
+    /// The merge rule. Equal versions are one write, so the value only breaks ties between forms of a [`Location`].
+    pub fn compare_writes(&self, other: &Self) -> Ordering {
+        (self.version, self.erased, &self.value).cmp(&(other.version, other.erased, &other.value))
+    }
+
+    /// What a delete that saw this write announces in `scope`.
+    pub(crate) fn erasure(&self, scope: ScopeId, keep: &[ColumnId]) -> Self {
+        let value = if keep.contains(&self.column) {
+            self.value.clone()
+        } else {
+            CellValue::new()
+        };
+        Self {
+            scope,
+            place: Dot::PENDING,
+            erased: true,
+            value,
+            seal: None,
+            ..*self
+        }
+    }
+
+    /// Whether this is an insert's location that was announced by another writer than its author, as when a strict copy
+    /// is settled.
+    pub(crate) fn is_adopted_root(&self) -> bool {
+        self.column == ColumnId::LOCATION
+            && self.version.author != self.place.writer
+            && Location::decode(&self.value).is_some_and(|location| location.scope == self.scope)
+    }
+
+    /// Two nodes may announce the same write. Everybody keeps the author's own announcement, and
+    /// otherwise the place settles it. So an insert's cells stay at one place with its root, which
+    /// is how a census tells that they were collected with it.
+    fn beats(&self, other: &Self) -> bool {
+        let standing = |cell: &Self| (cell.is_placed_by_author(), cell.place);
+        self.compare_writes(other)
+            .then_with(|| standing(self).cmp(&standing(other)))
+            .is_gt()
+    }
+
+    fn is_placed_by_author(&self) -> bool {
+        self.place != Dot::PENDING && self.place.writer == self.version.author
+    }
+
+    fn slot(&self) -> (ScopeId, ColumnId) {
+        (self.scope, self.column)
+    }
+}
+
+/// The unit of reconciliation: the cells of one row that are still at one place. It vanishes with its last cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    pub key: RowKey,
+    pub scope: ScopeId,
+    pub place: Dot,
+    /// In column order. Each has this item's scope and place.
+    pub cells: Vec<Cell>,
+}
+
+/// All that a node knows of one row. The empty document is a row that it has never heard of.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Document {
+    /// Strictly ordered by scope, then column.
+    cells: Vec<Cell>,
+    /// The cells of unproven fragments, in the same order. Only storage and sync look at them, so
+    /// every method leaves them out unless it says otherwise.
+    unproven: Vec<Cell>,
+}
+
+impl Document {
+    pub const EMPTY: &'static Self = &Self {
+        cells: Vec::new(),
+        unproven: Vec::new(),
+    };
+
+    /// The join of `cells`, in whatever order they come.
+    pub fn from_cells(cells: Vec<Cell>) -> Self {
+        Self::from_parts(cells, Vec::new())
+    }
+
+    /// A document that was stored with some of its fragments unproven.
+    pub(crate) fn from_parts(proven: Vec<Cell>, unproven: Vec<Cell>) -> Self {
+        Self {
+            cells: into_order(proven),
+            unproven: into_order(unproven),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty()
+    }
+
+    /// Every cell of every proven fragment.
+    pub fn cells(&self) -> &[Cell] {
+        &self.cells
+    }
+
+    pub fn into_cells(self) -> Vec<Cell> {
+        self.cells
+    }
+
+    /// Every cell, proven or not.
+    pub fn all_cells(&self) -> impl Iterator<Item = &Cell> {
+        self.cells.iter().chain(&self.unproven)
+    }
+
+    /// Every cell, proven or not. Each fragment's cells are together and in order.
+    pub fn into_all_cells(mut self) -> Vec<Cell> {
+        self.cells.append(&mut self.unproven);
+        self.cells
+    }
+
+    pub(crate) fn has_unproven_cells(&self) -> bool {
+        !self.unproven.is_empty()
+    }
+
+    /// What is left of the row without its proven fragments.
+    pub(crate) fn unproven_part(&self) -> Self {
+        Self::from_parts(Vec::new(), self.unproven.clone())
+    }
+
+    /// Sorts the fragments into the proven and the unproven.
+    pub(crate) fn partition(&mut self, is_proven: impl Fn(ScopeId) -> bool) {
+        let is_sorted_out = self.fragments().all(|cells| is_proven(cells[0].scope))
+            && !self.unproven.iter().any(|cell| is_proven(cell.scope));
+        if is_sorted_out {
+            return;
+        }
+        let cells = into_order(std::mem::take(self).into_all_cells());
+        (self.cells, self.unproven) = cells.into_iter().partition(|cell| is_proven(cell.scope));
+    }
+
+    /// Merges `other` in, with its unproven cells, and tells whether that changed anything.
+    pub fn join(&mut self, other: Self) -> bool {
+        join_cells(&mut self.cells, other.cells) | join_cells(&mut self.unproven, other.unproven)
+    }
+
+    pub(crate) fn join_cell(&mut self, cell: Cell) -> bool {
+        join_cell(&mut self.cells, cell)
+    }
+
+    /// The cell that queries see for `column`.
+    #[inline]
+    pub fn cell(&self, column: ColumnId) -> Option<&Cell> {
+        if self.has_fragments() {
+            self.greatest_cell(column)
+        } else {
+            find(&self.cells, column)
+        }
+    }
+
+    #[cold]
+    fn greatest_cell(&self, column: ColumnId) -> Option<&Cell> {
+        let candidates = self
+            .fragments()
+            .filter_map(|fragment| find(fragment, column));
+        candidates.reduce(|best, cell| if cell.beats(best) { cell } else { best })
+    }
+
+    /// The value that queries see for `column`, if it was ever written.
+    pub fn value(&self, column: ColumnId) -> Option<&[u8]> {
+        self.cell(column).map(|cell| &cell.value[..])
+    }
+
+    /// The cells that queries see, one for each of the users' columns. In a deleted row, those that are not erased
+    /// are the updates that lost to the delete.
+    pub fn columns(&self) -> impl Iterator<Item = &Cell> {
+        let (plain, winners) = if self.has_fragments() {
+            (&[][..], self.winners())
+        } else {
+            (&self.cells[..], Vec::new())
+        };
+        let cells = plain.iter().chain(winners);
+        cells.filter(|cell| cell.column.is_user())
+    }
+
+    /// The greatest cell of each column but the links, in the order of the columns.
+    pub(crate) fn winners(&self) -> Vec<&Cell> {
+        let mut winners = Vec::<&Cell>::new();
+        for cell in self.cells.iter().filter(|cell| !cell.column.is_link()) {
+            match winners.binary_search_by_key(&cell.column, |winner| winner.column) {
+                Ok(index) if cell.beats(winners[index]) => winners[index] = cell,
+                Ok(_) => {}
+                Err(index) => winners.insert(index, cell),
+            }
+        }
+        winners
+    }
+
+    /// Where the row lives, which may be a scope that this node does not hold.
+    pub fn location(&self) -> Option<Location> {
+        Location::decode(&self.location_cell()?.value)
+    }
+
+    /// The cell that says where the row lives.
+    pub fn location_cell(&self) -> Option<&Cell> {
+        self.cell(ColumnId::RELOCATION)
+            .or_else(|| self.cell(ColumnId::LOCATION))
+    }
+
+    /// The cell that says where the row lives to a node that holds only `scope`.
+    pub(crate) fn location_cell_in(&self, scope: ScopeId) -> Option<&Cell> {
+        self.cell_in(scope, ColumnId::RELOCATION)
+            .or_else(|| self.cell_in(scope, ColumnId::LOCATION))
+    }
+
+    /// The scope in which the row lives or was deleted. Of a row that was collected, that of its late writes.
+    pub fn scope(&self) -> Option<ScopeId> {
+        self.location()
+            .map(|location| location.scope)
+            .or(self.cells.first().map(|cell| cell.scope))
+    }
+
+    /// Whether the insert's own [`ColumnId::LOCATION`] is here, or a copy if this node lacks the scope of the insert.
+    /// Nothing overwrites that cell, so cells without it are late writes to a row that was deleted and collected.
+    pub fn has_root(&self) -> bool {
+        let Some(cell) = self.cell(ColumnId::LOCATION) else {
+            return false;
+        };
+        let birthplace =
+            Location::decode(&cell.value).map_or(cell.scope, |location| location.scope);
+        cell.scope == birthplace
+            || self.cell_in(birthplace, ColumnId::LOCATION).is_some()
+            || (self.cells.iter().all(|cell| cell.scope != birthplace)
+                && self.cell(ColumnId::ROOTLESS).is_none_or(|mark| mark.erased))
+    }
+
+    /// Whether the row lives, or was deleted, in a scope that this node holds.
+    pub fn is_here(&self) -> bool {
+        let Some(cell) = self.location_cell() else {
+            return !self.is_empty();
+        };
+        Location::decode(&cell.value)
+            .is_some_and(|location| self.cell_in(location.scope, cell.column).is_some())
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.cell(ColumnId::DELETED).is_some() || !(self.is_empty() || self.has_root())
+    }
+
+    /// What a delete remembers of the writes that it saw.
+    pub(crate) fn digests(&self) -> CellValue {
+        let mut digests: SmallVec<[_; 4]> =
+            self.columns().map(|cell| cell.version.digest()).collect();
+        digests.sort_unstable();
+        digests.dedup();
+        CellValue::from_slice(digests.as_flattened())
+    }
+
+    /// Whether the row was deleted by a node that had seen this write, or the one that it was converted from.
+    pub fn was_seen_by_delete(&self, cell: &Cell) -> bool {
+        // A delete erases the writes that it saw, so digests are needed only for what others have
+        // made of those. A write that is still as its author announced it was not seen.
+        let has_root = self.has_root();
+        if has_root && !cell.erased && cell.version.author == cell.place.writer {
+            return false;
+        }
+        let collected = self.value(ColumnId::ROOTLESS).filter(|_| !has_root);
+        let mut lists = self
+            .value(ColumnId::DELETED)
+            .into_iter()
+            .chain(collected)
+            .map(|seen| seen.as_chunks().0);
+        lists.any(|seen| {
+            cell.version
+                .sources()
+                .any(|source| seen.contains(&source.digest()))
+        })
+    }
+
+    /// Whether queries on this node return the row.
+    pub fn is_visible(&self) -> bool {
+        !self.is_deleted() && self.is_here()
+    }
+
+    /// Whether the row has cells in more than one scope.
+    #[inline]
+    pub(crate) fn has_fragments(&self) -> bool {
+        self.cells.first().map(|cell| cell.scope) != self.cells.last().map(|cell| cell.scope)
+    }
+
+    /// The cells of each scope. No fragment is empty.
+    pub(crate) fn fragments(&self) -> impl Iterator<Item = &[Cell]> {
+        self.cells.chunk_by(|left, right| left.scope == right.scope)
+    }
+
+    pub(crate) fn cell_in(&self, scope: ScopeId, column: ColumnId) -> Option<&Cell> {
+        if !self.has_fragments() {
+            return find(&self.cells, column).filter(|cell| cell.scope == scope);
+        }
+        self.cells
+            .binary_search_by_key(&(scope, column), Cell::slot)
+            .ok()
+            .map(|index| &self.cells[index])
+    }
+
+    pub(crate) fn has_fragment(&self, scope: ScopeId) -> bool {
+        !cells_in(&self.cells, scope).is_empty()
+    }
+
+    /// The cells of one scope, proven or not.
+    pub(crate) fn fragment(&self, scope: ScopeId) -> &[Cell] {
+        let proven = cells_in(&self.cells, scope);
+        if proven.is_empty() {
+            cells_in(&self.unproven, scope)
+        } else {
+            proven
+        }
+    }
+
+    /// The scope and place of each of this row's items, proven or not, in order.
+    pub(crate) fn places(&self) -> SmallVec<[(ScopeId, Dot); 4]> {
+        let mut places = SmallVec::new();
+        for cell in self.all_cells() {
+            let place = (cell.scope, cell.place);
+            if places.last() != Some(&place)
+                && let Err(index) = places.binary_search(&place)
+            {
+                places.insert(index, place);
+            }
+        }
+        places
+    }
+
+    /// The cells of one item, proven or not.
+    pub(crate) fn cells_at(
+        &self,
+        scope: ScopeId,
+        place: Dot,
+    ) -> impl Iterator<Item = &Cell> + Clone {
+        let cells = self.fragment(scope).iter();
+        cells.filter(move |cell| cell.place == place)
+    }
+
+    /// For stamping. Callers leave scopes and columns alone, since the order depends on them.
+    pub(crate) fn cells_mut(&mut self) -> &mut [Cell] {
+        &mut self.cells
+    }
+
+    /// The same for every cell, proven or not.
+    pub(crate) fn all_cells_mut(&mut self) -> impl Iterator<Item = &mut Cell> {
+        self.cells.iter_mut().chain(&mut self.unproven)
+    }
+
+    /// Removes cells, proven or not, and tells whether there were any.
+    pub(crate) fn retain(&mut self, mut keep: impl FnMut(&Cell) -> bool) -> bool {
+        let len = self.cells.len() + self.unproven.len();
+        self.cells.retain(&mut keep);
+        self.unproven.retain(keep);
+        self.cells.len() + self.unproven.len() < len
+    }
+}
+
+/// Puts `cells` in order, with only the greatest of each scope and column.
+fn into_order(mut cells: Vec<Cell>) -> Vec<Cell> {
+    if !cells.is_sorted_by(|left, right| left.slot() < right.slot()) {
+        cells.sort_by_key(Cell::slot);
+        cells.dedup_by(|later, kept| {
+            let same = later.slot() == kept.slot();
+            if same && later.beats(kept) {
+                std::mem::swap(later, kept);
+            }
+            same
+        });
+    }
+    cells
+}
+
+fn join_cells(cells: &mut Vec<Cell>, others: Vec<Cell>) -> bool {
+    if cells.is_empty() {
+        *cells = others;
+        return !cells.is_empty();
+    }
+    let mut has_changed = false;
+    for cell in others {
+        has_changed |= join_cell(cells, cell);
+    }
+    has_changed
+}
+
+fn join_cell(cells: &mut Vec<Cell>, cell: Cell) -> bool {
+    match cells.binary_search_by_key(&cell.slot(), Cell::slot) {
+        Ok(index) if cell.beats(&cells[index]) => cells[index] = cell,
+        Ok(_) => return false,
+        Err(index) => cells.insert(index, cell),
+    }
+    true
+}
+
+/// The part of the ordered `cells` that is in `scope`.
+#[inline]
+fn cells_in(cells: &[Cell], scope: ScopeId) -> &[Cell] {
+    let is_in_scope = |cell: Option<&Cell>| cell.is_some_and(|cell| cell.scope == scope);
+    if is_in_scope(cells.first()) && is_in_scope(cells.last()) {
+        return cells;
+    }
+    let start = cells.partition_point(|cell| cell.scope < scope);
+    let end = cells.partition_point(|cell| cell.scope <= scope);
+    &cells[start..end]
+}
+
+#[inline]
+pub(crate) fn find(fragment: &[Cell], column: ColumnId) -> Option<&Cell> {
+    // The store's own cells come first, and are asked for many times in each merge.
+    if column < ColumnId::FIRST_USER {
+        return fragment
+            .iter()
+            .find(|cell| cell.column >= column)
+            .filter(|cell| cell.column == column);
+    }
+    fragment
+        .binary_search_by_key(&column, |cell| cell.column)
+        .ok()
+        .map(|index| &fragment[index])
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{HybridTimestamp, WriterId};
+
+    /// Documents drawn from few enough values that cells often collide.
+    pub(crate) fn documents() -> impl Strategy<Value = Document> {
+        let time = ([0..3u64, 0..2u64], 0..3u64)
+            .prop_map(|(floors, micros)| HybridTimestamp { floors, micros });
+        let version = (time, 1..3u64).prop_map(|(time, author)| Version {
+            time,
+            author: WriterId(author),
+        });
+        let place =
+            (1..3u64, 1..3u64).prop_map(|(writer, position)| Dot::new(WriterId(writer), position));
+        let value = prop::collection::vec(0..2u8, 0..3);
+        let cell = (0..2u64, 15..19u32, version, place, any::<bool>(), value).prop_map(
+            |(scope, column, version, place, erased, value)| {
+                let (scope, column) = (ScopeId(scope), ColumnId(column));
+                Cell {
+                    scope,
+                    column,
+                    version,
+                    place,
+                    erased,
+                    value: value.into(),
+                    seal: None,
+                }
+            },
+        );
+        prop::collection::vec(cell, 0..10).prop_map(Document::from_cells)
+    }
+
+    fn joined(left: &Document, right: &Document) -> Document {
+        let mut result = left.clone();
+        let changed = result.join(right.clone());
+        assert_eq!(changed, result != *left);
+        result
+    }
+
+    proptest! {
+        #[test]
+        fn the_order_of_merges_does_not_matter(a in documents(), b in documents(), c in documents()) {
+            prop_assert_eq!(joined(&a, &b), joined(&b, &a));
+            prop_assert_eq!(joined(&joined(&a, &b), &c), joined(&a, &joined(&b, &c)));
+            prop_assert_eq!(&joined(&a, &a), &a);
+            prop_assert_eq!(joined(&a, &b), Document::from_cells([a.cells(), b.cells()].concat()));
+        }
+    }
+}

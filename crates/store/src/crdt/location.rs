@@ -1,0 +1,253 @@
+//! Where a row lives, and how its cells and its children follow it when that changes.
+//!
+//! The location is a last-writer-wins cell like any other, and the insert's stands until there is one.
+//! A move writes it, with the [`Link`](crate::Link) that proves the move, and nothing else. The rest is [`forward`], which every node runs on every document
+//! that changes, for its own commits and for merges alike:
+//!
+//! - the winning location is copied into each fragment that has yet to learn that the row has left;
+//! - every winning cell is copied into the fragment where the row lives, with its version and a new place.
+//!
+//! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
+//! forward the same cell produce the same row. Nothing is erased in the old scope, so a row that returns finds nothing
+//! in its way.
+//!
+//! A child names its parent's row in its location. When the two differ in scope, [`drag`] writes the child's location
+//! again under the *same* version, with a rank taken from the parent's location. All nodes compute the same rank, a later
+//! move of the parent gives a greater one, and a real change of parent has a greater version and beats them all.
+
+use smallvec::SmallVec;
+
+use crate::crdt::provenance::{Link, Mover};
+use crate::crdt::rootless::word_on_root;
+use crate::{
+    Cell, CellValue, ColumnId, Document, Dot, RowKey, ScopeId, ScopeSet, TableId, Version,
+};
+
+/// The value of the [`ColumnId::LOCATION`] and [`ColumnId::RELOCATION`] cells.
+///
+/// ```text
+/// no parent:  | scope: 8 |
+/// a child:    | parent's key: 20 | (1, ancestor's version: 32)* | 0 | scope: 8 |
+/// ```
+///
+/// The versions are the rank. They are laid out so that comparing the bytes compares the ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub scope: ScopeId,
+    /// The row whose scope this one takes.
+    pub parent: Option<RowKey>,
+}
+
+const RANK_STEP_LEN: usize = 1 + Version::LEN;
+/// Ends the dragging if parents ever form a cycle.
+const RANK_STEPS_MAX: usize = 32;
+
+impl Location {
+    pub const GLOBAL: Self = Self::of(ScopeId::GLOBAL);
+
+    pub const fn of(scope: ScopeId) -> Self {
+        Self {
+            scope,
+            parent: None,
+        }
+    }
+
+    /// The value of a location that was written, not dragged.
+    pub fn encode(self) -> CellValue {
+        self.encode_ranked(&[])
+    }
+
+    pub fn decode(value: &[u8]) -> Option<Self> {
+        let (rest, scope) = value.split_last_chunk()?;
+        let parent = if rest.is_empty() {
+            None
+        } else {
+            Some(RowKey::from_bytes(rest.get(..RowKey::LEN)?)?)
+        };
+        Some(Self {
+            scope: ScopeId(u64::from_be_bytes(*scope)),
+            parent,
+        })
+    }
+
+    fn encode_ranked(self, rank: &[u8]) -> CellValue {
+        let mut value = CellValue::new();
+        if let Some(parent) = self.parent {
+            value.extend_from_slice(&parent.to_bytes());
+            value.extend_from_slice(rank);
+            value.push(0);
+        }
+        value.extend_from_slice(&self.scope.0.to_be_bytes());
+        value
+    }
+}
+
+/// The places that [`forward`] copied cells from. A pending one stands for its scope as a whole, which
+/// only a transaction has to need.
+pub(crate) type Sources = SmallVec<[(ScopeId, Dot); 2]>;
+
+/// Brings a document's fragments into line with its location. The copies have no place yet.
+///
+/// What a move writes does not grow with the number of scopes that the row has visited, since a
+/// scope that knows that the row has left is not told where it goes next.
+pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet) -> Sources {
+    let mut sources = Sources::new();
+    let Some(home) = document.location().map(|location| location.scope) else {
+        return sources;
+    };
+    let is_at_home = !document.has_fragments() && document.cells()[0].scope == home;
+    if is_at_home || key.table < TableId::FIRST_USER {
+        return sources;
+    }
+    if let Some(mark) = word_on_root(document) {
+        document.join_cell(mark);
+    }
+
+    // Each cell that belongs in another fragment too, with that fragment.
+    let mut wanted = Vec::<(&Cell, ScopeId)>::new();
+    let mut informed = Vec::new();
+    if holdings.contains(home) && document.may_enter(home) {
+        informed.push(home);
+        for cell in document.winners() {
+            // A copy must not stand in for a root that was collected.
+            let is_root = cell.column == ColumnId::LOCATION && is_location_in(cell, home);
+            if !is_root {
+                wanted.push((cell, home));
+            }
+        }
+    }
+    if let Some(relocation) = document.cell(ColumnId::RELOCATION) {
+        for scope in document.fragments().map(|fragment| fragment[0].scope) {
+            let own_view = document.location_cell_in(scope);
+            if scope != home && own_view.is_none_or(|cell| is_location_in(cell, scope)) {
+                informed.push(scope);
+                wanted.push((relocation, scope));
+            }
+        }
+    }
+
+    let mut copies = Vec::new();
+    for (cell, scope) in wanted {
+        let there = document.cell_in(scope, cell.column);
+        if there.is_some_and(|there| cell.compare_writes(there).is_le()) {
+            continue;
+        }
+        copies.push(Cell {
+            scope,
+            place: Dot::PENDING,
+            ..cell.clone()
+        });
+        sources.extend(sources_of(document, cell));
+    }
+    sources.sort_unstable();
+    sources.dedup();
+    // The proof goes wherever the location does, so that either half of a move can redo the other.
+    if let Some(link) = document.cell(ColumnId::link(home)).and_then(Link::of) {
+        for scope in informed {
+            let copy = link.to_cell(scope);
+            let there = document.cell_in(scope, copy.column);
+            if there.is_none_or(|there| there.version < copy.version) {
+                copies.push(copy);
+            }
+        }
+    }
+    document.join(Document::from_cells(copies));
+    sources
+}
+
+fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
+    Location::decode(&cell.value).is_some_and(|location| location.scope == scope)
+}
+
+/// Where its author put the write, if that is here. A copy may be lost with the node that made it.
+///
+/// There can be several places. A move is written in two scopes, and a writer's own copies of its
+/// write look like the original. A node that gets the new copy may hold any one of those scopes.
+/// A drag has no place that matters, since any node that has the parent and the child makes the same one.
+fn sources_of(document: &Document, cell: &Cell) -> Sources {
+    let mut sources = Sources::new();
+    if cell.column.is_location() && cell.value.len() > RowKey::LEN + RANK_STEP_LEN {
+        return sources;
+    }
+    let is_alike =
+        |other: &&Cell| other.column == cell.column && other.compare_writes(cell).is_eq();
+    for other in document.cells().iter().filter(is_alike) {
+        if other.place.writer == other.version.author {
+            sources.push((other.scope, other.place));
+        }
+    }
+    // What the insert wrote is known to have begun where the row did.
+    if sources.len() > 1
+        && let Some(root) = document.cell(ColumnId::LOCATION)
+        && root.version == cell.version
+        && let Some(&original) = sources.iter().find(|(it, _)| is_location_in(root, *it))
+    {
+        return Sources::from_slice(&[original]);
+    }
+    // A conversion or a settled write has no author's place, and may have begun in any of its scopes.
+    if sources.is_empty() {
+        sources.push((cell.scope, cell.place));
+        for other in document.cells().iter().filter(is_alike) {
+            sources.push((other.scope, Dot::PENDING));
+        }
+    }
+    sources
+}
+
+/// Whether the row has ever lived in another scope than it does now. Only such a row can have left children behind.
+pub(crate) fn has_wandered(document: &Document) -> bool {
+    document.has_fragments() || (!document.is_empty() && !document.is_here())
+}
+
+/// The change that takes `child` to the scope of `parent`, if it is elsewhere and this node holds both.
+pub(crate) fn drag(
+    key: RowKey,
+    child: &Document,
+    parent: &Document,
+    mover: Mover<'_>,
+) -> Option<Document> {
+    let (from, to) = (child.location()?, parent.location()?);
+    if from.scope == to.scope || !child.is_here() || !parent.is_here() {
+        return None;
+    }
+    // The fragments of the node's own tables need no proof, so they must not lead anywhere.
+    if key.table < TableId::FIRST_USER || from.parent?.table < TableId::FIRST_USER {
+        return None;
+    }
+    // Otherwise naming any row as its parent would put a child into that row's scope.
+    let is_shared = |fragment: &[Cell]| parent.has_fragment(fragment[0].scope);
+    if !child.fragments().any(is_shared) {
+        return None;
+    }
+    let (current, leader) = (child.location_cell()?, parent.location_cell()?);
+    let mut rank = rank_step(leader.version).to_vec();
+    rank.extend_from_slice(
+        leader
+            .value
+            .get(RowKey::LEN..leader.value.len().saturating_sub(9))
+            .unwrap_or_default(),
+    );
+    let value = Location {
+        scope: to.scope,
+        ..from
+    }
+    .encode_ranked(&rank);
+    let dragged = Cell {
+        scope: to.scope,
+        column: ColumnId::RELOCATION,
+        place: Dot::PENDING,
+        value,
+        ..current.clone()
+    };
+    if rank.len() > RANK_STEPS_MAX * RANK_STEP_LEN || dragged.compare_writes(current).is_le() {
+        return None;
+    }
+    let link = mover.link(key, child, to.scope);
+    Some(Document::from_cells(vec![dragged, link]))
+}
+
+fn rank_step(version: Version) -> [u8; RANK_STEP_LEN] {
+    let mut step = [1; RANK_STEP_LEN];
+    step[1..].copy_from_slice(&version.to_bytes());
+    step
+}

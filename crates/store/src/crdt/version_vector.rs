@@ -1,0 +1,133 @@
+//! Heads: how much of each writer's work a node's state covers.
+//!
+//! There is no log, so "covers position 90" does not mean that 90 items are stored. It means that every cell that the
+//! writer placed in the scope up to there is either here or overwritten by a cell that is. A peer therefore needs to send
+//! only its items past that position.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crdt::ids::digest;
+use crate::{Cell, FleetId, NodeKey, Origin, ScopeId, Seq, Signature, Version, WriterId};
+
+/// Heads by scope and writer.
+pub type VersionVector = BTreeMap<(ScopeId, WriterId), Head>;
+
+/// A condition on a head: a node that holds `scope` must cover `writer` up to `position` there before it shows the head's
+/// items, or it would show part of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Dependency {
+    pub scope: ScopeId,
+    pub writer: WriterId,
+    pub position: Seq,
+}
+
+/// How much of one writer's work in one scope may have been collected as tombstones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    pub position: Seq,
+    /// The time of the latest insert that was, in microseconds.
+    pub inserted: u64,
+}
+
+impl Horizon {
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self {
+            position: self.position.max(other.position),
+            inserted: self.inserted.max(other.inserted),
+        }
+    }
+
+    /// Whether `root`, which this writer inserted, is another node's announcement of a row that has
+    /// been collected. The writer went on to later inserts and did not leave this one
+    /// [`undecided`](Head::undecided), so it had announced this one itself, or had refused it.
+    pub(crate) fn has_outlived(self, root: &Cell, undecided: &[u64]) -> bool {
+        root.is_adopted_root() && self.may_cover(root.version, undecided)
+    }
+
+    fn may_cover(self, insert: Version, undecided: &[u64]) -> bool {
+        insert.time.micros <= self.inserted && !undecided.contains(&insert.time.micros)
+    }
+}
+
+/// The newest position of one writer in one scope that a state covers. It is always the end of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub position: Seq,
+    /// For all transactions up to `position`. Ordered, with one entry for each scope and writer.
+    pub needs: Vec<Dependency>,
+    /// The times of the transactions that were still at the gate when a later one was committed
+    /// (see `write/undecided.rs`). The head covers all other earlier ones that were ever committed.
+    pub undecided: Vec<u64>,
+    /// It is each node's own, so it is neither signed nor compared.
+    pub horizon: Horizon,
+    pub origin: Origin,
+    /// By the origin's node. That node signs when it offers the head, so its own stored heads have none.
+    pub signature: Option<Signature>,
+}
+
+impl Head {
+    /// The head of a writer that has written nothing.
+    pub fn new(origin: Origin) -> Self {
+        Self {
+            position: 0,
+            needs: Vec::new(),
+            undecided: Vec::new(),
+            horizon: Horizon::default(),
+            origin,
+            signature: None,
+        }
+    }
+
+    /// Adds to the head's needs.
+    pub fn require(&mut self, need: Dependency) {
+        require(&mut self.needs, need);
+    }
+
+    /// Merges another head of the same scope and writer in, and tells whether that changed anything.
+    pub fn join(&mut self, other: &Self) -> bool {
+        let is_newer = other.position > self.position;
+        if is_newer {
+            *self = Self {
+                horizon: self.horizon.join(other.horizon),
+                ..other.clone()
+            };
+        }
+        is_newer
+    }
+
+    /// Whether a row that is not here, and that this writer's transaction `insert` would make, was
+    /// deleted and collected. It may also be that the writer refused that transaction.
+    pub fn may_have_collected(&self, insert: Version) -> bool {
+        self.horizon.may_cover(insert, &self.undecided)
+    }
+
+    /// Whether this is a head of `writer` in `scope` that the writer's own node signed.
+    pub fn is_authentic(&self, fleet: FleetId, scope: ScopeId, writer: WriterId) -> bool {
+        let is_signed = |signature: Signature| {
+            signature.is_by(self.origin.node, &self.signed_message(fleet, scope))
+        };
+        self.origin.writer() == writer && self.signature.is_some_and(is_signed)
+    }
+
+    pub fn sign(&mut self, fleet: FleetId, scope: ScopeId, key: &NodeKey) {
+        self.signature = Some(key.sign(&self.signed_message(fleet, scope)));
+    }
+
+    fn signed_message(&self, fleet: FleetId, scope: ScopeId) -> [u8; 32] {
+        let conditions = (&self.needs, &self.undecided);
+        let content = postcard::to_stdvec(&(scope, self.origin, self.position, conditions));
+        digest("head", &[&fleet.0, &content.expect("heads serialise")])
+    }
+}
+
+/// Adds to an ordered list, which keeps the furthest need of each scope and writer.
+pub(crate) fn require(needs: &mut Vec<Dependency>, need: Dependency) {
+    match needs.binary_search_by_key(&(need.scope, need.writer), |known| {
+        (known.scope, known.writer)
+    }) {
+        Ok(index) => needs[index] = need.max(needs[index]),
+        Err(index) => needs.insert(index, need),
+    }
+}

@@ -1,0 +1,101 @@
+//! The ways in which a node comes to hold less: giving scopes up, and losing rows on purpose to test repair.
+
+use std::collections::BTreeSet;
+
+use crate::rocks::keys::{self, Sink};
+use crate::store::{Size, Terms};
+use crate::write::changes::Changes;
+use crate::write::merge::Publisher;
+use crate::{
+    Dependency, Document, Dot, Error, Result, RowKey, ScopeId, ScopeSet, Snapshot, Store, Version,
+    WriterId,
+};
+
+/// The local key under which the last position of one of this node's own writers outlives its scope.
+fn dropped_head_key(writer: WriterId, scope: ScopeId) -> Vec<u8> {
+    [&dropped_heads_prefix(writer)[..], &scope.0.to_be_bytes()].concat()
+}
+
+fn dropped_heads_prefix(writer: WriterId) -> Vec<u8> {
+    [&b"store/dropped/"[..], &writer.0.to_be_bytes()].concat()
+}
+
+impl Snapshot {
+    /// How far one of this node's own writers had got in each scope that was then given up.
+    pub fn dropped_heads(&self, writer: WriterId) -> Result<Vec<Dependency>> {
+        let mut heads = Vec::new();
+        let mut cursor = self.locals(&dropped_heads_prefix(writer));
+        while let Some((key, value)) = cursor.advance()? {
+            let (Some(scope), Some(position)) = (key.last_chunk(), value.first_chunk()) else {
+                return Err(Error::damaged("the head of a scope that was given up"));
+            };
+            heads.push(Dependency {
+                scope: ScopeId(u64::from_be_bytes(*scope)),
+                writer,
+                position: u64::from_be_bytes(*position),
+            });
+        }
+        Ok(heads)
+    }
+}
+
+impl Store {
+    /// Gives up every scope outside `keep`, with its rows and heads, in one step.
+    ///
+    /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
+    /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
+    pub fn drop_scopes(&self, keep: &ScopeSet, delivered: &Snapshot) -> Result<()> {
+        // After a crash, no peer could confirm the commits in these scopes a second time.
+        self.save_tally()?;
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let basis = publisher.staged.basis.clone();
+        let mut changes = Changes::new(&self.shared);
+        for scope in basis
+            .scopes()?
+            .into_iter()
+            .filter(|scope| !keep.contains(*scope))
+        {
+            for item in basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
+                changes.add(item?.1, Document::default())?;
+            }
+        }
+        publisher.staged.plan.holdings = basis.holdings().intersection(keep);
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |now, out| {
+            let writers = WriterId::MIN..=WriterId::MAX;
+            for scope in now
+                .scopes()?
+                .into_iter()
+                .filter(|scope| !keep.contains(*scope))
+            {
+                let summary = |snapshot: &Snapshot| snapshot.head_summary(scope, writers.clone());
+                if summary(now)? != summary(delivered)? || summary(now)? != summary(&basis)? {
+                    return Err(Error::ScopeChanged);
+                }
+                for head in now.heads(scope, writers.clone()) {
+                    let (writer, head) = head?;
+                    out.head((scope, writer), Some(&head), None, 0);
+                    if head.origin.node == self.node() {
+                        let key = keys::prefixed(keys::LOCAL, &dropped_head_key(writer, scope));
+                        out.sink.put(&key, &head.position.to_be_bytes());
+                    }
+                }
+            }
+            // With their heads gone, our writers would count from 1 again if a scope ever came back.
+            self.shared.writers.write().renew();
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Removes `rows` and leaves the heads as they are, as a bug or a damaged disk might. Only repair brings them back.
+    pub fn lose_rows(&self, rows: BTreeSet<RowKey>) -> Result<()> {
+        let mut changes = Changes::new(&self.shared);
+        rows.iter()
+            .try_for_each(|key| changes.add(*key, Document::default()))?;
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        publisher.staged.plan.lost = rows;
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
+    }
+}

@@ -1,0 +1,451 @@
+//! Keeping collected rows dead, when a node that missed their deletes turns up after all.
+//!
+//! Such a node cannot be sent the tombstones. It is sent a [`LiveSet`] in their stead, with the batch that would have
+//! had them: the sender's heads, and the places of all items that it still has. Once the batch is merged, a cell that
+//! the heads cover and the census lacks cannot have been overwritten, since its successor would have replaced it. So
+//! its row was collected.
+//!
+//! ```text
+//! all of the row's cells are such     the row goes
+//! some are later writes               those stay, and the row's key is announced again so that they are listed with it
+//! ```
+//!
+//! What that node sends does no harm either. Its later writes come without the row's [root](Document::has_root), which
+//! shows them to be of a deleted row. The root itself is behind our heads, and a [`Sieve`] holds it back.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+
+use roaring::RoaringTreemap;
+
+use crate::bytes::{Reader, put_varint};
+use crate::crdt::provenance::{is_forged, unsigned_link};
+use crate::crdt::rootless::epitaph;
+use crate::gc::tombstone;
+use crate::read::ranges::decode_head;
+use crate::rocks::keys;
+use crate::store::Shared;
+use crate::write::changes::Changes;
+use crate::write::run::Run;
+use crate::{
+    Cell, ColumnId, Document, Dot, Horizon, Location, Result, RowKey, Schema, ScopeId, Seq,
+    Snapshot,
+};
+use crate::{TableId, WriterId};
+
+/// Which items one snapshot has in one scope.
+#[derive(Debug, PartialEq)]
+pub struct LiveSet {
+    scope: ScopeId,
+    writers: BTreeMap<WriterId, Survivors>,
+}
+
+#[derive(Debug, PartialEq)]
+struct Survivors {
+    head: Seq,
+    horizon: Horizon,
+    undecided: Vec<u64>,
+    positions: RoaringTreemap,
+}
+
+impl Snapshot {
+    /// It reads the key of every item in the scope, but no row.
+    pub fn census(&self, scope: ScopeId) -> Result<LiveSet> {
+        let (mut writers, mut items) = (
+            BTreeMap::new(),
+            self.item_keys(scope, Dot::MIN..=Dot::MAX).peekable(),
+        );
+        for head in self.heads(scope, WriterId::MIN..=WriterId::MAX) {
+            let ((writer, head), mut positions) = (head?, RoaringTreemap::new());
+            while let Some(item) =
+                items.next_if(|item| item.as_ref().map_or(true, |(at, _)| at.writer <= writer))
+            {
+                positions.insert(item?.0.position);
+            }
+            positions.optimize();
+            writers.insert(
+                writer,
+                Survivors {
+                    head: head.position,
+                    horizon: head.horizon,
+                    undecided: head.undecided,
+                    positions,
+                },
+            );
+        }
+        Ok(LiveSet { scope, writers })
+    }
+}
+
+impl LiveSet {
+    pub fn scope(&self) -> ScopeId {
+        self.scope
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.writers
+            .values()
+            .map(|it| {
+                let lists = size_of_val(&it.undecided[..]) + it.positions.serialized_size();
+                4 * size_of::<Survivors>() + lists
+            })
+            .sum()
+    }
+
+    /// ```text
+    /// | scope: 8 | (writer: 8 | head: varint | horizon: 2 varints | count | undecided: varint ... |
+    ///               positions: a Roaring bitmap)* |
+    /// ```
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = self.scope.0.to_be_bytes().to_vec();
+        for (writer, survivors) in &self.writers {
+            bytes.extend_from_slice(&writer.0.to_be_bytes());
+            put_varint(&mut bytes, survivors.head);
+            put_varint(&mut bytes, survivors.horizon.position);
+            put_varint(&mut bytes, survivors.horizon.inserted);
+            put_varint(&mut bytes, survivors.undecided.len() as u64);
+            for micros in &survivors.undecided {
+                put_varint(&mut bytes, *micros);
+            }
+            survivors
+                .positions
+                .serialize_into(&mut bytes)
+                .expect("writing to memory cannot fail");
+        }
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut reader, mut writers) = (Reader(bytes), BTreeMap::new());
+        let scope = ScopeId(reader.u64()?);
+        while !reader.is_empty() {
+            let (writer, head) = (WriterId(reader.u64()?), reader.varint()?);
+            let horizon = Horizon {
+                position: reader.varint()?,
+                inserted: reader.varint()?,
+            };
+            let mut undecided = Vec::new();
+            for _ in 0..reader.varint()? {
+                undecided.push(reader.varint()?);
+            }
+            let positions = RoaringTreemap::deserialize_from(&mut reader.0).ok()?;
+            writers.insert(
+                writer,
+                Survivors {
+                    head,
+                    horizon,
+                    undecided,
+                    positions,
+                },
+            );
+        }
+        Some(Self { scope, writers })
+    }
+
+    /// The receiver lacks the same tombstones as the sender, so it takes these on.
+    pub(crate) fn horizons(&self) -> impl Iterator<Item = (WriterId, Horizon)> {
+        self.writers
+            .iter()
+            .filter(|(_, it)| it.horizon.position > 0)
+            .map(|(writer, it)| (*writer, it.horizon))
+    }
+
+    /// An empty change for each row of `ours` that the sender may have collected, so that a publish looks at it.
+    pub(crate) fn absentees(&self, shared: &Shared, ours: &Snapshot) -> Result<Vec<Run>> {
+        let mut changes = Changes::new(shared);
+        for item in ours.item_keys(self.scope, Dot::MIN..=Dot::MAX) {
+            let (place, key) = item?;
+            if self
+                .writers
+                .get(&place.writer)
+                .is_none_or(|it| !it.positions.contains(place.position))
+            {
+                changes.add(key, Document::default())?;
+            }
+        }
+        changes.into_runs()
+    }
+
+    /// Whether the sender covers this place and has no item there.
+    fn lacks(&self, Dot { writer, position }: Dot) -> bool {
+        self.writers
+            .get(&writer)
+            .is_some_and(|it| (1..=it.head).contains(&position) && !it.positions.contains(position))
+    }
+
+    /// Takes from `document`, which has the whole batch merged in, what the sender has collected. Tells whether there
+    /// was any.
+    pub(crate) fn apply(&self, key: RowKey, document: &mut Document, schema: &dyn Schema) -> bool {
+        let root = document.cell_in(self.scope, ColumnId::LOCATION);
+        if key.table < TableId::FIRST_USER || root.is_some_and(|root| !self.has_collected(root)) {
+            return false;
+        }
+        // A row is never collected in a scope that it has moved to, so the sender has lost this one.
+        let birthplace = root.and_then(|root| Location::decode(&root.value));
+        if birthplace.is_some_and(|birthplace| birthplace.scope != self.scope) {
+            return false;
+        }
+        let inserted_at = root.map(|root| root.place);
+        // A settled copy's values can be here beside the author's root, if that came without its own.
+        let insert = root.map(|root| root.version);
+        let is_gone = |cell: &Cell| {
+            let is_inserted = Some(cell.place) == inserted_at || Some(cell.version) == insert;
+            cell.scope == self.scope && (self.lacks(cell.place) || is_inserted)
+        };
+        if !document.cells().iter().any(is_gone) {
+            return false;
+        }
+        let gone = Vec::from_iter(document.cells().iter().filter(|it| is_gone(it)).cloned());
+        document.retain(|cell| !is_gone(cell));
+        document.join(epitaph(
+            &Document::from_cells(gone),
+            document,
+            &schema.key_columns(key.table),
+        ));
+        true
+    }
+
+    /// A root that the sender lacks beyond its horizon is one that it has lost, and repair will give that back.
+    fn has_collected(&self, root: &Cell) -> bool {
+        let Dot { writer, position } = root.place;
+        let placer = self.writers.get(&writer);
+        if placer.is_some_and(|it| it.positions.contains(position)) {
+            return false;
+        }
+        let author = self.writers.get(&root.version.author);
+        placer.is_some_and(|it| position <= it.horizon.position)
+            || author.is_some_and(|it| it.horizon.has_outlived(root, &it.undecided))
+    }
+}
+
+/// Holds back forged cells, and the old cells of collected rows. A batch can have the latter if it
+/// was overtaken on its way.
+pub(crate) struct Sieve<'a> {
+    snapshot: &'a Snapshot,
+    /// For a repair that is let through, the sequence of the snapshot that was compared.
+    open_since: Option<u64>,
+    /// For a local commit, the snapshot of when it was drafted, if rows have been collected since.
+    drafted_at: Option<&'a Snapshot>,
+    /// The position and horizon of each head that was looked up.
+    heads: foldhash::HashMap<(ScopeId, WriterId), (Seq, Horizon)>,
+}
+
+impl<'a> Sieve<'a> {
+    /// A repair is let through if nothing was collected since the snapshot `mends`. The sender had the same heads as that
+    /// one, so it knew of every delete.
+    pub(crate) fn new(
+        snapshot: &'a Snapshot,
+        mends: Option<u64>,
+        drafted_at: Option<&'a Snapshot>,
+    ) -> Self {
+        let last_collection = snapshot.facts().last_collection;
+        Self {
+            snapshot,
+            open_since: mends.filter(|sequence| last_collection <= *sequence),
+            drafted_at: drafted_at.filter(|then| then.sequence() < last_collection),
+            heads: Default::default(),
+        }
+    }
+
+    /// Readies `change` to be joined into `stored`.
+    pub(crate) fn sift(
+        &mut self,
+        key: RowKey,
+        stored: &mut Document,
+        change: &mut Document,
+    ) -> Result<()> {
+        if change.retain(|cell| !is_forged(key, cell)) {
+            tracing::warn!(
+                ?key,
+                hint = "a tablet's software may have been altered; see docs/security.md",
+                "ignored a false claim about the scopes where a row has lived"
+            );
+        }
+        // What follows writes cells of its own, and must not do so on an unproven fragment's word.
+        change.review_fragments_with(key, stored);
+        stored.discard_premature_cells(change, |cell| self.is_new(cell))?;
+        if let Some(compared) = self.open_since
+            && !change.has_root()
+            && tombstone::scope_of(key, stored).is_some()
+        {
+            self.overrule(stored, change, compared)?;
+        }
+        if change.cell(ColumnId::RELOCATION).is_some() {
+            self.replace_root(key, stored, change)?;
+        }
+        if self.open_since.is_some() || key.table < TableId::FIRST_USER || stored.has_root() {
+            return Ok(());
+        }
+        self.add_key_if_collected(key, stored, change)?;
+        let is_local = change.cells().iter().all(|cell| cell.place == Dot::PENDING);
+        if !is_local && let Some(inserted_at) = self.outlived_root(change)? {
+            change.retain(|cell| (cell.scope, cell.place) != inserted_at);
+        }
+        let (mut has_root, mut may_be_collected) = (false, false);
+        for root in change
+            .cells()
+            .iter()
+            .filter(|cell| cell.column == ColumnId::LOCATION)
+        {
+            has_root = true;
+            may_be_collected |= root.place != Dot::PENDING
+                && root.place.position <= self.head(root.scope, root.place.writer)?.1.position;
+        }
+        if has_root && !may_be_collected {
+            return self.expose_copy(change);
+        }
+        let mut news = Vec::new();
+        let unproven = change.unproven_part();
+        for cell in std::mem::take(change).into_cells() {
+            if self.is_new(&cell)? {
+                news.push(cell);
+            }
+        }
+        *change = Document::from_cells(news);
+        change.join(unproven);
+        Ok(())
+    }
+
+    /// Whether the cell is past this node's heads.
+    fn is_new(&mut self, cell: &Cell) -> Result<bool> {
+        Ok(cell.place == Dot::PENDING
+            || cell.place.position > self.head(cell.scope, cell.place.writer)?.0)
+    }
+
+    /// The peer has late writes that lost to cells of the tombstone `stored`, and has collected those.
+    /// No item of the tombstone is at the places that differ, so repair would never send it. This
+    /// announces the winners again.
+    fn overrule(&self, stored: &Document, change: &mut Document, compared: u64) -> Result<()> {
+        let mut again = Vec::new();
+        for late in change.columns() {
+            let ours = stored.cell(late.column);
+            let Some(ours) = ours.filter(|ours| ours.version >= late.version) else {
+                continue;
+            };
+            // Several peers can be repairing at once. Each would otherwise raise the version further.
+            let mut sources = ours.version.sources().skip(1);
+            if sources.any(|source| source == late.version) && self.is_since(ours, compared)? {
+                continue;
+            }
+            again.push(Cell {
+                version: ours.version.converted(),
+                place: Dot::PENDING,
+                ..ours.clone()
+            });
+        }
+        change.join(Document::from_cells(again));
+        Ok(())
+    }
+
+    /// Whether `cell` may have been placed after the snapshot numbered `sequence`.
+    fn is_since(&self, cell: &Cell, sequence: u64) -> Result<bool> {
+        let key = keys::head(cell.scope, cell.place.writer);
+        let head = self.snapshot.read(&key, decode_head)?.transpose()?;
+        Ok(head.is_none_or(|(moved_at, _)| moved_at > sequence))
+    }
+
+    /// A row can be collected while a commit waits, which at strict mode's gate is for seconds. Its
+    /// update is then listed under the key that the row had. `stored` has no root.
+    fn add_key_if_collected(
+        &self,
+        key: RowKey,
+        stored: &Document,
+        change: &mut Document,
+    ) -> Result<()> {
+        let Some(then) = self.drafted_at else {
+            return Ok(());
+        };
+        // A census has announced the key already if it left anything.
+        if stored.cell(ColumnId::ROOTLESS).is_some() || change.cell(ColumnId::DELETED).is_some() {
+            return Ok(());
+        }
+        let mut gone = then.document(key)?;
+        if !gone.has_root() {
+            return Ok(());
+        }
+        // A write that is still here was not seen by the delete, and must stay listed.
+        let is_still_here = |cell: &Cell| {
+            let mut late = stored.columns();
+            late.any(|late| late.version.transaction() == cell.version.transaction())
+        };
+        gone.retain(|cell| !cell.column.is_user() || !is_still_here(cell));
+        let key_columns = self.snapshot.schema().key_columns(key.table);
+        change.join(epitaph(&gone, change, &key_columns));
+        Ok(())
+    }
+
+    /// The scope and place of the insert in `change`, if it is [another node's announcement](Horizon::has_outlived).
+    fn outlived_root(&mut self, change: &Document) -> Result<Option<(ScopeId, Dot)>> {
+        let Some(root) = change.cells().iter().find(|cell| cell.is_adopted_root()) else {
+            return Ok(None);
+        };
+        let head = self.snapshot.head(root.scope, root.version.author)?;
+        let is_collected = head.is_some_and(|head| head.may_have_collected(root.version));
+        Ok(is_collected.then_some((root.scope, root.place)))
+    }
+
+    /// A move can come without its half in the scope of the insert, if that was lost for good and released. The copy of the
+    /// root must not then pass for the real one, which may have been collected here.
+    fn expose_copy(&mut self, change: &mut Document) -> Result<()> {
+        let Some(copy) = change.cell(ColumnId::LOCATION) else {
+            return Ok(());
+        };
+        let birthplace =
+            Location::decode(&copy.value).map_or(copy.scope, |location| location.scope);
+        if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
+            && self.head(birthplace, copy.version.author)?.1.inserted >= copy.version.time.micros
+        {
+            change.join_cell(unsigned_link(birthplace, copy.scope));
+        }
+        Ok(())
+    }
+
+    /// Or the insert itself was lost for good. If that row moves back to its first scope, the copy must become the root.
+    fn replace_root(
+        &mut self,
+        key: RowKey,
+        stored: &Document,
+        change: &mut Document,
+    ) -> Result<()> {
+        let mut joined = stored.clone();
+        joined.join(change.clone());
+        joined.review_fragments(key);
+        let Some((copy, home)) = joined.cell(ColumnId::LOCATION).zip(joined.scope()) else {
+            return Ok(());
+        };
+        let has_cells_at_home =
+            |document: &Document| document.cells().iter().any(|cell| cell.scope == home);
+        let returns = Location::decode(&copy.value)
+            .is_some_and(|birthplace| birthplace.scope == home)
+            && self.snapshot.holdings().contains(home)
+            && joined.may_enter(home)
+            && !has_cells_at_home(stored)
+            && (stored.has_root() || !has_cells_at_home(change));
+        let is_unsaid = joined
+            .cell_in(home, ColumnId::LOCATION)
+            .or(joined.cell(ColumnId::ROOTLESS))
+            .is_none();
+        if returns
+            && is_unsaid
+            && self.head(home, copy.version.author)?.1.inserted < copy.version.time.micros
+        {
+            change.join_cell(Cell {
+                scope: home,
+                place: Dot::PENDING,
+                ..copy.clone()
+            });
+        }
+        Ok(())
+    }
+
+    fn head(&mut self, scope: ScopeId, writer: WriterId) -> Result<(Seq, Horizon)> {
+        Ok(*match self.heads.entry((scope, writer)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                let head = self.snapshot.head(scope, writer)?;
+                new.insert(head.map_or(Default::default(), |head| (head.position, head.horizon)))
+            }
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! Reading many rows' documents at once, as merging and sending do.
+//!
+//! A look-up asks every tier of files, and for a row that is new it has to ask them all twice. But rows that were inserted together
+//! have ids that lie close, and one short scan finds all of those, or shows that none is here yet.
+
+use crate::read::snapshot::row_key;
+use crate::rocks::keys;
+use crate::{Document, Result, RowId, RowKey, Snapshot};
+
+/// How far apart two ids may be for stepping over the rows between them to be cheaper than a look-up.
+const NEAR: u128 = 8 * RowId::STEP;
+/// A scan has to be placed in every file, which costs about as much as this many look-ups.
+const SCANNED_ROWS_MIN: usize = 48;
+/// Rows that come to more than this are large, and gain nothing by being read together.
+const TOGETHER_BYTES_MAX: usize = 1 << 20;
+/// RocksDB looks up no more keys than this at once in any case.
+const LOOK_UPS_AT_ONCE: usize = 32;
+/// It holds all of their values meanwhile, so a few go first.
+const SAMPLE_ROWS: usize = 4;
+
+/// Some rows' documents, in the order in which they were asked for. However large they are, few are in memory at once.
+pub struct Documents {
+    snapshot: Snapshot,
+    read: std::vec::IntoIter<Document>,
+    unread: std::vec::IntoIter<RowKey>,
+}
+
+impl Iterator for Documents {
+    type Item = Result<Document>;
+
+    fn next(&mut self) -> Option<Result<Document>> {
+        self.read
+            .next()
+            .map(Ok)
+            .or_else(|| self.unread.next().map(|key| self.snapshot.document(key)))
+    }
+}
+
+/// The documents that have been read together so far.
+struct Found {
+    documents: Vec<Document>,
+    bytes: usize,
+}
+
+impl Found {
+    fn add(&mut self, index: usize, bytes: &[u8]) -> Result<()> {
+        self.bytes += bytes.len();
+        if !self.is_too_much() {
+            self.documents[index] = Document::decode(bytes)?;
+        }
+        Ok(())
+    }
+
+    fn is_too_much(&self) -> bool {
+        self.bytes > TOGETHER_BYTES_MAX
+    }
+}
+
+impl Snapshot {
+    /// [`Snapshot::document`] for each of `rows`, which may be in any order.
+    pub fn documents(&self, rows: &[RowKey]) -> Result<Documents> {
+        let (read, unread) = self
+            .read_together(rows)?
+            .map_or_else(|| (Vec::new(), rows.to_vec()), |read| (read, Vec::new()));
+        Ok(Documents {
+            snapshot: self.clone(),
+            read: read.into_iter(),
+            unread: unread.into_iter(),
+        })
+    }
+
+    /// `None` if they turn out to be large.
+    fn read_together(&self, rows: &[RowKey]) -> Result<Option<Vec<Document>>> {
+        let mut found = Found {
+            documents: vec![Document::default(); rows.len()],
+            bytes: 0,
+        };
+        let mut missing = Vec::from_iter(rows.iter().copied().zip(0..));
+        missing.sort_unstable();
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            let mut scattered = Vec::new();
+            for neighbours in missing.chunk_by(|(one, _), (next, _)| is_near(*one, *next)) {
+                if neighbours.len() < SCANNED_ROWS_MIN {
+                    scattered.extend(neighbours);
+                } else if !found.is_too_much() {
+                    self.scan_for(space, neighbours, &mut found)?;
+                }
+            }
+            let (sample, rest) = scattered.split_at(scattered.len().min(SAMPLE_ROWS));
+            for some in [sample]
+                .into_iter()
+                .filter(|sample| !sample.is_empty())
+                .chain(rest.chunks(LOOK_UPS_AT_ONCE))
+            {
+                if !found.is_too_much() {
+                    let wanted = Vec::from_iter(some.iter().map(|(row, _)| keys::row(space, *row)));
+                    self.read_sorted(&wanted, |number, bytes| found.add(some[number].1, bytes))?;
+                }
+            }
+            missing.retain(|(_, index)| found.documents[*index].is_empty());
+        }
+        Ok((!found.is_too_much()).then_some(found.documents))
+    }
+
+    /// `wanted` has rows in order, each with its place among the documents.
+    fn scan_for(&self, space: u8, mut wanted: &[(RowKey, usize)], found: &mut Found) -> Result<()> {
+        let mut cursor = self.scan_between(
+            &keys::row(space, wanted[0].0),
+            &keys::row(space, wanted[wanted.len() - 1].0),
+        );
+        while let Some((key, bytes)) = cursor.advance()?.filter(|_| !found.is_too_much()) {
+            let stored = row_key(key)?;
+            while let Some(((row, index), rest)) =
+                wanted.split_first().filter(|((row, _), _)| *row <= stored)
+            {
+                if *row == stored {
+                    found.add(*index, bytes)?;
+                }
+                wanted = rest;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_near(one: RowKey, next: RowKey) -> bool {
+    one.table == next.table && next.row.0 - one.row.0 <= NEAR
+}

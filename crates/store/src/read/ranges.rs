@@ -1,0 +1,277 @@
+//! What reconciliation reads from a snapshot: heads, items, and the summaries of ranges of both.
+
+use std::iter::Zip;
+use std::ops::RangeInclusive;
+
+use crate::bytes::Reader;
+use crate::crdt::fingerprint::Set;
+use crate::gc::tombstone;
+use crate::read::snapshot::row_key;
+use crate::rocks::keys;
+use crate::{
+    Cell, Cursor, Document, Documents, Dot, Error, FleetId, Head, Item, NodeId, Result, RowKey,
+    ScopeId, Snapshot,
+};
+use crate::{Fingerprint, WriterId};
+
+/// How many rows [`Items`] reads at once.
+const ITEMS_AT_ONCE: usize = 256;
+
+impl Snapshot {
+    /// The scopes in which anything was ever written, in order.
+    pub fn scopes(&self) -> Result<Vec<ScopeId>> {
+        let (mut scopes, mut next) = (Vec::new(), Some(0));
+        while let Some(first) = next.take() {
+            let last = keys::head(ScopeId(u64::MAX), WriterId::MAX);
+            if let Some((key, _)) = self
+                .scan_between(&keys::head(ScopeId(first), WriterId::MIN), &last)
+                .advance()?
+            {
+                let (scope, _) = head_key(key)?;
+                scopes.push(scope);
+                next = scope.0.checked_add(1);
+            }
+        }
+        Ok(scopes)
+    }
+
+    pub fn head(&self, scope: ScopeId, writer: WriterId) -> Result<Option<Head>> {
+        self.read(&keys::head(scope, writer), |bytes| {
+            decode_head(bytes).map(|(_, head)| head)
+        })?
+        .transpose()
+    }
+
+    /// The heads of `writers` in `scope`, in order.
+    pub fn heads(
+        &self,
+        scope: ScopeId,
+        writers: RangeInclusive<WriterId>,
+    ) -> impl Iterator<Item = Result<(WriterId, Head)>> + Send + use<> {
+        let cursor = self.scan_between(
+            &keys::head(scope, *writers.start()),
+            &keys::head(scope, *writers.end()),
+        );
+        cursor.decoded(|key, value| Ok((head_key(key)?.1, decode_head(value)?.1)))
+    }
+
+    /// The fingerprint of the heads of `writers`. That of all writers is one read.
+    pub fn head_summary(
+        &self,
+        scope: ScopeId,
+        writers: RangeInclusive<WriterId>,
+    ) -> Result<Fingerprint> {
+        let (first, last) = (
+            Dot::new(*writers.start(), 0),
+            Dot::new(*writers.end(), u64::MAX),
+        );
+        self.add_up(Set::Heads, scope, first..=last, |edge| {
+            let heads = self.heads(scope, edge.start().writer..=edge.end().writer);
+            heads
+                .map(|found| {
+                    found.map(|(writer, head)| {
+                        Fingerprint::of_head(self.fleet(), scope, writer, &head)
+                    })
+                })
+                .sum()
+        })
+    }
+
+    /// The fingerprint of the items at `places`. That of the whole scope is one read.
+    pub fn summary(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Result<Fingerprint> {
+        self.add_up(Set::Items, scope, places, |edge| {
+            self.items(scope, edge)
+                .without_tombstones()
+                .map(|item| item.map(|item| item.summary(self.fleet())))
+                .sum()
+        })
+    }
+
+    /// The fingerprint of all that this node holds.
+    pub fn fingerprint(&self) -> Result<Fingerprint> {
+        self.scopes()?
+            .into_iter()
+            .map(|scope| self.summary(scope, Dot::MIN..=Dot::MAX))
+            .sum()
+    }
+
+    /// The items at `places`, in order.
+    pub fn items(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Items {
+        let cursor = self.item_cursor(scope, places);
+        Items {
+            snapshot: self.clone(),
+            scope,
+            cursor: Some(cursor),
+            listed: None,
+            has_tombstones: true,
+        }
+    }
+
+    /// The places of the same items and their rows' keys, without reading the rows.
+    pub fn item_keys(
+        &self,
+        scope: ScopeId,
+        places: RangeInclusive<Dot>,
+    ) -> impl Iterator<Item = Result<(Dot, RowKey)>> + Send + use<> {
+        self.item_cursor(scope, places).decoded(decode_item_key)
+    }
+
+    /// The node that wrote `cell`. Where the write came from a scope that is not held, the node that forwarded it.
+    pub fn written_by(&self, document: &Document, cell: &Cell) -> Result<Option<NodeId>> {
+        let in_each_scope = |writer| {
+            document
+                .fragments()
+                .map(move |fragment| (fragment[0].scope, writer))
+        };
+        let by_author = cell
+            .version
+            .sources()
+            .flat_map(|source| in_each_scope(source.author));
+        for (scope, writer) in by_author.chain([(cell.scope, cell.place.writer)]) {
+            if let Some(head) = self.head(scope, writer)? {
+                return Ok(Some(head.origin.node));
+            }
+        }
+        Ok(None)
+    }
+
+    fn item_cursor(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Cursor {
+        self.scan_between(
+            &keys::item(scope, *places.start()),
+            &keys::item(scope, *places.end()),
+        )
+    }
+
+    fn add_up(
+        &self,
+        set: Set,
+        scope: ScopeId,
+        places: RangeInclusive<Dot>,
+        of_edge: impl Fn(RangeInclusive<Dot>) -> Result<Fingerprint>,
+    ) -> Result<Fingerprint> {
+        let mut total = Fingerprint::EMPTY;
+        for (level, points) in set.cover(places.start().to_number()..=places.end().to_number()) {
+            let (low, high) = points.into_inner();
+            total += match level
+                .map(|level| (set.key(scope, level, low), set.key(scope, level, high)))
+            {
+                Some((first, last)) if first == last => self
+                    .read(&first, Fingerprint::decode)?
+                    .transpose()?
+                    .unwrap_or_default(),
+                Some((first, last)) => self
+                    .scan_between(&first, &last)
+                    .decoded(|_, value| Fingerprint::decode(value))
+                    .sum::<Result<_>>()?,
+                None => of_edge(Dot::from_number(low)..=Dot::from_number(high))?,
+            };
+        }
+        Ok(total)
+    }
+}
+
+impl Item {
+    /// What this item adds to the summary of a range that holds it.
+    pub fn summary(&self, fleet: FleetId) -> Fingerprint {
+        Fingerprint::of_item(
+            fleet,
+            (self.key, self.scope, self.place),
+            self.cells.iter(),
+            &mut Vec::new(),
+        )
+    }
+}
+
+/// A scan over items. It ends after its first error.
+pub struct Items {
+    snapshot: Snapshot,
+    scope: ScopeId,
+    cursor: Option<Cursor>,
+    /// The next few places, with their rows.
+    listed: Option<Zip<std::vec::IntoIter<(Dot, RowKey)>, Documents>>,
+    has_tombstones: bool,
+}
+
+impl Items {
+    /// Only the items that summaries count.
+    pub fn without_tombstones(self) -> Self {
+        Self {
+            has_tombstones: false,
+            ..self
+        }
+    }
+
+    fn list_more(&mut self, mut cursor: Cursor) -> Result<()> {
+        let mut places = Vec::new();
+        while places.len() < ITEMS_AT_ONCE
+            && let Some((key, value)) = cursor.advance()?
+        {
+            places.push(decode_item_key(key, value)?);
+        }
+        let documents = self
+            .snapshot
+            .documents(&Vec::from_iter(places.iter().map(|(_, row)| *row)))?;
+        self.cursor = (places.len() == ITEMS_AT_ONCE).then_some(cursor);
+        self.listed = Some(places.into_iter().zip(documents));
+        Ok(())
+    }
+
+    fn read(&mut self) -> Result<Option<Item>> {
+        loop {
+            for ((place, key), document) in self.listed.iter_mut().flatten() {
+                let document = document?;
+                if !self.has_tombstones && tombstone::is_tombstone_in(key, &document, self.scope) {
+                    continue;
+                }
+                let mut cells = document.into_all_cells();
+                cells.retain(|cell| cell.scope == self.scope && cell.place == place);
+                // An item without cells is damage. Leaving it out lets the peers' fingerprints show it.
+                if !cells.is_empty() {
+                    return Ok(Some(Item {
+                        key,
+                        scope: self.scope,
+                        place,
+                        cells,
+                    }));
+                }
+            }
+            let Some(cursor) = self.cursor.take() else {
+                return Ok(None);
+            };
+            self.list_more(cursor)?;
+        }
+    }
+}
+
+impl Iterator for Items {
+    type Item = Result<Item>;
+
+    fn next(&mut self) -> Option<Result<Item>> {
+        self.read()
+            .inspect_err(|_| (self.cursor, self.listed) = (None, None))
+            .transpose()
+    }
+}
+
+/// A stored head is the sequence of the snapshot that first showed it, then the head.
+pub(crate) fn encode_head(sequence: u64, head: &Head) -> Vec<u8> {
+    postcard::to_stdvec(&(sequence, head)).expect("heads serialise")
+}
+
+pub(crate) fn decode_head(bytes: &[u8]) -> Result<(u64, Head)> {
+    postcard::from_bytes(bytes).map_err(|_| Error::damaged("a head"))
+}
+
+pub(crate) fn head_key(key: &[u8]) -> Result<(ScopeId, WriterId)> {
+    let mut reader = Reader(key.get(1..).unwrap_or_default());
+    reader
+        .u64()
+        .map(ScopeId)
+        .zip(reader.u64().map(WriterId))
+        .ok_or_else(|| Error::damaged("a head's key"))
+}
+
+fn decode_item_key(key: &[u8], value: &[u8]) -> Result<(Dot, RowKey)> {
+    let (_, place) = keys::split_item(key).ok_or_else(|| Error::damaged("an item's key"))?;
+    Ok((place, row_key(value)?))
+}

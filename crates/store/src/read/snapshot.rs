@@ -1,0 +1,467 @@
+//! A consistent view of the store, for queries. `read/ranges.rs` adds what reconciliation reads.
+//!
+//! The store makes one snapshot after each atomic change and everybody shares it, so taking one costs a reference count.
+//! It carries the schema and the row counts that belong to its data. All that it shows is already on disk.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeInclusive};
+use std::sync::Arc;
+
+use rocksdb::{DBRawIterator, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions};
+use self_cell::self_cell;
+
+use crate::bytes::Reader;
+use crate::cache;
+use crate::prefix_end;
+use crate::rocks::engine::Engine;
+use crate::rocks::keys;
+use crate::{Document, Error, FleetId, Record, Result, RowId, RowKey, Schema, ScopeSet, TableId};
+
+/// What a snapshot knows without reading.
+#[derive(Clone)]
+pub(crate) struct Facts {
+    pub(crate) fleet: FleetId,
+    pub(crate) sequence: u64,
+    /// The sequence of the last change that may have broken a constraint behind a transaction's back.
+    pub(crate) last_merge: u64,
+    /// The sequence of the last change in this run that collected rows.
+    pub(crate) last_collection: u64,
+    pub(crate) schema: Arc<dyn Schema>,
+    pub(crate) holdings: Arc<ScopeSet>,
+    pub(crate) row_counts: Arc<BTreeMap<TableId, u64>>,
+    /// Until some row has moved, no child can be in another scope than its parent.
+    pub(crate) has_wanderers: bool,
+    /// For each table, the sequence of the last change in this run that no client of this node made.
+    pub(crate) merged: Arc<BTreeMap<TableId, u64>>,
+}
+
+impl Facts {
+    pub(crate) fn note_merged<'a>(&mut self, tables: impl IntoIterator<Item = &'a TableId>) {
+        tables
+            .into_iter()
+            .for_each(|table| _ = Arc::make_mut(&mut self.merged).insert(*table, self.sequence));
+    }
+}
+
+type EngineSnapshot<'a> = rocksdb::Snapshot<'a>;
+
+self_cell!(
+    struct Pinned {
+        owner: Arc<Engine>,
+        #[covariant]
+        dependent: EngineSnapshot,
+    }
+);
+
+/// Cheap to clone. It holds no lock and delays nothing, but overwritten data stays on disk while it lives.
+#[derive(Clone)]
+pub struct Snapshot(Arc<(Pinned, Facts, cache::Version)>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+impl Snapshot {
+    pub(crate) fn new(engine: &Arc<Engine>, facts: Facts) -> Self {
+        Self(Arc::new((
+            Pinned::new(engine.clone(), |engine| engine.db.snapshot()),
+            facts,
+            engine.pages.version(),
+        )))
+    }
+
+    pub(crate) fn facts(&self) -> &Facts {
+        &self.0.1
+    }
+
+    pub(crate) fn version(&self) -> cache::Version {
+        self.0.2
+    }
+
+    /// Grows with every change. It means nothing to another node, or after a restart.
+    pub fn sequence(&self) -> u64 {
+        self.facts().sequence
+    }
+
+    /// The [sequence](Self::sequence) of the last change that was not one of this node's own transactions.
+    pub fn last_merge(&self) -> u64 {
+        self.facts().last_merge
+    }
+
+    /// The tables whose rows were changed after the snapshot numbered `sequence`, other than by this node's clients.
+    pub fn merged_since(&self, sequence: u64) -> impl Iterator<Item = TableId> {
+        self.facts()
+            .merged
+            .iter()
+            .filter(move |(_, merged)| **merged > sequence)
+            .map(|(table, _)| *table)
+    }
+
+    pub fn fleet(&self) -> FleetId {
+        self.facts().fleet
+    }
+
+    pub fn schema(&self) -> &Arc<dyn Schema> {
+        &self.facts().schema
+    }
+
+    pub fn holdings(&self) -> &ScopeSet {
+        &self.facts().holdings
+    }
+
+    /// The exact number of visible rows in `table`.
+    pub fn row_count(&self, table: TableId) -> u64 {
+        self.facts().row_counts.get(&table).copied().unwrap_or(0)
+    }
+
+    /// Calls `read` with the row's record if the row is visible. This is the quick way to a row's values.
+    pub fn with_row<T>(
+        &self,
+        key: RowKey,
+        read: impl FnOnce(Record<'_>) -> T,
+    ) -> Result<Option<T>> {
+        self.read(&keys::row(keys::DOCUMENT, key), |bytes| read(Record(bytes)))
+    }
+
+    /// The row's document, visible or not. It is empty if this node has never heard of the row.
+    pub fn document(&self, key: RowKey) -> Result<Document> {
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            if let Some(document) = self.read(&keys::row(space, key), Document::decode)? {
+                return document;
+            }
+        }
+        Ok(Document::default())
+    }
+
+    /// The visible rows of `table`, in the order of their ids.
+    pub fn rows(&self, table: TableId) -> Rows {
+        Rows(self.scan_prefix(&keys::table(keys::DOCUMENT, table), 0))
+    }
+
+    /// The visible rows of `table` with these ids, in order.
+    pub fn rows_in(&self, table: TableId, ids: RangeInclusive<RowId>) -> Rows {
+        let key = |row: &RowId| keys::row(keys::DOCUMENT, RowKey::new(table, *row));
+        Rows(self.scan_between(&key(ids.start()), &key(ids.end())))
+    }
+
+    /// The rows of `table` that were deleted or have moved to a scope that is not held.
+    pub fn graves(&self, table: TableId) -> Rows {
+        Rows(self.scan_prefix(&keys::table(keys::GRAVE, table), 0))
+    }
+
+    /// Every document that is stored, visible or not.
+    pub fn all_documents(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> + Send + use<> {
+        [keys::DOCUMENT, keys::GRAVE]
+            .map(|space| Rows(self.scan_prefix(&[space], 0)).documents())
+            .into_iter()
+            .flatten()
+    }
+
+    /// The exact number of visible rows in all of the users' tables.
+    pub fn user_rows(&self) -> u64 {
+        self.facts()
+            .row_counts
+            .range(TableId::FIRST_USER..)
+            .map(|(_, count)| count)
+            .sum()
+    }
+
+    /// The value of one derived entry.
+    pub fn entry(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.read(&keys::prefixed(keys::ENTRY, key), <[u8]>::to_vec)
+    }
+
+    /// The derived entries from `start` up to but not including `end`; with no `end`, to the last.
+    pub fn entries(&self, start: &[u8], end: Option<&[u8]>, direction: Direction) -> Cursor {
+        let end = end.map_or_else(
+            || vec![keys::ENTRY + 1],
+            |end| keys::prefixed(keys::ENTRY, end),
+        );
+        self.scan(
+            keys::prefixed(keys::ENTRY, start),
+            Bound::Excluded(end),
+            direction,
+            1,
+        )
+    }
+
+    /// The entries that are `key` followed by a row's id, in order. No longer key may start with `key`. This is much quicker
+    /// than [`Snapshot::entries`], and more so with a `used` cursor that this method made for the same snapshot.
+    pub fn entries_with_key(&self, key: &[u8], used: Option<Cursor>) -> Cursor {
+        let is_ours = |cursor: &Cursor| Arc::ptr_eq(&cursor.position.borrow_owner().0, &self.0);
+        let mut cursor = used.filter(is_ours).unwrap_or_else(|| {
+            let mut options = self.read_options();
+            options.set_prefix_same_as_start(true);
+            self.cursor(options, Direction::Forward, Progress::Placed, 1)
+        });
+        let first = [&[keys::ENTRY], key, &[0; keys::ROW_ID_LEN]].concat();
+        cursor
+            .position
+            .with_dependent_mut(|_, iterator| iterator.seek(first));
+        cursor.progress = Progress::Placed;
+        cursor
+    }
+
+    /// A value in the local key space, which is not replicated.
+    pub fn local(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.read(&keys::prefixed(keys::LOCAL, key), <[u8]>::to_vec)
+    }
+
+    /// The local keys that start with `prefix`.
+    pub fn locals(&self, prefix: &[u8]) -> Cursor {
+        self.scan_prefix(&keys::prefixed(keys::LOCAL, prefix), 1)
+    }
+
+    /// The pages of notes that have not been cleared.
+    pub fn notes(&self) -> impl Iterator<Item = Result<NotePage>> + Send + use<> {
+        self.scan_prefix(&[keys::NOTE], 1).decoded(|key, value| {
+            let number = Reader(key).u64().ok_or_else(|| Error::damaged("a note"))?;
+            Ok(NotePage {
+                number,
+                bytes: value.to_vec(),
+            })
+        })
+    }
+
+    pub(crate) fn read<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
+        let found = self.engine().db.get_pinned_opt(key, &self.read_options());
+        Ok(found
+            .map_err(|error| self.engine().failure(error))?
+            .map(|bytes| read(&bytes)))
+    }
+
+    /// Calls `read` with the number and the value of each of the ascending `keys` that is there.
+    pub(crate) fn read_sorted(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        mut read: impl FnMut(usize, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let db = &self.engine().db;
+        let family = db
+            .cf_handle(rocksdb::DEFAULT_COLUMN_FAMILY_NAME)
+            .expect("the engine opens the default family");
+        for (number, found) in db
+            .batched_multi_get_cf_opt(&family, keys, true, &self.read_options())
+            .into_iter()
+            .enumerate()
+        {
+            found
+                .map_err(|error| self.engine().failure(error))?
+                .map_or(Ok(()), |bytes| read(number, &bytes))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn scan_prefix(&self, prefix: &[u8], hidden: usize) -> Cursor {
+        let end = prefix_end(prefix).map_or(Bound::Unbounded, Bound::Excluded);
+        self.scan(prefix.to_vec(), end, Direction::Forward, hidden)
+    }
+
+    pub(crate) fn scan_between(&self, first: &[u8], last: &[u8]) -> Cursor {
+        self.scan(
+            first.to_vec(),
+            Bound::Included(last.to_vec()),
+            Direction::Forward,
+            0,
+        )
+    }
+
+    /// The cursor leaves out the first `hidden` bytes of each key.
+    pub(crate) fn scan(
+        &self,
+        start: Vec<u8>,
+        end: Bound<Vec<u8>>,
+        direction: Direction,
+        hidden: usize,
+    ) -> Cursor {
+        self.scan_impatiently(start, end, direction, hidden, 0)
+    }
+
+    /// The cursor fails at a run of more than `skipped_max` deleted or overwritten keys, unless that is 0.
+    pub(crate) fn scan_impatiently(
+        &self,
+        start: Vec<u8>,
+        end: Bound<Vec<u8>>,
+        direction: Direction,
+        hidden: usize,
+        skipped_max: u64,
+    ) -> Cursor {
+        let end = match end {
+            Bound::Included(last) => [&last[..], &[0]].concat(),
+            Bound::Excluded(end) => end,
+            Bound::Unbounded => vec![u8::MAX],
+        };
+        let progress = if start < end {
+            Progress::Unstarted
+        } else {
+            Progress::Finished
+        };
+        let mut options = self.read_options();
+        options.set_iterate_lower_bound(start);
+        options.set_iterate_upper_bound(end);
+        options.set_total_order_seek(true);
+        options.set_max_skippable_internal_keys(skipped_max);
+        self.cursor(options, direction, progress, hidden)
+    }
+
+    fn cursor(
+        &self,
+        options: ReadOptions,
+        direction: Direction,
+        progress: Progress,
+        hidden: usize,
+    ) -> Cursor {
+        let position = Position::new(self.clone(), |this| {
+            this.engine().db.raw_iterator_opt(options)
+        });
+        Cursor {
+            position,
+            direction,
+            progress,
+            hidden,
+        }
+    }
+
+    pub(crate) fn engine(&self) -> &Engine {
+        self.0.0.borrow_owner()
+    }
+
+    fn read_options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.0.0.borrow_dependent());
+        options
+    }
+}
+
+self_cell!(
+    struct Position {
+        owner: Snapshot,
+        #[covariant]
+        dependent: DBRawIterator,
+    }
+);
+
+#[derive(Clone, Copy)]
+enum Progress {
+    Unstarted,
+    /// On a key that `advance` has yet to give.
+    Placed,
+    Started,
+    Finished,
+}
+
+/// A scan over keys and values. It keeps its snapshot alive, so it can outlive whoever opened it.
+pub struct Cursor {
+    position: Position,
+    direction: Direction,
+    progress: Progress,
+    hidden: usize,
+}
+
+impl Cursor {
+    /// The next key and value.
+    #[inline]
+    pub fn advance(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        let (progress, direction) = (self.progress, self.direction);
+        self.position
+            .with_dependent_mut(|_, iterator| match (progress, direction) {
+                (Progress::Unstarted, Direction::Forward) => iterator.seek_to_first(),
+                (Progress::Unstarted, Direction::Backward) => iterator.seek_to_last(),
+                (Progress::Started, Direction::Forward) => iterator.next(),
+                (Progress::Started, Direction::Backward) => iterator.prev(),
+                (Progress::Placed | Progress::Finished, _) => {}
+            });
+        let iterator = self.position.borrow_dependent();
+        let Some((key, value)) = iterator.item() else {
+            self.progress = Progress::Finished;
+            return iterator
+                .status()
+                .map(|()| None)
+                .map_err(|error| self.position.borrow_owner().engine().failure(error));
+        };
+        self.progress = Progress::Started;
+        Ok(Some((&key[self.hidden..], value)))
+    }
+
+    /// Has a forward scan go on from `key`, which is whole and lies ahead.
+    pub(crate) fn skip_to(&mut self, key: &[u8]) {
+        self.position
+            .with_dependent_mut(|_, iterator| iterator.seek(key));
+        self.progress = Progress::Placed;
+    }
+
+    /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.
+    pub fn decoded<T>(
+        self,
+        mut decode: impl FnMut(&[u8], &[u8]) -> Result<T>,
+    ) -> impl Iterator<Item = Result<T>> {
+        let mut cursor = Some(self);
+        std::iter::from_fn(move || match cursor.as_mut()?.advance() {
+            Ok(found) => found.map(|(key, value)| decode(key, value)),
+            Err(error) => {
+                cursor = None;
+                Some(Err(error))
+            }
+        })
+    }
+}
+
+/// A scan over one table's documents.
+pub struct Rows(Cursor);
+
+impl Rows {
+    #[inline]
+    pub fn advance(&mut self) -> Result<Option<(RowId, Record<'_>)>> {
+        let Some((key, value)) = self.0.advance()? else {
+            return Ok(None);
+        };
+        Ok(Some((row_key(key)?.row, Record(value))))
+    }
+
+    /// The same rows, decoded.
+    pub fn documents(self) -> impl Iterator<Item = Result<(RowKey, Document)>> + Send {
+        self.0
+            .decoded(|key, value| Ok((row_key(key)?, Document::decode(value)?)))
+    }
+}
+
+/// The row that a key ends with.
+#[inline]
+pub(crate) fn row_key(key: &[u8]) -> Result<RowKey> {
+    let bytes = key.last_chunk::<{ RowKey::LEN }>();
+    bytes
+        .and_then(|bytes| RowKey::from_bytes(bytes))
+        .ok_or_else(|| Error::damaged("a row's key"))
+}
+
+/// Notes that were stored together, and are [cleared](crate::WriteSet::clear_notes) together.
+pub struct NotePage {
+    pub number: u64,
+    bytes: Vec<u8>,
+}
+
+impl NotePage {
+    pub fn notes(&self) -> impl Iterator<Item = &[u8]> {
+        let mut reader = Reader(&self.bytes);
+        std::iter::from_fn(move || reader.sized())
+    }
+}
+
+/// Does some work, and says how many keys in memtables and files its cursors stepped over: live, overwritten or deleted.
+pub fn count_stored_keys<T>(work: impl FnOnce() -> T) -> (T, u64) {
+    rocksdb::perf::set_perf_stats(PerfStatsLevel::EnableCount);
+    let counters = [
+        PerfMetric::InternalKeySkippedCount,
+        PerfMetric::InternalDeleteSkippedCount,
+    ];
+    let count = || {
+        counters
+            .iter()
+            .map(|counter| PerfContext::default().metric(*counter))
+            .sum::<u64>()
+    };
+    let before = count();
+    (work(), count() - before)
+}

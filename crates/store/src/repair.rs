@@ -1,0 +1,4 @@
+//! Finding and repairing damage.
+
+pub(crate) mod check;
+pub(crate) mod salvage;

@@ -1,0 +1,396 @@
+//! Getting over a damaged file.
+//!
+//! RocksDB's checksums keep damage from being read as data, but a store with a hole in it cannot be patched in place: its heads
+//! would vouch for rows that it lacks. So the damaged database is set aside, and the node starts again with an empty one, the
+//! same key and the same local data. It takes a first copy from a peer like any new node. Then [`Store::salvage`] merges every
+//! readable cell that the copy does not cover, which is mostly the node's own unsynced work.
+//!
+//! The cells keep their places and bring their heads, as if a peer had sent them. Some tablet may already have one scope's part
+//! of a transaction, and that part waits on every depot for exactly those places in the other scope.
+//!
+//! ```text
+//! LIMPING       damage was found. Compaction is off, since it would halt all writes, so an offline node can go on working.
+//! CONDEMNED     asks the next start to set rows/ aside
+//! damaged/      set aside, and not yet salvaged
+//! salvaged-N/   salvaged. It is left for the operator to delete, since it may hold what could not be read.
+//! ```
+
+use std::cell::RefCell;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
+use std::fs;
+
+use crate::crdt::rootless::epitaph;
+use crate::read::ranges::{decode_head, head_key};
+use crate::read::snapshot::row_key;
+use crate::rocks::damaged_database::DamagedDatabase;
+use crate::rocks::data_directory::{Folder, KEY_FILE};
+use crate::rocks::engine::{Engine, Writes};
+use crate::rocks::keys::{self, Sink};
+use crate::{
+    Batch, Cell, ColumnId, Document, Dot, Error, Head, Item, NodeId, Options, Publication,
+    ScopeSet, Seq, VersionVector, WriteSet,
+};
+use crate::{Result, RowKey, ScopeId, Snapshot, Store, WriterId};
+
+pub(crate) const LIMPING: &str = "LIMPING";
+pub(crate) const CONDEMNED: &str = "CONDEMNED";
+pub(crate) const DAMAGED: &str = "damaged";
+
+/// What [`Store::salvage`] came to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Salvaged {
+    /// Rows with writes that no peer had, and that were saved.
+    pub rows: u64,
+    /// Such rows that are known to be lost. There can be more, if all trace of them was damaged.
+    pub unreadable: u64,
+}
+
+/// Opens the folder's database, or an empty one in its place if it has been condemned.
+pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engine> {
+    let (marker, damaged) = (folder.path().join(CONDEMNED), folder.path().join(DAMAGED));
+    if !marker.exists() {
+        // RocksDB would make a new one without a word.
+        if folder.has(KEY_FILE) && !folder.rows().join("CURRENT").exists() {
+            return Err(Error::damaged("the list of files"));
+        }
+        return Ok(Engine::new(
+            Engine::open_database(&folder, options)?,
+            folder,
+        ));
+    }
+    // The marker stays until the new database has its settings, so a crash on the way only starts this again. If there is
+    // a wreck already then rows/ never became more than a copy of a peer's.
+    if folder.rows().exists() {
+        if damaged.exists() {
+            fs::remove_dir_all(folder.rows())
+        } else {
+            fs::rename(folder.rows(), &damaged)
+        }?;
+    }
+    fs::create_dir_all(&damaged)?;
+    if folder.has(LIMPING) {
+        fs::remove_file(folder.path().join(LIMPING))?;
+    }
+    let engine = Engine::new(Engine::open_database(&folder, options)?, folder);
+    let (wreck, mut writes) = (
+        DamagedDatabase::open(&damaged, &engine.scratch())?,
+        Writes::default(),
+    );
+    for space in [keys::LOCAL, keys::SETTING] {
+        wreck.scan(space, |key, value| {
+            writes.put(key, value);
+            Ok(())
+        })?;
+    }
+    writes.put(
+        keys::REPLACEMENT,
+        &rand::random_range(1..=u64::MAX).to_be_bytes(),
+    );
+    engine.write(writes)?;
+    fs::remove_file(marker)?;
+    engine.folder.sync()?;
+    Ok(engine)
+}
+
+impl Snapshot {
+    /// Changes whenever a damaged database is replaced, and is 0 until then. A local key that was written under another
+    /// number may have gone back to an earlier value, since the latest may not have been readable.
+    pub fn replacement(&self) -> Result<u64> {
+        Ok(self
+            .read(keys::REPLACEMENT, |bytes| {
+                bytes.try_into().map_or(1, u64::from_be_bytes)
+            })?
+            .unwrap_or(0))
+    }
+}
+
+impl Store {
+    /// Keeps a copy, in a file of this name, of something that the node needs in order to get over damage.
+    pub fn keep_spare(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        self.shared.engine.folder.keep(name, bytes)
+    }
+
+    pub fn spare(&self, name: &str) -> Option<Vec<u8>> {
+        fs::read(self.folder().join(name)).ok()
+    }
+
+    /// Has the next start set the database aside. Only worth doing when a peer can supply a new copy.
+    pub fn condemn(&self) -> Result<()> {
+        self.shared.engine.folder.mark(CONDEMNED)
+    }
+
+    /// Whether a damaged database was set aside and awaits [`Store::salvage`]. Until then the node must not answer queries.
+    pub fn needs_salvage(&self) -> bool {
+        self.folder().join(DAMAGED).exists()
+    }
+
+    /// Merges all that can be read of the damaged database and that this one does not cover.
+    /// Call it once a peer's copy is in, or with none to keep whatever can be kept.
+    ///
+    /// The node may have given up a scope since the damage, when the new database had nothing in it
+    /// to hand over. If the scope is `writable` it is held again, or its unsynced writes would be lost.
+    pub fn salvage(&self, writable: &ScopeSet) -> Result<Salvaged> {
+        let (_turn, damaged) = (self.salvage_turn.lock(), self.folder().join(DAMAGED));
+        if !self.needs_salvage() {
+            return Ok(Salvaged::default());
+        }
+        let (wreck, snapshot) = (
+            DamagedDatabase::open(&damaged, &self.shared.engine.scratch())?,
+            self.snapshot(),
+        );
+        let (batch, draft) = (self.batch(), self.draft(&snapshot));
+        let regained = scopes_in(&wreck)?.intersection(writable);
+        let holdings = snapshot.holdings().union(&regained);
+        let gained = (holdings != *snapshot.holdings()).then(|| holdings.clone());
+        let coverage = Coverage {
+            snapshot: &snapshot,
+            holdings,
+            positions: RefCell::default(),
+        };
+        let mut rescue = Rescue {
+            snapshot: &snapshot,
+            coverage: &coverage,
+            heads: VersionVector::new(),
+            batch,
+            draft,
+        };
+        wreck.scan(keys::HEAD, |key, value| {
+            match (head_key(key), decode_head(value)) {
+                (Ok(lane), Ok((_, head))) => rescue.add_head(lane, head),
+                _ => Ok(()),
+            }
+        })?;
+        rescue.leave_out_collected_heads()?;
+        let outcome = rescue.add_rows(&wreck)?;
+        rescue.forgive_lost_needs(self.node())?;
+
+        let Rescue {
+            heads,
+            batch,
+            mut draft,
+            ..
+        } = rescue;
+        let has_own_writes =
+            !draft.scopes.is_empty() || heads.values().any(|head| head.origin.node == self.node());
+        self.publish(Publication {
+            gained,
+            ..Publication::new(vec![batch], heads)
+        })?;
+        draft.skip_gate();
+        draft.depend_on_everything();
+        self.commit(draft)?;
+        self.shared.tally.lock().note_salvage(
+            &self.snapshot(),
+            has_own_writes.then(|| (self.options().clock)()),
+        );
+        self.save_tally()?;
+        drop(wreck);
+        let kept = (1..)
+            .map(|number| self.folder().join(format!("salvaged-{number}")))
+            .find(|path| !path.exists());
+        fs::rename(damaged, kept.expect("some number is free"))?;
+        self.shared.engine.folder.sync()?;
+        tracing::warn!(
+            outcome.rows,
+            outcome.unreadable,
+            hint = "test the disk, and then delete salvaged-* in the folder",
+            "salvaged the rows that only the damaged database had"
+        );
+        Ok(outcome)
+    }
+}
+
+/// The scopes in which the damaged database has a readable head.
+fn scopes_in(wreck: &DamagedDatabase) -> Result<ScopeSet> {
+    let mut scopes = BTreeSet::new();
+    wreck.scan(keys::HEAD, |key, _| {
+        if let Ok((scope, _)) = head_key(key) {
+            scopes.insert(scope);
+        }
+        Ok(())
+    })?;
+    Ok(ScopeSet::only(scopes))
+}
+
+/// What the damaged database has beyond the new one.
+struct Rescue<'a> {
+    snapshot: &'a Snapshot,
+    coverage: &'a Coverage<'a>,
+    heads: VersionVector,
+    /// The cells that `heads` cover, in their old places.
+    batch: Batch,
+    /// The cells whose head is lost, which need new places.
+    draft: WriteSet,
+}
+
+impl Rescue<'_> {
+    fn add_head(&mut self, (scope, writer): (ScopeId, WriterId), head: Head) -> Result<()> {
+        if self
+            .coverage
+            .is_news(scope, Dot::new(writer, head.position))?
+        {
+            self.heads
+                .entry((scope, writer))
+                .or_insert_with(|| head.clone())
+                .join(&head);
+        }
+        Ok(())
+    }
+
+    /// The copy may be from a peer that missed deletes which the damaged database had collected. Its heads would then vouch
+    /// that those rows are alive, and it cannot give a census. Without them, the next peer that knows better sends one.
+    fn leave_out_collected_heads(&mut self) -> Result<()> {
+        let copied = self.snapshot.scopes()?;
+        for ((scope, writer), head) in self.heads.clone() {
+            if copied.contains(&scope)
+                && self
+                    .coverage
+                    .is_news(scope, Dot::new(writer, head.horizon.position))?
+            {
+                self.heads.retain(|(other, _), _| *other != scope);
+            }
+        }
+        Ok(())
+    }
+
+    /// Cells whose head was lost get new places, so the peers would wait for the old ones for ever.
+    fn forgive_lost_needs(&mut self, node: NodeId) -> Result<()> {
+        let mut heads = self.heads.clone();
+        for head in heads.values_mut().filter(|head| head.origin.node == node) {
+            for need in std::mem::take(&mut head.needs) {
+                let salvaged = self
+                    .heads
+                    .get(&(need.scope, need.writer))
+                    .map_or(0, |head| head.position);
+                match salvaged < need.position
+                    && self
+                        .coverage
+                        .is_news(need.scope, Dot::new(need.writer, need.position))?
+                {
+                    true => head.signature = None,
+                    false => head.needs.push(need),
+                }
+            }
+        }
+        self.heads = heads;
+        Ok(())
+    }
+
+    /// Damage hides a range of keys from a scan, even those with a sound newer value. So the rows are sought in two ways.
+    fn add_rows(&mut self, wreck: &DamagedDatabase) -> Result<Salvaged> {
+        let mut outcome = Salvaged::default();
+        let coverage = self.coverage;
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            let has_news = |_: &[u8], value: &[u8]| coverage.row_has_news(value);
+            wreck.scan_for(space, has_news, |key, value| {
+                if let (Ok(key), Ok(document)) = (row_key(key), Document::decode(value)) {
+                    outcome.rows += u64::from(self.add_row(key, &document)?);
+                }
+                Ok(())
+            })?;
+        }
+        let is_news = |key: &[u8], _: &[u8]| coverage.item_is_news(key);
+        wreck.scan_for(keys::ITEM, is_news, |key, value| {
+            let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else {
+                return Ok(());
+            };
+            if self.coverage.is_news(scope, place)? {
+                let stored = [keys::DOCUMENT, keys::GRAVE]
+                    .into_iter()
+                    .find_map(|space| wreck.get(&keys::row(space, key)));
+                match stored.and_then(|bytes| Document::decode(&bytes).ok()) {
+                    Some(document) => _ = self.add_row(key, &document)?,
+                    None => outcome.unreadable += 1,
+                }
+            }
+            Ok(())
+        })?;
+        Ok(outcome)
+    }
+
+    /// Tells whether the row had anything new.
+    fn add_row(&mut self, key: RowKey, document: &Document) -> Result<bool> {
+        let mut has_news = false;
+        for (scope, place) in document.places() {
+            if !self.coverage.is_news(scope, place)? {
+                continue;
+            }
+            has_news = true;
+            let cells = Vec::from_iter(document.cells_at(scope, place).cloned());
+            match self.heads.get(&(scope, place.writer)) {
+                Some(head) if place.position <= head.position => self.batch.add(Item {
+                    key,
+                    scope,
+                    place,
+                    cells,
+                })?,
+                _ => self.draft.adopt(key, Document::from_cells(cells))?,
+            }
+        }
+        if has_news {
+            self.add_epitaph(key, document)?;
+        }
+        Ok(has_news)
+    }
+
+    /// The peers may have collected the row, and then only the damaged database has the key to list its writes under.
+    fn add_epitaph(&mut self, key: RowKey, document: &Document) -> Result<()> {
+        let (stored, mut gone, mut late) = (self.snapshot.document(key)?, Vec::new(), Vec::new());
+        let is_rooted = |cell: &Cell| stored.cell_in(cell.scope, ColumnId::LOCATION).is_some();
+        for cell in document.cells() {
+            if !self.coverage.holdings.contains(cell.scope) {
+                continue;
+            }
+            let is_gone = !is_rooted(cell) && !self.coverage.is_news(cell.scope, cell.place)?;
+            if is_gone { &mut gone } else { &mut late }.push(cell.clone());
+        }
+        let key_columns = self.snapshot.schema().key_columns(key.table);
+        self.draft.adopt(
+            key,
+            epitaph(
+                &Document::from_cells(gone),
+                &Document::from_cells(late),
+                &key_columns,
+            ),
+        )
+    }
+}
+
+/// Tells which places the new database lacks.
+struct Coverage<'a> {
+    snapshot: &'a Snapshot,
+    /// The scopes of either database.
+    holdings: ScopeSet,
+    /// The positions of those of the new one's heads that have been looked up.
+    positions: RefCell<HashMap<(ScopeId, WriterId), Seq>>,
+}
+
+impl Coverage<'_> {
+    fn is_news(&self, scope: ScopeId, place: Dot) -> Result<bool> {
+        let covered = match self.positions.borrow_mut().entry((scope, place.writer)) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(unknown) => {
+                let head = self.snapshot.head(scope, place.writer)?;
+                *unknown.insert(head.map_or(0, |head| head.position))
+            }
+        };
+        Ok(place.position > covered && self.holdings.contains(scope))
+    }
+
+    fn row_has_news(&self, stored: &[u8]) -> Result<bool> {
+        let Ok(document) = Document::decode(stored) else {
+            return Ok(false);
+        };
+        for (scope, place) in document.places() {
+            if self.is_news(scope, place)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn item_is_news(&self, key: &[u8]) -> Result<bool> {
+        keys::split_item(key).map_or(Ok(false), |(scope, place)| self.is_news(scope, place))
+    }
+}

@@ -1,0 +1,12 @@
+//! RocksDB: the layout of keys, its tuning, the WAL, compaction and the data directory.
+
+pub(crate) mod damaged_database;
+pub(crate) mod data_directory;
+pub(crate) mod deferred_compaction;
+pub(crate) mod engine;
+pub(crate) mod health;
+pub(crate) mod keys;
+pub(crate) mod log_files;
+pub(crate) mod tuning;
+pub(crate) mod wal_padding;
+pub(crate) mod watermark;

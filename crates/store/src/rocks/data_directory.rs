@@ -1,0 +1,149 @@
+//! A node's folder.
+//!
+//! ```text
+//! FORMAT     the version of all that follows
+//! LOCK       locked while a node has the folder open
+//! node.key   the node's private key, for its owner's eyes only. The database has it too, so either can be lost.
+//! rows/      RocksDB
+//! scratch/   files that a publish is working on; emptied at every start
+//! ```
+//!
+//! The layers above keep files of their own beside these, and so does `repair/salvage.rs`.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use crate::{Error, Result};
+
+/// Changes whenever an older Siding could misread the folder.
+pub const FORMAT: u32 = 3;
+
+/// It is written once the first database has been made.
+pub(crate) const KEY_FILE: &str = "node.key";
+
+pub(crate) struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    /// Opens the folder for this process alone, making it if need be. A folder of another format is left untouched.
+    pub(crate) fn open(path: &Path) -> Result<Self> {
+        let in_context = |error: std::io::Error| Error::Io(format!("{}: {error}", path.display()));
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(path)
+            .map_err(in_context)?;
+        let lock = File::options()
+            .create(true)
+            .append(true)
+            .open(path.join("LOCK"))
+            .map_err(in_context)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(Error::InUse(path.to_owned())),
+            locked => locked.map_err(|error| in_context(error.into()))?,
+        }
+        let folder = Self {
+            path: path.to_owned(),
+            _lock: lock,
+        };
+        folder.check_format()?;
+        // The folder itself stays, since a full disk might have no room for a new one.
+        fs::create_dir_all(folder.scratch())?;
+        for file in fs::read_dir(folder.scratch())? {
+            let path = file?.path();
+            if path.is_dir() {
+                fs::remove_dir_all(path)
+            } else {
+                fs::remove_file(path)
+            }?;
+        }
+        Ok(folder)
+    }
+
+    /// Every format is a number, so anything else is damage.
+    fn check_format(&self) -> Result<()> {
+        let found = self.read("FORMAT")?.and_then(|bytes| {
+            String::from_utf8(bytes)
+                .ok()?
+                .strip_suffix('\n')?
+                .parse()
+                .ok()
+        });
+        match found {
+            Some(FORMAT) => Ok(()),
+            Some(found) => Err(Error::Format {
+                found,
+                supported: FORMAT,
+            }),
+            None => self.write("FORMAT", format!("{FORMAT}\n").as_bytes()),
+        }
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn rows(&self) -> PathBuf {
+        self.path.join("rows")
+    }
+
+    pub(crate) fn scratch(&self) -> PathBuf {
+        self.path.join("scratch")
+    }
+
+    /// Makes the folder's entries, and its own entry in its parent, survive a power cut.
+    pub(crate) fn sync(&self) -> Result<()> {
+        File::open(&self.path)?.sync_all()?;
+        // A parent that we may not read was not made by us either.
+        if let Ok(parent) = File::open(self.path.join("..")) {
+            parent.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Makes an empty file whose presence is what matters.
+    pub(crate) fn mark(&self, name: &str) -> Result<()> {
+        if self.has(name) {
+            Ok(())
+        } else {
+            self.write(name, b"")
+        }
+    }
+
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.path.join(name).exists()
+    }
+
+    pub(crate) fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        match fs::read(self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            read => Ok(Some(read?)),
+        }
+    }
+
+    /// Writes the file unless it has these bytes already.
+    pub(crate) fn keep(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        if self
+            .read(name)
+            .is_ok_and(|found| found.as_deref() == Some(bytes))
+        {
+            Ok(())
+        } else {
+            self.write(name, bytes)
+        }
+    }
+
+    /// The file appears whole or not at all, and only its owner may read it.
+    pub(crate) fn write(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(self.path.join(name))
+            .map_err(|failure| failure.error)?;
+        self.sync()
+    }
+}

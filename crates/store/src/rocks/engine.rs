@@ -1,0 +1,313 @@
+//! RocksDB. Only this file, `read/snapshot.rs` and `rocks/damaged_database.rs` call it, and `rocks/tuning.rs` sets it up.
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rocksdb::{
+    DB, DBRecoveryMode, IngestExternalFileOptions, SstFileWriter, WriteBatch, WriteOptions,
+};
+use tempfile::TempPath;
+
+use crate::Fingerprint;
+use crate::cache::{ChangedKeys, ChangedRanges, Pages};
+use crate::repair::salvage::LIMPING;
+use crate::rocks::data_directory::Folder;
+use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room};
+use crate::rocks::keys::{self, Sink};
+use crate::rocks::tuning::{Pace, caches, engine_options};
+use crate::rocks::wal_padding::WalPadding;
+use crate::rocks::watermark::{Level, Watermark};
+use crate::store::Size;
+use crate::{Error, Options, Result};
+
+/// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
+const LEVEL_0_FILES_MAX: u64 = 40;
+/// A medium commit allows this many more, so that the files of a merge do not make it wait.
+const MEDIUM_EXTRA_FILES: u64 = 32;
+const THROTTLE_MAX: Duration = Duration::from_secs(30);
+
+/// An open database, with the options that its files are written by, and the reason if it could be opened only for reading.
+/// Last comes the number of writes that its log has ever had.
+pub(crate) struct Database(DB, rocksdb::Options, Option<Error>, Pages, u64);
+
+pub(crate) struct Engine {
+    pub(crate) db: DB,
+    options: rocksdb::Options,
+    /// What every write fails with, if the disk was full or failing at the start.
+    pub(crate) read_only: Option<Error>,
+    pub(crate) pages: Pages,
+    pub(crate) health: Health,
+    watermark: Mutex<Watermark>,
+    runway: Mutex<WalPadding>,
+    /// How many writes the log has ever had. It changes only while `runway` is locked.
+    logged_writes: AtomicU64,
+    /// How many files compaction is waiting for, in a rush.
+    files_put_off: AtomicU64,
+    /// Last, so that the folder stays locked until RocksDB has closed.
+    pub(crate) folder: Folder,
+}
+
+impl Engine {
+    pub(crate) fn open_database(folder: &Folder, settings: &Options) -> Result<Database> {
+        let (blocks, pages) = caches(settings.cache_bytes);
+        let (mut options, path) = (engine_options(settings, &blocks)?, folder.rows());
+        crate::rocks::log_files::check(&path)?;
+        options.set_disable_auto_compactions(folder.has(LIMPING));
+        // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
+        options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
+        // Naming the one column family gives us the handle that batched reads need.
+        let family = || [(rocksdb::DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        let opened = DB::open_cf_with_opts(&options, &path, family()).map_err(Error::at_opening);
+        let (db, read_only) = match opened.and_then(|db| folder.sync().map(|()| db)) {
+            Ok(db) => (db, None),
+            Err(error) if error.is_bad_disk() => {
+                crate::rocks::log_files::sync(&path).map_err(|_| error.clone())?;
+                let db = DB::open_cf_with_opts_for_read_only(&options, &path, family(), false);
+                (db.map_err(|_| error.clone())?, Some(error))
+            }
+            Err(error) => return Err(error),
+        };
+        let logged_writes = count_logged_writes(&db)?;
+        if logged_writes < Level::read(&path).writes {
+            return Err(Error::damaged("the end of the log"));
+        }
+        Ok(Database(db, options, read_only, pages, logged_writes))
+    }
+
+    pub(crate) fn new(database: Database, folder: Folder) -> Self {
+        let Database(db, options, read_only, pages, logged_writes) = database;
+        let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
+        if folder.has(LIMPING) {
+            health.note_damage();
+        }
+        if let Some(error) = &read_only {
+            tracing::error!(%error, hint = "free some space, or mend the disk", "serving only reads until the disk can be written");
+            health.note_failed_write();
+        }
+        let (runway, files_put_off) = Default::default();
+        Self {
+            db,
+            options,
+            read_only,
+            pages,
+            health,
+            watermark,
+            runway,
+            logged_writes: AtomicU64::new(logged_writes),
+            files_put_off,
+            folder,
+        }
+    }
+
+    /// Converts an error of the database, and takes notice if it means damage.
+    pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
+        let error = Error::from(error);
+        if matches!(error, Error::Damaged(_)) && !self.health.is_damaged() {
+            // Either can fail on a disk that is failing, and the caller's error is the one to report.
+            _ = self.folder.mark(LIMPING);
+            _ = self.db.set_options(&[("disable_auto_compactions", "true")]);
+            self.health.note_damage();
+        }
+        error
+    }
+
+    /// Makes a call that changes the database's files.
+    fn change(&self, call: impl FnOnce(&DB) -> Result<(), rocksdb::Error>) -> Result<()> {
+        self.read_only.clone().map_or(Ok(()), Err)?;
+        call(&self.db)
+            .map_err(|error| self.failure(error))
+            .inspect_err(|_| self.health.note_failed_write())
+    }
+
+    /// Applies `writes` atomically. They are on disk before any reader can see them.
+    pub(crate) fn write(&self, mut writes: Writes) -> Result<()> {
+        check_room(self.db.path(), writes.0.size_in_bytes() as u64)?;
+        let mut options = WriteOptions::default();
+        options.set_sync(true);
+        let mut runway = self.runway.lock();
+        let number = self.logged_writes.load(Ordering::Relaxed) + 1;
+        writes.count_as(number);
+        if self.read_only.is_none() {
+            runway.prepare(self.db.path(), writes.0.size_in_bytes());
+        }
+        let written = self.change(|db| db.write_opt(writes.0, &options));
+        self.pages.note_keys(&writes.1);
+        written?;
+        self.logged_writes.store(number, Ordering::Relaxed);
+        self.raise_watermark(number);
+        Ok(())
+    }
+
+    /// Applies `files` atomically and durably. Where they overlap, later files win.
+    pub(crate) fn ingest(&self, files: &[WrittenFile]) -> Result<()> {
+        check_room(self.db.path(), 0)?;
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
+        let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
+        self.pages
+            .note_ranges(files.iter().map(|file| &file.changed));
+        ingested?;
+        self.raise_watermark(0);
+        Ok(())
+    }
+
+    /// Writes the memtable out. Ingestion would otherwise do so with all writers stopped.
+    pub(crate) fn flush(&self) -> Result<()> {
+        check_room_to_flush(self.db.path())?;
+        self.change(DB::flush)?;
+        *self.runway.lock() = WalPadding::default();
+        Ok(())
+    }
+
+    pub(crate) fn raise_watermark(&self, writes: u64) {
+        self.watermark.lock().raise(writes);
+    }
+
+    /// The number of the last change, if it is in no table yet.
+    pub(crate) fn logged_sequence(&self) -> Option<u64> {
+        let changes = self
+            .db
+            .property_int_value("rocksdb.num-entries-active-mem-table")
+            .ok()
+            .flatten();
+        (changes > Some(0)).then(|| self.db.latest_sequence_number())
+    }
+
+    pub(crate) fn set_pace(&self, pace: Pace) {
+        self.files_put_off
+            .store(pace.files_put_off(), Ordering::Relaxed);
+        // This fails only on a bad disk, where compaction cannot run anyway.
+        _ = self.db.set_options(
+            &pace
+                .options()
+                .each_ref()
+                .map(|(name, value)| (*name, &value[..])),
+        );
+    }
+
+    /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
+    pub(crate) fn throttle(&self, size: Size) -> Result<()> {
+        let start = Instant::now();
+        let mut files_max = LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed);
+        if size == Size::Medium {
+            files_max += MEDIUM_EXTRA_FILES;
+        }
+        while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(files_max) {
+            if start.elapsed() > THROTTLE_MAX || self.health.is_damaged() {
+                break;
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn scratch(&self) -> PathBuf {
+        self.folder.scratch()
+    }
+
+    pub(crate) fn sorted_file(&self) -> Result<SortedFile<'_>> {
+        let path = tempfile::Builder::new()
+            .suffix(".sst")
+            .tempfile_in(self.scratch())?
+            .into_temp_path();
+        let writer = SstFileWriter::create(&self.options);
+        writer.open(&path)?;
+        Ok(SortedFile {
+            writer,
+            added: 0,
+            file: WrittenFile {
+                path,
+                changed: ChangedRanges::default(),
+            },
+        })
+    }
+}
+
+/// Changes for [`Engine::write`].
+#[derive(Default)]
+pub(crate) struct Writes(WriteBatch, ChangedKeys);
+
+impl Writes {
+    /// Makes this the write to the log that is numbered `number`. See [`count_logged_writes`].
+    fn count_as(&mut self, number: u64) {
+        let counting = |count| {
+            Fingerprint {
+                count,
+                ..Fingerprint::EMPTY
+            }
+            .encode()
+        };
+        self.0.merge(keys::WRITES_ADDED_UP, counting(1));
+        self.0.put(keys::WRITES_STATED, counting(number));
+    }
+}
+
+/// How many writes the log has ever had. Fails if some are missing before the last.
+///
+/// RocksDB's sequence numbers cannot tell, since ingested files take some too. It has two logs
+/// during a flush, and opens without a word if the older is gone. So each write adds one to a sum,
+/// and also states what the sum should then be.
+fn count_logged_writes(db: &DB) -> Result<u64> {
+    let read = |key: &[u8]| match db.get(key)? {
+        Some(bytes) => Fingerprint::decode(&bytes).map(|summary| summary.count),
+        None => Ok(0),
+    };
+    let stated = read(keys::WRITES_STATED)?;
+    if read(keys::WRITES_ADDED_UP)? < stated {
+        return Err(Error::damaged("the log"));
+    }
+    Ok(stated)
+}
+
+impl Sink for Writes {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.1.add(key);
+        if keys::is_additive(key) {
+            self.0.merge(key, value)
+        } else {
+            self.0.put(key, value)
+        }
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.1.add(key);
+        self.0.delete(key);
+    }
+}
+
+/// A file for [`Engine::ingest`]. It is deleted when this is dropped.
+pub(crate) struct WrittenFile {
+    path: TempPath,
+    changed: ChangedRanges,
+}
+
+/// One that is still being written.
+pub(crate) struct SortedFile<'a> {
+    writer: SstFileWriter<'a>,
+    /// The bytes so far, before compression.
+    added: u64,
+    file: WrittenFile,
+}
+
+impl SortedFile<'_> {
+    /// Keys must ascend strictly. No value deletes the key.
+    pub(crate) fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let bytes = key.len() + value.map_or(0, <[u8]>::len);
+        check_scratch_room(&self.file.path, self.added, bytes)?;
+        self.added += bytes as u64;
+        self.file.changed.add(key);
+        Ok(match value {
+            Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
+            Some(value) => self.writer.put(key, value),
+            None => self.writer.delete(key),
+        }?)
+    }
+
+    pub(crate) fn finish(mut self) -> Result<WrittenFile> {
+        self.writer.finish()?;
+        Ok(self.file)
+    }
+}

@@ -1,0 +1,218 @@
+//! What is wrong with the disk, and whether it has passed.
+//!
+//! Once a write has failed, RocksDB refuses all others. It gets over a full disk by itself, slowly and only if there is plenty
+//! of room again, and over anything else only by being opened anew. So a write that would not fit is refused before RocksDB
+//! sees it. If one fails all the same, reads go on, and [`Store::try_writing`] tells when opening the store again would help.
+
+use std::fs;
+use std::io::Write;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+
+use crate::rocks::engine::Writes;
+use crate::rocks::keys::{self, Sink};
+use crate::rocks::log_files::{self, logs};
+use crate::{Direction, Error, Result, Store};
+
+/// Left free, for the list of files and the other small things that RocksDB writes by itself.
+const RESERVED_BYTES: u64 = 256 << 10;
+
+/// Left free by the files that a change is prepared in, so that small commits go on when a large one does not fit.
+const SCRATCH_RESERVED_BYTES: u64 = 2 << 20;
+/// A scratch file is checked against the room that is left each time that it has grown by this much.
+const SCRATCH_STEP_BYTES: u64 = 64 << 10;
+
+type Listener = Box<dyn Fn() + Send>;
+
+#[derive(Default)]
+pub(crate) struct Health(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    is_damaged: bool,
+    has_write_failed: bool,
+    listener: Option<Listener>,
+}
+
+impl Health {
+    pub(crate) fn note_damage(&self) {
+        self.note(|state| &mut state.is_damaged);
+    }
+
+    pub(crate) fn note_failed_write(&self) {
+        self.note(|state| &mut state.has_write_failed);
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.0.lock().is_damaged
+    }
+
+    fn note(&self, flag: impl FnOnce(&mut State) -> &mut bool) {
+        let mut state = self.0.lock();
+        let is_news = !std::mem::replace(flag(&mut state), true);
+        state
+            .listener
+            .iter()
+            .filter(|_| is_news)
+            .for_each(|listener| listener());
+    }
+}
+
+/// What [`Store::try_writing`] found.
+#[derive(Clone, Debug)]
+pub enum Writing {
+    Works,
+    /// The disk is still full, or still fails.
+    DiskIsBad,
+    /// The disk is good, and the store goes on failing with this error.
+    IsStuck(Error),
+}
+
+impl Store {
+    /// Calls `listener` when damage is first found, and when a write fails. It should only wake someone.
+    pub fn on_trouble(&self, listener: impl Fn() + Send + 'static) {
+        self.shared.engine.health.0.lock().listener = Some(Box::new(listener));
+    }
+
+    /// Whether a read or a write has found the database damaged, in this run or an earlier one.
+    pub fn is_damaged(&self) -> bool {
+        self.shared.engine.health.is_damaged()
+    }
+
+    /// Whether the store was opened on a disk that was full or failing. It then takes no write until it is opened again.
+    pub fn is_read_only(&self) -> bool {
+        self.shared.engine.read_only.is_some()
+    }
+
+    /// Finds out whether writes work again. It does nothing unless one has failed.
+    pub fn try_writing(&self) -> Writing {
+        let engine = &self.shared.engine;
+        if !engine.health.0.lock().has_write_failed {
+            return Writing::Works;
+        }
+        if self.try_disk().is_err() {
+            return Writing::DiskIsBad;
+        }
+        let (_lock, mut writes) = (self.shared.commit_lock.lock(), Writes::default());
+        writes.put(keys::FLEET, &self.fleet().0);
+        let written = engine.write(writes);
+        engine.health.0.lock().has_write_failed = written.is_err();
+        written.map_or_else(Writing::IsStuck, |()| Writing::Works)
+    }
+
+    /// Opening the store turns its logs into a table, so that is how much room it needs.
+    fn try_disk(&self) -> Result<()> {
+        let rows = self.shared.engine.folder.rows();
+        check_room(&rows, bytes_in(logs(&rows)) + RESERVED_BYTES)?;
+        let mut file = tempfile::tempfile_in(self.shared.engine.scratch())?;
+        file.write_all(&[1; 4096])?;
+        Ok(file.sync_data()?)
+    }
+
+    /// About how many more bytes could be written. It is 0 while the disk or the store takes no writes, for any reason.
+    pub fn room(&self) -> u64 {
+        let engine = &self.shared.engine;
+        let rows = engine.folder.rows();
+        // A quota that is used up shows only in a write.
+        let write_a_page = || tempfile::tempfile_in(engine.scratch())?.write_all(&[1; 4096]);
+        let has_write_failed = engine.health.0.lock().has_write_failed;
+        if has_write_failed || check_room(&rows, 0).is_err() || write_a_page().is_err() {
+            return 0;
+        }
+        let free = free_bytes(&rows).unwrap_or(u64::MAX);
+        let largest_file = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        free.saturating_sub(RESERVED_BYTES).min(largest_file)
+    }
+
+    /// The size of the database's files.
+    pub fn bytes_on_disk(&self) -> u64 {
+        bytes_in(
+            fs::read_dir(self.shared.engine.folder.rows())
+                .into_iter()
+                .flatten()
+                .flatten()
+                .map(|file| file.path()),
+        )
+    }
+
+    /// Whether a new copy would fit beside the database.
+    pub fn has_room_for_a_copy(&self) -> bool {
+        free_bytes(self.folder()).is_none_or(|free| free > self.bytes_on_disk() + RESERVED_BYTES)
+    }
+
+    /// Reads every key, which checks the checksum of every block that a query could need.
+    pub fn read_through(&self) -> Result<()> {
+        let mut cursor = self
+            .snapshot()
+            .scan(Vec::new(), Bound::Unbounded, Direction::Forward, 0);
+        while cursor.advance()?.is_some() {}
+        Ok(())
+    }
+
+    /// For a clean stop. If the log has been spoilt or removed meanwhile, what it held is still in memory, and is saved.
+    pub fn close(&self) {
+        let (engine, _lock) = (&self.shared.engine, self.shared.commit_lock.lock());
+        if self.is_read_only() {
+            return;
+        }
+        if !log_files::reach(&engine.folder.rows(), engine.logged_sequence()) {
+            _ = engine.flush().inspect_err(|error| tracing::error!(%error, hint = "check the disk before the next start", "could not replace a damaged log"));
+        }
+        engine.raise_watermark(0);
+    }
+}
+
+/// Fails unless `bytes` can be added to the log in `rows`.
+pub(crate) fn check_room(rows: &Path, bytes: u64) -> Result<()> {
+    check_free(rows, bytes + RESERVED_BYTES)?;
+    let newest_log = || bytes_in(logs(rows).pop());
+    let is_log_full = getrlimit(Resource::Fsize)
+        .current
+        .is_some_and(|limit| limit < newest_log() + bytes + bytes / 64 + 64);
+    if is_log_full {
+        Err(Error::DiskFull)
+    } else {
+        Ok(())
+    }
+}
+
+/// Fails unless the logs in `rows` could be turned into a table. A flush that fails would stop all later writes.
+pub(crate) fn check_room_to_flush(rows: &Path) -> Result<()> {
+    check_free(rows, bytes_in(logs(rows)) + RESERVED_BYTES)
+}
+
+/// Fails if adding `bytes` to a scratch file of this `length` would take the room that is kept for small commits.
+/// `path` is the file's, or any other on its file system.
+pub fn check_scratch_room(path: &Path, length: u64, bytes: usize) -> Result<()> {
+    let end = length + bytes as u64;
+    if length > 0 && length / SCRATCH_STEP_BYTES == end / SCRATCH_STEP_BYTES {
+        return Ok(());
+    }
+    check_free(path, bytes as u64 + SCRATCH_RESERVED_BYTES)
+}
+
+fn check_free(path: &Path, bytes: u64) -> Result<()> {
+    if free_bytes(path).is_some_and(|free| free < bytes) {
+        return Err(Error::DiskFull);
+    }
+    Ok(())
+}
+
+/// Some file systems have no size, and say that they are full.
+fn free_bytes(path: &Path) -> Option<u64> {
+    let disk = rustix::fs::statvfs(path)
+        .ok()
+        .filter(|disk| disk.f_blocks > 0)?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+fn bytes_in(files: impl IntoIterator<Item = PathBuf>) -> u64 {
+    files
+        .into_iter()
+        .filter_map(|file| fs::metadata(file).ok())
+        .map(|metadata| metadata.len())
+        .sum()
+}

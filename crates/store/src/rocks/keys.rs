@@ -1,0 +1,152 @@
+//! The layout of the key space. All of it is one column family, because only that can be ingested atomically.
+//!
+//! ```text
+//! key                                   value
+//! c | parent's key | child's key        -              the rows that take their scope from a row
+//! d | table | row                       document       visible rows
+//! e | whatever the schema says          the same       index entries
+//! g | table | row                       document       graves: rows that were deleted or moved away
+//! h | scope | writer                    head
+//! i | scope | writer | position         table | row    items, in sync order
+//! l | whatever the caller says          the same       local data, which is not replicated
+//! m | name                              setting        the store's own
+//! n | number                            notes
+//! o | sequence | index                  footprint      the rows of a tablet's recent transactions
+//! s | set | scope | level | start       summary        added up by RocksDB's merge operator
+//! t | table                             summary        the same; counts the table's visible rows
+//! u | +                                 summary        the same; counts the writes to the log
+//! u | =                                 summary        how many there had been by the last of them
+//! w | table | row                       -              rows that have lived in another scope
+//! ```
+//!
+//! Integers are big-endian, so keys sort as their parts do. Graves are apart so that a scan never wades through them.
+
+use crate::bytes::Reader;
+use crate::{Document, Dot, RowKey, ScopeId, TableId, WriterId};
+
+pub(crate) const CHILD: u8 = b'c';
+pub(crate) const DOCUMENT: u8 = b'd';
+pub(crate) const ENTRY: u8 = b'e';
+pub(crate) const GRAVE: u8 = b'g';
+pub(crate) const HEAD: u8 = b'h';
+pub(crate) const ITEM: u8 = b'i';
+pub(crate) const LOCAL: u8 = b'l';
+pub(crate) const SETTING: u8 = b'm';
+pub(crate) const NOTE: u8 = b'n';
+pub(crate) const OUTBOX: u8 = b'o';
+pub(crate) const SUMMARY: u8 = b's';
+pub(crate) const TABLE_SIZE: u8 = b't';
+pub(crate) const WANDERER: u8 = b'w';
+
+pub(crate) const ROW_ID_LEN: usize = 16;
+
+pub(crate) const WRITES_ADDED_UP: &[u8] = b"u+";
+pub(crate) const WRITES_STATED: &[u8] = b"u=";
+
+pub(crate) const EPOCH: &[u8] = b"mepoch";
+pub(crate) const FLEET: &[u8] = b"mfleet";
+pub(crate) const HOLDINGS: &[u8] = b"mholdings";
+pub(crate) const KEY: &[u8] = b"mkey";
+pub(crate) const REPLACEMENT: &[u8] = b"mreplacement";
+
+/// Where changes to the key space go: a write batch, or sorted files.
+pub(crate) trait Sink {
+    /// For a key that [`is_additive`], adds `value` to what is there.
+    fn put(&mut self, key: &[u8], value: &[u8]);
+    fn delete(&mut self, key: &[u8]);
+}
+
+pub(crate) fn is_additive(key: &[u8]) -> bool {
+    matches!(key.first(), Some(&(SUMMARY | TABLE_SIZE))) || key == WRITES_ADDED_UP
+}
+
+/// The part of a key that goes into the Bloom filters. For an entry that is all but the row's id, so that looking a key up in
+/// an index skips the files that lack it, as looking a row up does.
+pub(crate) fn filtered_part(key: &[u8]) -> &[u8] {
+    match key.split_last_chunk::<ROW_ID_LEN>() {
+        Some((entry @ [ENTRY, ..], _)) => entry,
+        _ => key,
+    }
+}
+
+/// Items, children and footprints are only ever scanned, so filters would be wasted on them.
+pub(crate) fn is_filtered(key: &[u8]) -> bool {
+    !matches!(key.first(), Some(&(ITEM | CHILD | OUTBOX)))
+}
+
+/// A key of `N` bytes: `space`, then `parts`.
+#[inline]
+pub(crate) fn join<const N: usize>(space: u8, parts: &[&[u8]]) -> [u8; N] {
+    let mut key = [space; N];
+    let mut at = 1;
+    for part in parts {
+        key[at..at + part.len()].copy_from_slice(part);
+        at += part.len();
+    }
+    assert_eq!(at, N, "the parts fill the key");
+    key
+}
+
+pub(crate) fn row(space: u8, key: RowKey) -> [u8; 21] {
+    join(space, &[&key.to_bytes()])
+}
+
+/// The space in which `document` is stored, if it is stored at all.
+pub(crate) fn space_of(document: &Document) -> Option<u8> {
+    document.all_cells().next().map(|_| {
+        if document.is_visible() {
+            DOCUMENT
+        } else {
+            GRAVE
+        }
+    })
+}
+
+pub(crate) fn table(space: u8, table: TableId) -> [u8; 5] {
+    join(space, &[&table.0.to_be_bytes()])
+}
+
+pub(crate) fn child(parent: RowKey, child: RowKey) -> [u8; 41] {
+    join(CHILD, &[&parent.to_bytes(), &child.to_bytes()])
+}
+
+pub(crate) fn head(scope: ScopeId, writer: WriterId) -> [u8; 17] {
+    join(HEAD, &[&scope.0.to_be_bytes(), &writer.0.to_be_bytes()])
+}
+
+pub(crate) fn item(scope: ScopeId, place: Dot) -> [u8; 25] {
+    join(
+        ITEM,
+        &[&scope.0.to_be_bytes(), &place.to_number().to_be_bytes()],
+    )
+}
+
+pub(crate) fn split_item(key: &[u8]) -> Option<(ScopeId, Dot)> {
+    let mut reader = Reader(key.get(1..)?);
+    Some((
+        ScopeId(reader.u64()?),
+        Dot::from_number(u128::from_be_bytes(reader.array()?)),
+    ))
+}
+
+pub(crate) fn note(number: u64) -> [u8; 9] {
+    join(NOTE, &[&number.to_be_bytes()])
+}
+
+pub(crate) fn prefixed(space: u8, key: &[u8]) -> Vec<u8> {
+    [&[space], key].concat()
+}
+
+pub(crate) fn set_entry(buffer: &mut Vec<u8>, key: &[u8]) {
+    buffer.clear();
+    buffer.push(ENTRY);
+    buffer.extend_from_slice(key);
+}
+
+/// The first key after all that start with `prefix`, if there is one.
+pub fn prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|byte| *byte != u8::MAX)?;
+    let mut end = prefix[..=last].to_vec();
+    end[last] += 1;
+    Some(end)
+}

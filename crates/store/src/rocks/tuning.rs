@@ -1,0 +1,155 @@
+//! How RocksDB is set up, and why. `journal/storage-engine.md` has the measurements.
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionDecision, DBCompactionStyle,
+    DBCompressionType,
+};
+use rocksdb::{DBRecoveryMode, MergeOperands, SliceTransform};
+
+use crate::cache::Pages;
+use crate::rocks::keys;
+use crate::{Fingerprint, Options, Result};
+
+const MERGE_OPERATOR: &str = "siding.summary";
+/// In a rush, compaction waits for the files of this many publishes.
+const RUSH_PUBLISHES: u64 = 12;
+
+/// How eager compaction is.
+pub(crate) enum Pace {
+    Usual,
+    /// Large merges are following one another, with up to this many files each.
+    DeferredCompaction {
+        files: usize,
+    },
+}
+
+impl Pace {
+    pub(crate) fn files_put_off(&self) -> u64 {
+        if let Self::DeferredCompaction { files } = self {
+            *files as u64 * RUSH_PUBLISHES
+        } else {
+            0
+        }
+    }
+
+    /// Every publish scatters index entries over the whole key space, so levelled compaction would rewrite a whole level for
+    /// each few. Merging tiers of similar size rewrites far less. Each file in level 0 counts as a tier.
+    pub(crate) fn options(&self) -> [(&'static str, String); 2] {
+        // A tier is merged with the newer ones unless it is `ratio` per cent larger than they are together, and everything is
+        // merged once the newer tiers come to `excess` per cent of the oldest.
+        let (ratio, excess) = if let Self::Usual = self {
+            (20, 100)
+        } else {
+            (1, 400)
+        };
+        let (least, most) = (5 + self.files_put_off(), 8 + 2 * self.files_put_off());
+        let tiers = format!(
+            "{{size_ratio={ratio};max_size_amplification_percent={excess};max_read_amp={most}}}"
+        );
+        [
+            ("level0_file_num_compaction_trigger", least.to_string()),
+            ("compaction_options_universal", tiers),
+        ]
+    }
+}
+
+/// Three eighths of the memory cache, a quarter buffers writes and a quarter sorts in a publish. The rest is sync's.
+///
+/// Only queries load pages, so blocks have all of the caches' share until then, and give way as pages come.
+pub(crate) fn caches(bytes: usize) -> (Cache, Pages) {
+    let (both, blocks_min) = (bytes / 8 * 3, bytes / 16);
+    let blocks = Cache::new_hyper_clock_cache(both, 0);
+    let mut resized = blocks.clone();
+    (
+        blocks,
+        Pages::new(both - blocks_min, move |pages| {
+            resized.set_capacity(both.saturating_sub(pages).max(blocks_min))
+        }),
+    )
+}
+
+pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksdb::Options> {
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(cache);
+    blocks.set_bloom_filter(10.0, false);
+    blocks.set_whole_key_filtering(false);
+    // Whole indexes and filters thrash a tablet's small cache; partitioned ones do not.
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_partition_filters(true);
+    blocks.set_cache_index_and_filter_blocks(true);
+    blocks.set_cache_index_and_filter_blocks_with_high_priority(true);
+    blocks.set_pin_top_level_index_and_filter(true);
+
+    // Preallocation would cost each empty node 76 MB of disk. The limit on merges below, unless it is strict, is given up
+    // whenever the sum is not cached, and every commit then walks all the additions before it.
+    let compaction = Pace::Usual
+        .options()
+        .map(|(name, value)| format!("{name}={value};"))
+        .concat();
+    let mut options = rocksdb::Options::default().get_options_from_string(
+        compaction + "allow_fallocate=false;strict_max_successive_merges=true",
+    )?;
+    options.create_if_missing(true);
+    options.set_block_based_table_factory(&blocks);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_write_buffer_size((settings.cache_bytes / 12).clamp(1 << 20, 64 << 20));
+    options.set_max_write_buffer_number(3);
+    options.set_prefix_extractor(SliceTransform::create(
+        "siding.filtered",
+        keys::filtered_part,
+        Some(keys::is_filtered),
+    ));
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_max_background_jobs(settings.threads.clamp(2, 8) as i32);
+    options.set_max_file_opening_threads(settings.threads.min(4) as i32);
+    options.set_bytes_per_sync(1 << 20);
+
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_max_subcompactions((settings.threads / 2).clamp(1, 4) as u32);
+
+    options.set_level_zero_slowdown_writes_trigger(1 << 20);
+    options.set_level_zero_stop_writes_trigger(1 << 20);
+    options.set_soft_pending_compaction_bytes_limit(0);
+    options.set_hard_pending_compaction_bytes_limit(0);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.add_compact_on_deletion_collector_factory(10_000, 9_000, 0.0);
+
+    options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
+    options.set_compaction_filter("siding.void", drop_void_summaries);
+    // Every commit adds to its scope's top summary; without a limit, reading that would add up all of them.
+    options.set_max_successive_merges(32);
+
+    options.set_log_level(rocksdb::LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    Ok(options)
+}
+
+/// For looking into a database that may be damaged.
+pub(crate) fn reading_options() -> rocksdb::Options {
+    let mut options = rocksdb::Options::default();
+    options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
+    options.set_wal_recovery_mode(DBRecoveryMode::SkipAnyCorruptedRecord);
+    options.set_paranoid_checks(false);
+    options
+}
+
+/// A bucket whose items have all been overwritten or deleted would otherwise leave its key behind for ever.
+fn drop_void_summaries(_level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
+    let is_void = keys::is_additive(key) && value == Fingerprint::EMPTY.encode();
+    if is_void {
+        CompactionDecision::Remove
+    } else {
+        CompactionDecision::Keep
+    }
+}
+
+fn add_summaries(_key: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {
+    let total: Result<Fingerprint> = stored
+        .into_iter()
+        .chain(operands)
+        .map(Fingerprint::decode)
+        .sum();
+    total.ok().map(|total| total.encode().to_vec())
+}

@@ -1,0 +1,148 @@
+//! A peer's changes, on their way to [`Store::publish`](crate::Store::publish).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::rocks::keys;
+use crate::write::changes::Changes;
+use crate::write::write_set::LocalWrites;
+use crate::{
+    Ceiling, Cell, Document, Dot, Error, Item, LiveSet, Location, Result, RowKey, ScopeId,
+    ScopeSet, Store, VersionVector,
+};
+
+impl Store {
+    /// Whether the times of these cells of the row `key` may be taken from a peer with this
+    /// ceiling.
+    pub fn is_under(&self, ceiling: Ceiling, key: RowKey, cells: &[Cell]) -> Result<bool> {
+        // How far honest writes can be taken to have raised a time since this node last saw it.
+        const RAISE_MAX: u64 = 64;
+
+        for cell in cells {
+            let peak = cell.version.time.peak();
+            if peak <= ceiling.at(0) || peak <= ceiling.at((self.options().clock)()) {
+                continue;
+            }
+            // A node with a faster clock may have taken this from a hostile peer. What we have of
+            // it already must stay writable, however slow our own clock is.
+            let stored = self.snapshot().document(key)?;
+            let known = stored.cells().iter().map(|cell| cell.version.time.peak());
+            if peak > known.max().unwrap_or(0).saturating_add(RAISE_MAX) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Items that are being gathered. They are sorted as they arrive, in bounded memory, and are gone after a restart.
+pub struct Batch {
+    pub(crate) changes: Changes,
+    pub(crate) scopes: BTreeSet<ScopeId>,
+    pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+}
+
+impl Batch {
+    /// Items may come in any order and more than once. Whether the sender had the right is for the caller to
+    /// check, and so are the signatures and signers of [links](crate::Link).
+    pub fn add(&mut self, item: Item) -> Result<()> {
+        let Item {
+            key,
+            scope,
+            place,
+            mut cells,
+        } = item;
+        if place.position == 0 {
+            return Err(Error::Malformed("an item has no position"));
+        }
+        if key.table.is_catalog() && scope != ScopeId::GLOBAL {
+            return Err(Error::Malformed("a catalog row is in a scope"));
+        }
+        for cell in &mut cells {
+            (cell.scope, cell.place) = (scope, place);
+            self.check_time(cell)?;
+            if cell.column.is_location() && Location::decode(&cell.value).is_none() {
+                return Err(Error::Malformed("a row has no readable location"));
+            }
+        }
+        self.scopes.insert(scope);
+        self.changes.add(key, Document::from_cells(cells))
+    }
+
+    /// Adds all the items of a row at once, as another store had them.
+    pub fn add_row(&mut self, key: RowKey, document: Document) -> Result<()> {
+        let document = Document::from_cells(document.into_all_cells());
+        if document
+            .cells()
+            .iter()
+            .any(|cell| cell.place.position == 0 || cell.place == Dot::PENDING)
+        {
+            return Err(Error::Malformed("an item has no position"));
+        }
+        for cell in document.cells() {
+            self.check_time(cell)?;
+        }
+        self.scopes
+            .extend(document.fragments().map(|fragment| fragment[0].scope));
+        self.changes.add(key, document)
+    }
+
+    /// Refuses a time that no write could beat, whoever sent it.
+    fn check_time(&self, cell: &Cell) -> Result<()> {
+        let time = cell.version.time;
+        if time.micros == 0 {
+            return Err(Error::Malformed("a cell has no time"));
+        }
+        // The first comparison only saves reading the clock.
+        if time.peak() > Ceiling::High.at(0) && time.peak() > Ceiling::High.at((self.clock)()) {
+            return Err(Error::Malformed("a cell has a time that no clock can give"));
+        }
+        Ok(())
+    }
+
+    /// The number of items added.
+    pub fn len(&self) -> usize {
+        self.changes.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+/// All that becomes visible in one step.
+///
+/// The store does not judge whether that is safe. The caller answers for it that the batches are whole, that the heads
+/// claim no more than the batches bring, and that the heads' needs are met. Publishing only ever adds, so what was safe
+/// stays safe while other publications run, except that one which gains scopes must be the only one.
+#[derive(Default)]
+pub struct Publication {
+    pub batches: Vec<Batch>,
+    pub heads: VersionVector,
+    /// Scopes that the node holds from now on, besides those that it has.
+    pub gained: Option<ScopeSet>,
+    /// Those that came with the batches, in place of tombstones that their senders have collected.
+    pub censuses: Vec<LiveSet>,
+    /// For a repair, the sequence of the snapshot whose heads the sender was found to have too.
+    pub mends: Option<u64>,
+    pub(crate) local: LocalWrites,
+}
+
+impl Publication {
+    pub fn new(batches: Vec<Batch>, heads: VersionVector) -> Self {
+        Self {
+            batches,
+            heads,
+            ..Self::default()
+        }
+    }
+
+    pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
+        self.local
+            .set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
+    }
+
+    pub fn delete_local(&mut self, key: &[u8]) {
+        self.local.set(keys::prefixed(keys::LOCAL, key), None);
+    }
+}

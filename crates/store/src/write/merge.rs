@@ -1,0 +1,594 @@
+//! Making a change of any size visible in one step, while commits go on.
+//!
+//! A write batch of 300,000 rows would stop all commits for most of a second. So a large change is prepared to the side,
+//! as sorted files, and RocksDB takes those in at once:
+//!
+//! ```text
+//! no lock       merge the rows against a snapshot, on several threads; write the files
+//! no lock       merge again the rows that were committed meanwhile, into further files; repeat while there are many
+//! commit lock   the same for the last few; add the heads; ingest all of the files in one call
+//! ```
+//!
+//! The second and third steps are what keeps this from losing data: the files overwrite whatever they land on, so every
+//! row that was written since its file was prepared must be in a later file.
+//!
+//! Two changes can be on this path at once, a medium commit and a large change such as a merge. Only the smaller passes
+//! the larger, and the large change takes the medium commits' turn for its last steps:
+//!
+//! ```text
+//! large     | merge the rows ............ | catch up | catch up | take the medium turn, catch up, ingest |
+//! medium      | commit |   | commit |   | commit |      | commit |                     wait               | commit |
+//! small      | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | | |    wait  | | | |
+//! ```
+//!
+//! So whatever interferes with a change is smaller than it, and never changes the scopes. Only a merge can find that the
+//! schema has changed meanwhile (`write/evolution.rs`).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::crdt::location::{Sources, forward};
+use crate::gc::live_set::Sieve;
+use crate::rocks::engine::{Writes, WrittenFile};
+use crate::rocks::keys::{self, Sink};
+use crate::store::{CommitLock, Shared, Size, Terms};
+use crate::write::changes::{ChangeList, Chunk, stamp, value_bytes};
+use crate::write::evolution::{BusyTables, Evolved, evolve};
+use crate::write::parallel::share_out;
+use crate::write::placer::Placer;
+use crate::write::rewrite::{Rewriter, Totals};
+use crate::write::round::{Follow, Round, Waves};
+use crate::write::run::{Merge, Run};
+use crate::write::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
+use crate::{Document, Dot, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
+
+/// The last round, under the commit lock, waits until no more rows than this were written during the one before.
+const LAST_ROUND_ROWS: usize = 64;
+/// Unless commits come faster than rounds can take them in.
+const ROUNDS_MAX: usize = 6;
+/// Bounds the memory of moving very many children.
+const FOLLOW_BYTES_MAX: usize = 8 << 20;
+/// The same for a chunk of small changes to large rows.
+const UNPLACED_BYTES_MAX: usize = 1 << 20;
+/// What a row of a small change comes to in keys and values. Up to that size, a write batch is quicker than files.
+const BYTES_FOR_EACH_ROW: usize = 1024;
+
+/// For each change that is being prepared, the rows that were written since it last looked. Rows can be listed twice.
+#[derive(Default)]
+pub(crate) struct Written([Option<Vec<RowKey>>; 3]);
+
+impl Written {
+    /// Lists the `rows` of a change of this `size` for the larger ones that it passes.
+    pub(crate) fn add(&mut self, size: Size, rows: &[RowKey]) {
+        for list in self.0[size as usize + 1..].iter_mut().flatten() {
+            list.extend_from_slice(rows);
+        }
+    }
+
+    fn of(&mut self, size: Size) -> &mut Option<Vec<RowKey>> {
+        &mut self.0[size as usize]
+    }
+}
+
+/// The turn to publish a change of one size. While it lasts, smaller changes list the rows that they write.
+pub(crate) struct Publisher<'a> {
+    shared: &'a Shared,
+    size: Size,
+    /// Keeps large changes from beginning during a medium commit that changes the schema.
+    _busy_tables: Option<MutexGuard<'a, BusyTables>>,
+    _turn: MutexGuard<'a, ()>,
+    /// The medium turn, once a large change has taken it for its last steps.
+    medium_turn: Option<MutexGuard<'a, ()>>,
+    pub(crate) staged: Staged,
+    placer: Option<Placer>,
+    to_follow: Follow,
+    /// The rows that a medium commit writes. A large change passes nothing, and lists none.
+    rows: Option<Vec<RowKey>>,
+    started: Instant,
+}
+
+impl Drop for Publisher<'_> {
+    fn drop(&mut self) {
+        *self.shared.commit_lock.lock().written.of(self.size) = None;
+        if self.size == Size::Large {
+            *self.shared.busy_tables.lock() = BusyTables::NONE;
+        }
+    }
+}
+
+impl<'a> Publisher<'a> {
+    pub(crate) fn begin(shared: &'a Shared, size: Size) -> Self {
+        match size {
+            Size::Small => unreachable!("small changes join a group commit"),
+            Size::Medium => Self::with_turn(shared, size, shared.medium_turn.lock()),
+            Size::Large => Self::begin_large(shared, BusyTables::All),
+        }
+    }
+
+    /// Begins a large merge that brings rows of `tables`.
+    pub(crate) fn begin_merge(shared: &'a Shared, tables: BTreeSet<TableId>) -> Self {
+        Self::begin_large(shared, BusyTables::Only(tables))
+    }
+
+    /// Begins a medium commit that changes the schema. It waits if a large change that is no merge has begun since it was sized.
+    pub(crate) fn begin_passing_schema_commit(shared: &'a Shared) -> Self {
+        let mut large_turn = None;
+        loop {
+            let turn = shared.medium_turn.lock();
+            let busy_tables = shared.busy_tables.lock();
+            if matches!(*busy_tables, BusyTables::Only(_)) {
+                let mut publisher = Self::with_turn(shared, Size::Medium, turn);
+                publisher._busy_tables = Some(busy_tables);
+                return publisher;
+            }
+            assert!(
+                large_turn.is_none(),
+                "no table is busy between large changes"
+            );
+            drop((busy_tables, turn));
+            large_turn = Some(shared.large_turn.lock());
+        }
+    }
+
+    fn begin_large(shared: &'a Shared, busy_tables: BusyTables) -> Self {
+        let turn = shared.large_turn.lock();
+        *shared.busy_tables.lock() = busy_tables;
+        Self::with_turn(shared, Size::Large, turn)
+    }
+
+    fn with_turn(shared: &'a Shared, size: Size, turn: MutexGuard<'a, ()>) -> Self {
+        let (basis, _) = take_written(shared, size, &mut shared.commit_lock.lock());
+        let placer = Placer::new(shared.writers.read().origin(size), basis.clone());
+        Self {
+            shared,
+            size,
+            _busy_tables: None,
+            _turn: turn,
+            medium_turn: None,
+            staged: Staged::new(Plan::keeping(&basis), basis),
+            placer: Some(placer),
+            to_follow: Follow::default(),
+            rows: (size == Size::Medium).then(Vec::new),
+            started: Instant::now(),
+        }
+    }
+
+    /// Merges the rows of `runs` into the basis. Cells without a version are given `version`.
+    pub(crate) fn merge(&mut self, runs: &[Run], version: Version) -> Result<()> {
+        self.evolve_schema(runs, version)?;
+        let (shared, staged, placer) = (
+            self.shared,
+            &self.staged,
+            Mutex::new(self.placer.as_mut().expect(UNFINISHED)),
+        );
+        let rows = self.rows.as_mut().map(Mutex::new);
+        let threads = shared
+            .options
+            .threads_for(runs.iter().map(|run| run.bytes).sum());
+        let results = share_out(
+            threads,
+            Chunk::cut(Merge::new(runs, &[], None)?),
+            |chunks| {
+                let (mut out, mut to_follow) = (rewriter(shared, &staged.basis), Follow::default());
+                for chunk in chunks {
+                    let mut changes = chunk.decode()?;
+                    changes
+                        .iter_mut()
+                        .for_each(|(_, change)| stamp(change, version));
+                    if let Some(rows) = &rows {
+                        rows.lock().extend(changes.iter().map(|(key, _)| *key));
+                    }
+                    merge_chunk(staged, changes, &placer, &mut out, &mut to_follow)?;
+                }
+                Ok((spooled(out)?, to_follow))
+            },
+        )?;
+        for ((runs, totals), to_follow) in results {
+            self.staged.add(runs, totals);
+            self.to_follow.absorb(to_follow);
+        }
+        Ok(())
+    }
+
+    /// If the changes bring a new schema, stages the entries that it gives to the rows that are already here.
+    fn evolve_schema(&mut self, runs: &[Run], version: Version) -> Result<()> {
+        let (shared, basis) = (self.shared, &self.staged.basis);
+        let end = RowKey::new(TableId::FIRST_MEMBERSHIP, RowId(0)).to_bytes();
+        let mut changes = ChangeList::new();
+        for chunk in Chunk::cut(Merge::new(runs, &[], Some(&end))?) {
+            for (key, mut change) in chunk?.decode()? {
+                stamp(&mut change, version);
+                changes.push((key, change));
+            }
+        }
+        let Evolved {
+            schema,
+            stale: tables,
+        } = evolve(basis, &changes)?;
+        self.staged.plan.schema_changes = changes;
+        if Arc::ptr_eq(&schema, basis.schema()) {
+            return Ok(());
+        }
+        if self.size == Size::Large
+            && let BusyTables::Only(busy) = &mut *shared.busy_tables.lock()
+        {
+            busy.extend(&tables);
+        }
+        let earlier = &**basis.schema();
+        let rows: u64 = tables.iter().map(|table| basis.row_count(*table)).sum();
+        let prefixes = tables.iter().flat_map(|table| {
+            [keys::DOCUMENT, keys::GRAVE].map(|space| keys::table(space, *table))
+        });
+        let chunks = Chunk::scan(
+            prefixes
+                .map(|prefix| basis.scan_prefix(&prefix, 0))
+                .collect(),
+        );
+        let results = share_out(
+            shared.options.threads_for(rows as usize * 256),
+            chunks,
+            |chunks| {
+                let mut out = rewriter(shared, basis);
+                for chunk in chunks {
+                    for (key, document) in chunk.decode()? {
+                        out.derive(|out| schema.rederive(earlier, key, &document, out));
+                    }
+                }
+                spooled(out)
+            },
+        )?;
+        results
+            .into_iter()
+            .for_each(|(runs, totals)| self.staged.add(runs, totals));
+        (self.staged.plan.schema, self.staged.plan.stale) = (schema, Stale::Tables(tables));
+        Ok(())
+    }
+
+    /// Catches up with the commits since the basis, and makes everything visible. `last_word` runs under the commit lock,
+    /// and may add writes or call the whole thing off.
+    pub(crate) fn finish(
+        mut self,
+        terms: Terms,
+        last_word: impl FnOnce(&Snapshot, &mut Rewriter<'_, Spool>) -> Result<()>,
+    ) -> Result<Receipt> {
+        let shared = self.shared;
+        self.move_children()?;
+        let (merged_in, bytes) = (self.started.elapsed(), self.staged.bytes());
+        let mut output = Output::for_size(shared, bytes);
+        output.prepare(&mut self, &terms)?;
+        let prepared_in = self.started.elapsed();
+
+        let mut lock = shared.commit_lock.lock();
+        let locked_at = Instant::now();
+        terms.check(&lock, &self.staged.plan.holdings)?;
+        let (now, written) = take_written(shared, self.size, &mut lock);
+        self.catch_up(now.clone(), written)?;
+
+        let (mut placer, mut out) = (
+            self.placer.take().expect(UNFINISHED),
+            rewriter(shared, &now),
+        );
+        terms.begin(&mut placer);
+        let reach = placer.end_transaction(&now, &self.staged.plan.holdings)?;
+        for census in &self.staged.plan.censuses {
+            census.horizons().for_each(|(writer, horizon)| {
+                placer.raise_horizon(census.scope(), writer, horizon)
+            });
+        }
+        let heads = placer.write(&now, &mut out)?;
+        let uncounted = shared.write_local(&[&terms], &now, &mut out.sink);
+        last_word(&now, &mut out)?;
+        if self.staged.plan.holdings != *now.holdings() {
+            out.sink.put(
+                keys::HOLDINGS,
+                &postcard::to_stdvec(&self.staged.plan.holdings).expect("scopes serialise"),
+            );
+        }
+        let (runs, totals) = spooled(out)?;
+        self.staged.add(runs, totals);
+        output.add(&mut self, &terms)?;
+        let applied = output.apply(shared);
+        shared.tally.lock().count(uncounted, &applied);
+        applied?;
+
+        let mut facts = now.facts().clone();
+        facts.sequence += 1;
+        if terms.is_merge() || self.changes_schema() {
+            facts.last_merge = facts.sequence;
+        }
+        if !self.staged.plan.censuses.is_empty() {
+            facts.last_collection = facts.sequence;
+        }
+        (facts.schema, facts.holdings) = (
+            self.staged.plan.schema.clone(),
+            self.staged.plan.holdings.clone().into(),
+        );
+        self.staged.totals.apply(&mut facts);
+        if !terms.is_clients() {
+            facts.note_merged(&self.staged.totals.tables);
+        }
+        let receipt = Receipt {
+            reach,
+            sequence: facts.sequence,
+        };
+        if let Some(rows) = &self.rows {
+            lock.written.add(self.size, rows);
+            shared
+                .medium_rows_written
+                .fetch_add(rows.len(), Ordering::Relaxed);
+        }
+        shared.install(&lock, facts, heads);
+        drop(lock);
+        self.medium_turn = None;
+        tracing::debug!(size = ?self.size, bytes, ?merged_in, ?prepared_in, locked_for = ?locked_at.elapsed(), "published");
+        shared.announce();
+        Ok(receipt)
+    }
+
+    /// Makes `now` the basis, given the rows that were `written` since the last one, and moves children as need be.
+    fn catch_up(&mut self, now: Snapshot, mut written: Vec<RowKey>) -> Result<()> {
+        if !Arc::ptr_eq(now.schema(), self.staged.basis.schema()) {
+            written.extend(self.staged.adopt_schema(&now)?);
+        }
+        written.sort_unstable();
+        written.dedup();
+        if !written.is_empty() {
+            self.merge_again(&now, &written)?;
+        }
+        self.staged.plan.outdated = None;
+        self.staged.basis = now;
+        self.move_children()
+    }
+
+    /// Stages the ascending `written` rows anew, a wave at a time, so that any number of them takes bounded memory.
+    fn merge_again(&mut self, now: &Snapshot, written: &[RowKey]) -> Result<()> {
+        let may_be_outrun = self.size == Size::Large && self.medium_turn.is_none();
+        let mut brake = may_be_outrun.then(|| Brake::new(self.shared));
+        let placer = self.placer.as_mut().expect(UNFINISHED);
+        let (mut out, mut waves) = (rewriter(self.shared, now), Waves::default());
+        for mut rest in written.chunk_by(|one, next| one.table == next.table) {
+            while let Some(first) = rest.first() {
+                let wave;
+                (wave, rest) = rest.split_at(waves.next_len(first.table).min(rest.len()));
+                let mut round = Round::new(now, Some(&self.staged), &self.shared.key);
+                waves.note_read(round.catch_up(wave, placer)?);
+                self.to_follow.absorb(std::mem::take(&mut round.to_follow));
+                let rewritten = round.write(&mut out);
+                if let Some(rows) = &mut self.rows {
+                    rows.extend(rewritten);
+                }
+                if let Some(brake) = &mut brake {
+                    brake.note_caught_up(wave.len());
+                }
+            }
+        }
+        let (runs, totals) = spooled(out)?;
+        self.staged.add(runs, totals);
+        Ok(())
+    }
+
+    /// Moves the children that are not with their parents in what has been staged.
+    fn move_children(&mut self) -> Result<()> {
+        let placer = self.placer.as_mut().expect(UNFINISHED);
+        while !self.to_follow.is_empty() {
+            let mut round = Round::new(&self.staged.basis, Some(&self.staged), &self.shared.key);
+            round.to_follow = std::mem::take(&mut self.to_follow);
+            round.follow(placer, FOLLOW_BYTES_MAX)?;
+            self.to_follow = std::mem::take(&mut round.to_follow);
+            let mut out = rewriter(self.shared, &self.staged.basis);
+            let moved = round.write(&mut out);
+            if let Some(rows) = &mut self.rows {
+                rows.extend(moved);
+            }
+            let (runs, totals) = spooled(out)?;
+            self.staged.add(runs, totals);
+        }
+        Ok(())
+    }
+
+    fn changes_schema(&self) -> bool {
+        !Arc::ptr_eq(&self.staged.plan.schema, self.staged.basis.schema())
+    }
+}
+
+const UNFINISHED: &str = "the placer is there until the publish finishes";
+
+/// Makes sure that a large change gains on a stream of medium commits.
+///
+/// They may write one row for each two that it catches up with, and wait while they are ahead of that. Each round thus
+/// leaves about half as much for the next, and no commit waits for more than twice the rows of those just before it.
+struct Brake<'a> {
+    shared: &'a Shared,
+    /// How many rows medium commits may have written by now, counted from the start of the run.
+    allowed: usize,
+    turn: Option<MutexGuard<'a, ()>>,
+}
+
+impl<'a> Brake<'a> {
+    fn new(shared: &'a Shared) -> Self {
+        Self {
+            shared,
+            allowed: shared.medium_rows_written.load(Ordering::Relaxed),
+            turn: None,
+        }
+    }
+
+    fn note_caught_up(&mut self, rows: usize) {
+        self.allowed += rows / 2;
+        if self.shared.medium_rows_written.load(Ordering::Relaxed) <= self.allowed {
+            self.turn = None;
+        } else if self.turn.is_none() {
+            self.turn = Some(self.shared.medium_turn.lock());
+        }
+    }
+}
+
+/// How the staged runs reach RocksDB.
+enum Output {
+    Batch(Writes),
+    Files(Vec<WrittenFile>),
+}
+
+impl Output {
+    fn for_size(shared: &Shared, bytes: usize) -> Self {
+        let is_small = bytes <= shared.options.small_rows * BYTES_FOR_EACH_ROW;
+        if is_small {
+            Self::Batch(Writes::default())
+        } else {
+            Self::Files(Vec::new())
+        }
+    }
+
+    /// Does all that can be done without the commit lock.
+    fn prepare(&mut self, publisher: &mut Publisher<'_>, terms: &Terms) -> Result<()> {
+        let shared = publisher.shared;
+        self.add(publisher, terms)?;
+        let has_files = matches!(self, Self::Files(_));
+        if has_files {
+            shared.engine.throttle(publisher.size)?;
+        }
+        if publisher.size == Size::Large {
+            self.catch_up(publisher, terms, shared.options.small_rows)?;
+        }
+        if has_files {
+            shared.engine.flush()?;
+        }
+        if publisher.size == Size::Large {
+            publisher.medium_turn = Some(shared.medium_turn.lock());
+        }
+        let last_rows = LAST_ROUND_ROWS.min(shared.options.small_rows);
+        self.catch_up(publisher, terms, last_rows)
+    }
+
+    /// Catches up in rounds, until no more than `rows_left` were written during one. There is a first round
+    /// however few there are, since a single row can be huge, or be the parent of much that has been staged.
+    fn catch_up(
+        &mut self,
+        publisher: &mut Publisher<'_>,
+        terms: &Terms,
+        rows_left: usize,
+    ) -> Result<()> {
+        let (shared, size) = (publisher.shared, publisher.size);
+        for round in 0..ROUNDS_MAX {
+            let mut lock = shared.commit_lock.lock();
+            let rows = lock.written.of(size).as_ref().map_or(0, Vec::len);
+            if rows == 0 || (round > 0 && rows <= rows_left) {
+                break;
+            }
+            let (now, written) = take_written(shared, size, &mut lock);
+            drop(lock);
+            publisher.catch_up(now, written)?;
+            self.add(publisher, terms)?;
+        }
+        Ok(())
+    }
+
+    /// Takes what has been staged since the last call.
+    fn add(&mut self, publisher: &mut Publisher<'_>, terms: &Terms) -> Result<()> {
+        let shared = publisher.shared;
+        let with_notes =
+            publisher.changes_schema() || terms.wants_notes(shared.snapshot().facts().last_merge);
+        let runs = publisher.staged.take_unwritten(shared, with_notes)?;
+        match self {
+            Self::Batch(writes) => write_batch(runs, writes),
+            Self::Files(files) => write_files(runs, &shared.engine, shared.options.threads)
+                .map(|more| files.extend(more)),
+        }
+    }
+
+    fn apply(self, shared: &Shared) -> Result<()> {
+        match self {
+            Self::Batch(writes) => shared.engine.write(writes),
+            Self::Files(files) => shared.engine.ingest(&files),
+        }
+    }
+}
+
+/// The current snapshot, and the rows that were written between the last call for this `size` and it.
+fn take_written(shared: &Shared, size: Size, lock: &mut CommitLock) -> (Snapshot, Vec<RowKey>) {
+    let written = lock.written.of(size).replace(Vec::new());
+    (shared.snapshot(), written.unwrap_or_default())
+}
+
+fn rewriter<'a>(shared: &'a Shared, snapshot: &Snapshot) -> Rewriter<'a, Spool> {
+    Rewriter::new(
+        Spool::new(shared),
+        snapshot.fleet(),
+        Some(&shared.note_numbers),
+    )
+}
+
+pub(crate) fn spooled(out: Rewriter<'_, Spool>) -> Result<(Spooled, Totals)> {
+    let (spool, totals) = out.finish();
+    Ok((spool.finish()?, totals))
+}
+
+fn merge_chunk(
+    Staged { plan, basis, .. }: &Staged,
+    changes: ChangeList,
+    placer: &Mutex<&mut Placer>,
+    out: &mut Rewriter<'_, Spool>,
+    to_follow: &mut Follow,
+) -> Result<()> {
+    let stored = basis.documents(&changes.iter().map(|(key, _)| *key).collect::<Vec<_>>())?;
+    let mut write = |key: RowKey, old: &Document, new: &Document| -> Result<()> {
+        out.row(&*plan.schema, key, old, new);
+        if old.location_cell() != new.location_cell() {
+            // A parent that moves in this very publish looks for its children itself.
+            to_follow.add_move(key, new, parent_has_wandered(basis, new)?);
+        }
+        Ok(())
+    };
+    let (mut unplaced, mut bytes) = (Vec::new(), 0);
+    let mut sieve = Sieve::new(basis, plan.mends, plan.drafted_at.as_ref());
+    for ((key, mut change), old) in changes.into_iter().zip(stored) {
+        let old = old?;
+        let mut new = old.clone();
+        sieve.sift(key, &mut new, &mut change)?;
+        if new.join(change) | plan.strip(key, &mut new) {
+            let sources = forward(key, &mut new, &plan.holdings);
+            if sources.is_empty() && new.all_cells().all(|cell| cell.place != Dot::PENDING) {
+                // At once, while the row is in the processor's cache.
+                write(key, &old, &new)?;
+            } else {
+                bytes += value_bytes(&old);
+                unplaced.push((key, old, new, sources));
+            }
+        }
+        if bytes > UNPLACED_BYTES_MAX {
+            place(std::mem::take(&mut unplaced), placer, &mut write)?;
+            bytes = 0;
+        }
+    }
+    place(unplaced, placer, write)
+}
+
+/// One turn at the placer for all of `rows` gives neighbouring rows neighbouring positions, which are cheap to send.
+fn place(
+    mut rows: Vec<(RowKey, Document, Document, Sources)>,
+    placer: &Mutex<&mut Placer>,
+    mut write: impl FnMut(RowKey, &Document, &Document) -> Result<()>,
+) -> Result<()> {
+    let mut placer = placer.lock();
+    rows.iter_mut()
+        .try_for_each(|(_, _, new, sources)| placer.place(new, sources))?;
+    drop(placer);
+    rows.iter()
+        .try_for_each(|(key, old, new, _)| write(*key, old, new))
+}
+
+fn parent_has_wandered(snapshot: &Snapshot, child: &Document) -> Result<bool> {
+    let parent = child
+        .location()
+        .and_then(|location| location.parent)
+        .filter(|_| snapshot.facts().has_wanderers);
+    parent.map_or(Ok(false), |parent| {
+        Ok(snapshot
+            .read(&keys::row(keys::WANDERER, parent), |_| ())?
+            .is_some())
+    })
+}

@@ -1,0 +1,293 @@
+//! The one place where a change to a document becomes changes to keys.
+//!
+//! Commits, merges, index builds and the check all come through here, so a row, its items, its summaries and its index
+//! entries cannot be kept by two pieces of code that disagree.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashMap;
+
+use crate::crdt::fingerprint::{Set, span};
+use crate::crdt::location::has_wandered;
+use crate::gc::tombstone::{self, is_tombstone_in};
+use crate::read::ranges::encode_head;
+use crate::read::snapshot::Facts;
+use crate::rocks::keys::{self, Sink};
+use crate::{
+    Derived, Document, Dot, Fingerprint, FleetId, Head, RowKey, Schema, ScopeId, TableId, WriterId,
+};
+
+const NOTE_PAGE_BYTES: usize = 64 << 10;
+
+/// What some changes add to the stored sums. Gathered in memory, because many rows share each sum.
+#[derive(Default)]
+pub(crate) struct Totals {
+    /// By bucket of the finest level.
+    buckets: HashMap<(Set, ScopeId, u128), Fingerprint>,
+    rows: BTreeMap<TableId, Fingerprint>,
+    /// Additions to single summaries that were found to be wrong.
+    corrections: Vec<([u8; 27], Fingerprint)>,
+    pub(crate) has_wanderers: bool,
+    /// The tables in which a visible row has changed.
+    pub(crate) tables: BTreeSet<TableId>,
+}
+
+impl Totals {
+    fn add(&mut self, set: Set, scope: ScopeId, place: Dot, difference: Fingerprint) {
+        *self
+            .buckets
+            .entry((set, scope, place.to_number() & !span(set.levels()[0])))
+            .or_default() += difference;
+    }
+
+    /// Adds `difference` to the one stored sum at `key`.
+    pub(crate) fn correct(&mut self, key: &[u8], difference: Fingerprint) {
+        if let Ok(key) = key.try_into() {
+            self.corrections.push((key, difference));
+        } else if let Ok(table) = key[1..].try_into() {
+            *self
+                .rows
+                .entry(TableId(u32::from_be_bytes(table)))
+                .or_default() += difference;
+        }
+    }
+
+    pub(crate) fn absorb(&mut self, other: Self) {
+        self.corrections.extend(other.corrections);
+        other
+            .buckets
+            .into_iter()
+            .for_each(|(key, summary)| *self.buckets.entry(key).or_default() += summary);
+        other
+            .rows
+            .into_iter()
+            .for_each(|(table, count)| *self.rows.entry(table).or_default() += count);
+        self.has_wanderers |= other.has_wanderers;
+        self.tables.extend(other.tables);
+    }
+
+    /// Writes each sum once, at every level.
+    pub(crate) fn write(&self, sink: &mut dyn Sink) {
+        let mut sums: HashMap<_, _> = self.corrections.iter().copied().collect();
+        for (&(set, scope, point), &difference) in &self.buckets {
+            set.levels().iter().for_each(|level| {
+                *sums.entry(set.key(scope, *level, point)).or_default() += difference
+            });
+        }
+        let mut write = |key: &[u8], sum: Fingerprint| {
+            if sum != Fingerprint::EMPTY {
+                sink.put(key, &sum.encode());
+            }
+        };
+        sums.into_iter().for_each(|(key, sum)| write(&key, sum));
+        self.rows
+            .iter()
+            .for_each(|(table, count)| write(&keys::table(keys::TABLE_SIZE, *table), *count));
+    }
+
+    pub(crate) fn apply(&self, facts: &mut Facts) {
+        for (table, difference) in self
+            .rows
+            .iter()
+            .filter(|(_, difference)| difference.count != 0)
+        {
+            let count = Arc::make_mut(&mut facts.row_counts)
+                .entry(*table)
+                .or_default();
+            *count = count.wrapping_add(difference.count);
+        }
+        facts.has_wanderers |= self.has_wanderers;
+    }
+}
+
+pub(crate) struct Rewriter<'a, S> {
+    pub(crate) sink: S,
+    fleet: FleetId,
+    totals: Totals,
+    /// Numbers the pages of notes, if notes are kept.
+    note_numbers: Option<&'a AtomicU64>,
+    notes: Vec<u8>,
+    buffer: Vec<u8>,
+}
+
+impl<'a, S: Sink> Rewriter<'a, S> {
+    pub(crate) fn new(sink: S, fleet: FleetId, note_numbers: Option<&'a AtomicU64>) -> Self {
+        Self {
+            sink,
+            fleet,
+            totals: Totals::default(),
+            note_numbers,
+            notes: Vec::new(),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Everything that changes when the row goes from `old` to `new`.
+    pub(crate) fn row(&mut self, schema: &dyn Schema, key: RowKey, old: &Document, new: &Document) {
+        self.document(key, old, new);
+        self.pointers(schema, key, old, new);
+        self.sums(key, old, new);
+    }
+
+    /// The document itself.
+    pub(crate) fn document(&mut self, key: RowKey, old: &Document, new: &Document) {
+        let (old_space, new_space) = (keys::space_of(old), keys::space_of(new));
+        if let Some(space) = old_space.filter(|_| old_space != new_space) {
+            self.sink.delete(&keys::row(space, key));
+        }
+        if let Some(space) = new_space {
+            self.buffer.clear();
+            new.encode(&mut self.buffer);
+            self.sink.put(&keys::row(space, key), &self.buffer);
+        }
+    }
+
+    /// The keys that lead to the row: its items, its parent's list of children, and its index entries.
+    pub(crate) fn pointers(
+        &mut self,
+        schema: &dyn Schema,
+        key: RowKey,
+        old: &Document,
+        new: &Document,
+    ) {
+        let (old_places, new_places) = (old.places(), new.places());
+        for &(scope, place) in old_places
+            .iter()
+            .filter(|place| new_places.binary_search(place).is_err())
+        {
+            self.sink.delete(&keys::item(scope, place));
+        }
+        for &(scope, place) in new_places
+            .iter()
+            .filter(|place| old_places.binary_search(place).is_err())
+        {
+            assert_ne!(
+                place,
+                Dot::PENDING,
+                "cells are placed before they are stored"
+            );
+            self.sink.put(&keys::item(scope, place), &key.to_bytes());
+        }
+
+        let link = |row: &Document| {
+            Some(keys::child(
+                row.location()?.parent.filter(|_| row.is_visible())?,
+                key,
+            ))
+        };
+        self.mark(link(old), link(new));
+        let wanderer = |row: &Document| has_wandered(row).then(|| keys::row(keys::WANDERER, key));
+        self.totals.has_wanderers |= wanderer(new).is_some();
+        self.mark(wanderer(old), wanderer(new));
+
+        self.derive(|out| schema.derive(key, old, new, out));
+    }
+
+    /// The range summaries, which leave tombstones out, and the counts of tombstones and of the table's rows.
+    pub(crate) fn sums(&mut self, key: RowKey, old: &Document, new: &Document) {
+        for (document, other, is_added) in [(old, new, false), (new, old, true)] {
+            let signed = |summary: Fingerprint| if is_added { summary } else { -summary };
+            if let Some(scope) = tombstone::awaiting(key, document) {
+                self.totals.add(
+                    Set::Tombstones,
+                    scope,
+                    Dot::MIN,
+                    signed(Fingerprint::ONE_ROW),
+                );
+            }
+            for (scope, place) in document.places() {
+                let (cells, is_left_out) = (document.cells_at(scope, place), |row| {
+                    is_tombstone_in(key, row, scope)
+                });
+                if !is_left_out(document)
+                    && (is_left_out(other) || !cells.clone().eq(other.cells_at(scope, place)))
+                {
+                    let summary = Fingerprint::of_item(
+                        self.fleet,
+                        (key, scope, place),
+                        cells,
+                        &mut self.buffer,
+                    );
+                    self.totals.add(Set::Items, scope, place, signed(summary));
+                }
+            }
+        }
+        let (was_visible, is_visible) = (old.is_visible(), new.is_visible());
+        if was_visible || is_visible {
+            self.totals.tables.insert(key.table);
+        }
+        if was_visible != is_visible {
+            let difference = if is_visible {
+                Fingerprint::ONE_ROW
+            } else {
+                -Fingerprint::ONE_ROW
+            };
+            *self.totals.rows.entry(key.table).or_default() += difference;
+        }
+    }
+
+    /// Everything that changes when a head does, in the snapshot numbered `sequence`.
+    pub(crate) fn head(
+        &mut self,
+        at: (ScopeId, WriterId),
+        old: Option<&Head>,
+        new: Option<&Head>,
+        sequence: u64,
+    ) {
+        let (scope, writer) = at;
+        match new {
+            Some(head) => self
+                .sink
+                .put(&keys::head(scope, writer), &encode_head(sequence, head)),
+            None => self.sink.delete(&keys::head(scope, writer)),
+        }
+        let summary = |head: Option<&Head>| {
+            head.map_or(Fingerprint::EMPTY, |head| {
+                Fingerprint::of_head(self.fleet, scope, writer, head)
+            })
+        };
+        self.totals.add(
+            Set::Heads,
+            scope,
+            Dot::new(writer, 0),
+            summary(new) - summary(old),
+        );
+    }
+
+    pub(crate) fn derive(&mut self, derive: impl FnOnce(&mut Derived<'_>)) {
+        let notes = self.note_numbers.map(|_| &mut self.notes);
+        derive(&mut Derived {
+            sink: &mut self.sink,
+            key: &mut self.buffer,
+            notes,
+        });
+        if self.notes.len() >= NOTE_PAGE_BYTES {
+            self.write_notes();
+        }
+    }
+
+    /// The sums are left for the caller to write, who may have more to add.
+    pub(crate) fn finish(mut self) -> (S, Totals) {
+        self.write_notes();
+        (self.sink, self.totals)
+    }
+
+    fn mark<const N: usize>(&mut self, old: Option<[u8; N]>, new: Option<[u8; N]>) {
+        if old != new {
+            old.inspect(|key| self.sink.delete(key));
+            new.inspect(|key| self.sink.put(key, &[]));
+        }
+    }
+
+    fn write_notes(&mut self) {
+        if let Some(numbers) = self.note_numbers.filter(|_| !self.notes.is_empty()) {
+            self.sink.put(
+                &keys::note(numbers.fetch_add(1, Ordering::Relaxed)),
+                &self.notes,
+            );
+            self.notes.clear();
+        }
+    }
+}

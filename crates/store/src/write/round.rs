@@ -1,0 +1,379 @@
+//! Applying changes to a few rows in memory, with the children that must follow them.
+//!
+//! A group commit is one round. A large publish uses rounds too, on top of what it has [`Staged`]: to merge again the
+//! rows that were written while it worked, and to move children.
+//!
+//! One move can take a million children along, so they are looked into in *waves* of neighbours, which are read together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::crdt::location::{drag, forward, has_wandered};
+use crate::crdt::provenance::Mover;
+use crate::gc::live_set::Sieve;
+use crate::read::snapshot::row_key;
+use crate::rocks::keys::{self, Sink};
+use crate::write::changes::value_bytes;
+use crate::write::placer::Placer;
+use crate::write::rewrite::Rewriter;
+use crate::write::staged::{Prepared, Staged};
+use crate::{Document, NodeKey, Result, RowId, RowKey, ScopeSet, Snapshot, TableId};
+
+/// A wave starts small and doubles while its rows turn out to be.
+const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
+const WAVE_BYTES: usize = 2 << 20;
+const PARENTS_AT_ONCE: usize = 4096;
+/// What a row takes in memory apart from its values.
+const ROW_OVERHEAD: usize = 512;
+
+/// Chooses how many rows are read together.
+#[derive(Default)]
+pub(crate) struct Waves {
+    table: Option<TableId>,
+    len: usize,
+}
+
+impl Waves {
+    /// How many rows the next wave may have, all of them of `table`.
+    pub(crate) fn next_len(&mut self, table: TableId) -> usize {
+        if self.table.replace(table) != Some(table) {
+            self.len = *WAVE_ROWS.start();
+        }
+        self.len
+    }
+
+    /// Takes in how many bytes the last wave came to.
+    pub(crate) fn note_read(&mut self, bytes: usize) {
+        let len = if bytes < WAVE_BYTES {
+            2 * self.len
+        } else {
+            self.len / 2
+        };
+        self.len = len.clamp(*WAVE_ROWS.start(), *WAVE_ROWS.end());
+    }
+}
+
+/// The rows whose parent or children may be in another scope.
+#[derive(Default)]
+pub(crate) struct Follow {
+    parents: BTreeSet<RowKey>,
+    children: BTreeSet<RowKey>,
+}
+
+impl Follow {
+    /// Takes in that `document` was given a new location. Its parent is looked into only if it `may_be_left_behind`.
+    pub(crate) fn add_move(&mut self, key: RowKey, document: &Document, may_be_left_behind: bool) {
+        self.parents.extend(has_wandered(document).then_some(key));
+        self.children.extend(may_be_left_behind.then_some(key));
+    }
+
+    pub(crate) fn absorb(&mut self, other: Self) {
+        self.parents.extend(other.parents);
+        self.children.extend(other.children);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.parents.is_empty() && self.children.is_empty()
+    }
+}
+
+struct Row {
+    stored: Document,
+    prepared: Option<Prepared>,
+    new: Document,
+}
+
+pub(crate) struct Round<'a> {
+    now: &'a Snapshot,
+    staged: Option<&'a Staged>,
+    /// Signs the moves of children.
+    key: &'a NodeKey,
+    rows: BTreeMap<RowKey, Row>,
+    /// About what `rows` takes.
+    bytes: usize,
+    /// The other rows that the current wave has read.
+    wave: BTreeMap<RowKey, Row>,
+    /// The children among `rows` that no stored list has yet.
+    new_children: BTreeMap<RowKey, Vec<RowKey>>,
+    has_wanderers: bool,
+    pub(crate) to_follow: Follow,
+}
+
+impl<'a> Round<'a> {
+    pub(crate) fn new(now: &'a Snapshot, staged: Option<&'a Staged>, key: &'a NodeKey) -> Self {
+        let has_wanderers = now.facts().has_wanderers || staged.is_some_and(Staged::has_wanderers);
+        let (rows, wave, new_children, to_follow) = Default::default();
+        Self {
+            now,
+            staged,
+            key,
+            rows,
+            bytes: 0,
+            wave,
+            new_children,
+            has_wanderers,
+            to_follow,
+        }
+    }
+
+    /// Merges what `sieve` lets through of a change.
+    pub(crate) fn admit(
+        &mut self,
+        key: RowKey,
+        mut change: Document,
+        sieve: &mut Sieve<'_>,
+        placer: &mut Placer,
+    ) -> Result<()> {
+        let stored = &mut self.load(key)?.new;
+        sieve.sift(key, stored, &mut change)?;
+        self.merge(key, change, placer)
+    }
+
+    /// Merges `change` into the row `key`.
+    fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
+        let holdings = self.holdings();
+        let document = &mut self.load(key)?.new;
+        let location = document
+            .location_cell()
+            .map(|cell| (cell.version, cell.value.clone()));
+        document.join(change);
+        document.review_fragments(key);
+        let sources = forward(key, document, holdings);
+        placer.place(document, &sources)?;
+        if location
+            != document
+                .location_cell()
+                .map(|cell| (cell.version, cell.value.clone()))
+        {
+            self.look_into(key);
+        }
+        Ok(())
+    }
+
+    /// Takes in that the rows of `wave` were written after the publish read them. Each may also have become the child of
+    /// a row that the publish moves, or the parent of one that it brings. Says how many bytes it read.
+    pub(crate) fn catch_up(&mut self, wave: &[RowKey], placer: &mut Placer) -> Result<usize> {
+        let bytes = self.read(wave.iter().copied())?;
+        for &key in wave {
+            self.merge(key, Document::default(), placer)?;
+            self.look_into(key);
+        }
+        Ok(bytes)
+    }
+
+    /// Moves children to their parents' scopes, until none is left or the round takes `bytes_max`.
+    pub(crate) fn follow(&mut self, placer: &mut Placer, bytes_max: usize) -> Result<()> {
+        if !self.has_wanderers {
+            self.to_follow = Follow::default();
+        }
+        let mut waves = Waves::default();
+        while self.bytes < bytes_max && !self.to_follow.is_empty() {
+            while !self.to_follow.parents.is_empty() {
+                self.list_children()?;
+            }
+            let Some(table) = self.to_follow.children.first().map(|first| first.table) else {
+                break;
+            };
+            let wave = self
+                .to_follow
+                .children
+                .extract_if(..=RowKey::new(table, RowId(u128::MAX)), |_| true)
+                .take(waves.next_len(table));
+            let wave = Vec::from_iter(wave);
+            waves.note_read(self.drag_wave(&wave, placer)?);
+        }
+        Ok(())
+    }
+
+    /// Moves those of `children` that are not with their parents, and says how many bytes it read.
+    fn drag_wave(&mut self, children: &[RowKey], placer: &mut Placer) -> Result<usize> {
+        let mut bytes = self.read(children.iter().copied())?;
+        bytes += self.read(Vec::from_iter(
+            children.iter().filter_map(|key| parent_of(self.peek(*key))),
+        ))?;
+        let mover = Mover {
+            key: self.key,
+            fleet: self.now.fleet(),
+            holdings: self.holdings(),
+        };
+        for &key in children {
+            let child = self.peek(key);
+            let dragged = parent_of(child)
+                .filter(|_| child.is_visible())
+                .and_then(|parent| drag(key, child, self.peek(parent), mover));
+            if let Some(change) = dragged {
+                let child = &mut self.load(key)?.new;
+                child.discard_premature_cells(&change, |_| Ok(true))?;
+                self.merge(key, change, placer)?;
+                // It is with its parent now, which looks for it again if it moves on.
+                self.to_follow.children.remove(&key);
+            }
+        }
+        self.wave.clear();
+        Ok(bytes)
+    }
+
+    /// Writes out all that the round changed, and lists the rows.
+    pub(crate) fn write(self, out: &mut Rewriter<'_, impl Sink>) -> Vec<RowKey> {
+        let stored_schema = &**self.now.schema();
+        let schema = self
+            .staged
+            .map_or(stored_schema, |staged| &*staged.plan.schema);
+        let outdated = self.staged.and_then(|staged| staged.plan.outdated.as_ref());
+        let mut written = Vec::new();
+        for (
+            key,
+            Row {
+                stored,
+                prepared,
+                new,
+            },
+        ) in self.rows
+        {
+            let outdated = outdated.filter(|outdated| outdated.tables.contains(&key.table));
+            let prepared_schema = outdated.map_or(schema, |outdated| &*outdated.schema);
+            match prepared {
+                None if new == stored => continue,
+                None => out.row(schema, key, &stored, &new),
+                Some(Prepared { document, base })
+                    if new == document && stored == base && outdated.is_none() =>
+                {
+                    continue;
+                }
+                // Earlier files took the row from `base` to `document`, and will land on top of `stored`. So take away
+                // the keys of both, write all of the new ones, and count only the way from `stored`.
+                Some(Prepared { document, base }) => {
+                    for (gone, schema) in [(&document, prepared_schema), (&stored, stored_schema)] {
+                        out.document(key, gone, Document::EMPTY);
+                        out.pointers(schema, key, gone, Document::EMPTY);
+                    }
+                    out.document(key, Document::EMPTY, &new);
+                    out.pointers(schema, key, Document::EMPTY, &new);
+                    out.sums(key, &document, &base);
+                    out.sums(key, &stored, &new);
+                }
+            }
+            written.push(key);
+        }
+        written
+    }
+
+    fn holdings(&self) -> &'a ScopeSet {
+        self.staged
+            .map_or(self.now.holdings(), |staged| &staged.plan.holdings)
+    }
+
+    fn look_into(&mut self, key: RowKey) {
+        let document = &self.rows[&key].new;
+        self.has_wanderers |= has_wandered(document);
+        self.to_follow
+            .add_move(key, document, parent_of(document).is_some());
+        if let Some(parent) = parent_of(document) {
+            self.new_children.entry(parent).or_default().push(key);
+        }
+    }
+
+    fn load(&mut self, key: RowKey) -> Result<&mut Row> {
+        self.read([key])?;
+        if let Some(row) = self.wave.remove(&key) {
+            self.bytes += ROW_OVERHEAD + value_bytes(&row.new);
+            self.rows.insert(key, row);
+        }
+        Ok(self.rows.get_mut(&key).expect("the row has been read"))
+    }
+
+    /// A row that has been read.
+    fn peek(&self, key: RowKey) -> &Document {
+        &self.rows.get(&key).unwrap_or_else(|| &self.wave[&key]).new
+    }
+
+    /// Adds to the wave those of `keys` that have not been read, and says how many bytes their values have.
+    fn read(&mut self, keys: impl IntoIterator<Item = RowKey>) -> Result<usize> {
+        let is_unread = |key: &RowKey| !self.rows.contains_key(key) && !self.wave.contains_key(key);
+        let mut keys = Vec::from_iter(keys.into_iter().filter(is_unread));
+        keys.sort_unstable();
+        keys.dedup();
+        let stored = match keys[..] {
+            [] => return Ok(0),
+            [key] => vec![self.now.document(key)?],
+            _ => self.now.documents(&keys)?.collect::<Result<_>>()?,
+        };
+        let prepared = self
+            .staged
+            .map(|staged| staged.prepared(&keys, self.now, &stored))
+            .transpose()?;
+        let (mut prepared, mut bytes) = (prepared.into_iter().flatten(), 0);
+        for (key, stored) in keys.into_iter().zip(stored) {
+            let (mut new, prepared) = (stored.clone(), prepared.next().flatten());
+            if let Some(staged) = self.staged {
+                if let Some(Prepared { document, base }) = &prepared {
+                    new.join_since(document.clone(), base);
+                }
+                staged.plan.strip(key, &mut new);
+            }
+            bytes += value_bytes(&new);
+            self.wave.insert(
+                key,
+                Row {
+                    stored,
+                    prepared,
+                    new,
+                },
+            );
+        }
+        Ok(bytes)
+    }
+
+    /// Turns some of the parents to follow into every row that may be a child of one. Its own document says whether it still is.
+    fn list_children(&mut self) -> Result<()> {
+        let parents = Vec::from_iter(
+            std::iter::from_fn(|| self.to_follow.parents.pop_first()).take(PARENTS_AT_ONCE),
+        );
+        let children = &mut self.to_follow.children;
+        for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
+            children.extend(stored_children(self.now, of_one_table, usize::MAX)?);
+        }
+        if let Some(staged) = self.staged {
+            children.extend(staged.children(&parents)?);
+        }
+        children.extend(
+            parents
+                .iter()
+                .filter_map(|parent| self.new_children.get(parent))
+                .flatten(),
+        );
+        Ok(())
+    }
+}
+
+fn parent_of(document: &Document) -> Option<RowKey> {
+    document.location()?.parent
+}
+
+/// Up to `limit` children of the ascending `parents`, of which there is at least one.
+pub(crate) fn stored_children(
+    snapshot: &Snapshot,
+    mut parents: &[RowKey],
+    limit: usize,
+) -> Result<Vec<RowKey>> {
+    let last = [
+        &keys::row(keys::CHILD, parents[parents.len() - 1])[..],
+        &[u8::MAX; RowKey::LEN],
+    ]
+    .concat();
+    let (mut cursor, mut children) = (
+        snapshot.scan_between(&keys::row(keys::CHILD, parents[0]), &last),
+        Vec::new(),
+    );
+    while children.len() < limit
+        && let Some((key, _)) = cursor.advance()?
+    {
+        let parent = row_key(&key[..key.len().saturating_sub(RowKey::LEN)])?;
+        parents = &parents[parents.partition_point(|wanted| *wanted < parent)..];
+        match parents.first() {
+            Some(wanted) if *wanted == parent => children.push(row_key(key)?),
+            Some(wanted) => cursor.skip_to(&keys::row(keys::CHILD, *wanted)),
+            None => break,
+        }
+    }
+    Ok(children)
+}

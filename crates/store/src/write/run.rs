@@ -1,0 +1,480 @@
+//! Sorted runs of keys and values, in memory or in a scratch file, and the merging of many into one order.
+//!
+//! ```text
+//! entry:          | key's length: varint | key | 0 for a deletion, else the value's length + 1: varint | value |
+//! block:          entries, about 16 KB of them. Equal keys are never split between blocks.
+//!                 A huge value has a block to itself, so that looking up its neighbours does not read it.
+//! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with its first and last keys.
+//! ```
+//!
+//! Runs live no longer than the process, so their files have no names and need no cleaning up.
+
+use std::cmp::Ordering;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::bytes::{Reader, put_sized, put_varint};
+use crate::rocks::health::check_scratch_room;
+use crate::{Error, Result};
+
+const BLOCK_BYTES: usize = 16 << 10;
+
+/// A key with its value, or with none if it is to be deleted.
+pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
+
+#[inline]
+pub(crate) fn put_entry(out: &mut Vec<u8>, (key, value): Entry<'_>) {
+    put_sized(out, key);
+    put_varint(out, value.map_or(0, |value| value.len() as u64 + 1));
+    out.extend_from_slice(value.unwrap_or_default());
+}
+
+#[inline]
+pub(crate) fn read_entry<'a>(reader: &mut Reader<'a>) -> Option<Entry<'a>> {
+    let key = reader.sized()?;
+    match reader.varint()? {
+        0 => Some((key, None)),
+        len => Some((key, Some(reader.take(len as usize - 1)?))),
+    }
+}
+
+/// The first 16 bytes of a key as a number, which settles most comparisons without following a pointer.
+#[inline]
+pub(crate) fn abbreviate(key: &[u8]) -> u128 {
+    let mut bytes = [0; 16];
+    let len = key.len().min(16);
+    bytes[..len].copy_from_slice(&key[..len]);
+    u128::from_be_bytes(bytes)
+}
+
+/// A scratch file that runs are appended to.
+pub(crate) struct RunFile {
+    pub(crate) file: Arc<File>,
+    pub(crate) len: u64,
+    folder: PathBuf,
+}
+
+impl RunFile {
+    pub(crate) fn create_in(folder: &Path) -> Result<Self> {
+        Ok(Self {
+            file: Arc::new(tempfile::tempfile_in(folder)?),
+            len: 0,
+            folder: folder.to_owned(),
+        })
+    }
+}
+
+enum Content {
+    Memory(Vec<u8>),
+    Disk {
+        file: Arc<File>,
+        offset: u64,
+        len: usize,
+        checksum: u32,
+    },
+}
+
+struct Block {
+    first_key: Box<[u8]>,
+    last_key: Box<[u8]>,
+    content: Content,
+}
+
+/// Entries in key order. Equal keys are in the order in which they were added.
+pub(crate) struct Run {
+    blocks: Vec<Block>,
+    /// Before compression.
+    pub(crate) bytes: usize,
+}
+
+impl Run {
+    /// Makes a run of sorted `entries`, in `file` if there is one.
+    pub(crate) fn write<'a>(
+        entries: impl Iterator<Item = Entry<'a>>,
+        mut file: Option<&mut RunFile>,
+    ) -> Result<Self> {
+        let mut run = Self {
+            blocks: Vec::new(),
+            bytes: 0,
+        };
+        let (mut block, mut last_key) = (Vec::new(), &[][..]);
+        for entry in entries {
+            if block.len() + entry.1.map_or(0, <[u8]>::len) >= BLOCK_BYTES && entry.0 != last_key {
+                run.push(&block, last_key, file.as_deref_mut())?;
+                block.clear();
+            }
+            put_entry(&mut block, entry);
+            last_key = entry.0;
+        }
+        run.push(&block, last_key, file)?;
+        Ok(run)
+    }
+
+    fn push(&mut self, block: &[u8], last_key: &[u8], file: Option<&mut RunFile>) -> Result<()> {
+        let Some((first_key, _)) = read_entry(&mut Reader(block)) else {
+            return Ok(());
+        };
+        let content = match file {
+            None => Content::Memory(block.to_vec()),
+            Some(RunFile { file, len, folder }) => {
+                let (packed, offset) = (lz4_flex::compress_prepend_size(block), *len);
+                check_scratch_room(folder, offset, packed.len())?;
+                file.write_all_at(&packed, offset)?;
+                *len += packed.len() as u64;
+                Content::Disk {
+                    file: file.clone(),
+                    offset,
+                    len: packed.len(),
+                    checksum: crc32fast::hash(&packed),
+                }
+            }
+        };
+        self.bytes += block.len();
+        self.blocks.push(Block {
+            first_key: first_key.into(),
+            last_key: last_key.into(),
+            content,
+        });
+        Ok(())
+    }
+
+    /// Calls `found` with each entry that starts with one of the ascending `prefixes`, and the number of that prefix.
+    /// No block is read twice, nor at all unless it can have such an entry.
+    pub(crate) fn find<const N: usize>(
+        &self,
+        prefixes: &[[u8; N]],
+        mut found: impl FnMut(usize, Entry<'_>),
+    ) -> Result<()> {
+        let (mut next, mut blocks) = (0, &self.blocks[..]);
+        while let Some(wanted) = prefixes.get(next) {
+            blocks = &blocks[blocks.partition_point(|block| block.last_key[..] < wanted[..])..];
+            let Some(block) = blocks.first() else { break };
+            let passed =
+                prefixes[next..].partition_point(|prefix| prefix[..] < block.first_key[..N]);
+            next += passed;
+            if passed > 0 {
+                continue;
+            }
+            let bytes = block.read()?;
+            let mut reader = Reader(&bytes);
+            while let Some(entry) = read_entry(&mut reader) {
+                next += prefixes[next..]
+                    .iter()
+                    .take_while(|prefix| prefix[..] < entry.0[..N])
+                    .count();
+                match prefixes.get(next) {
+                    Some(prefix) if entry.0.starts_with(prefix) => found(next, entry),
+                    Some(_) => {}
+                    None => break,
+                }
+            }
+            blocks = &blocks[1..];
+        }
+        Ok(())
+    }
+
+    /// The blocks that can have keys from `start` up to but not including `end`.
+    fn blocks_between(&self, start: &[u8], end: Option<&[u8]>) -> &[Block] {
+        let blocks = &self.blocks[self
+            .blocks
+            .partition_point(|block| &block.last_key[..] < start)..];
+        &blocks[..blocks.partition_point(|block| end.is_none_or(|end| &block.first_key[..] < end))]
+    }
+}
+
+impl Block {
+    fn read(&self) -> Result<Vec<u8>> {
+        match &self.content {
+            Content::Memory(block) => Ok(block.clone()),
+            Content::Disk {
+                file,
+                offset,
+                len,
+                checksum,
+            } => {
+                let mut packed = vec![0; *len];
+                file.read_exact_at(&mut packed, *offset)?;
+                let block = (crc32fast::hash(&packed) == *checksum)
+                    .then(|| lz4_flex::decompress_size_prepended(&packed));
+                block
+                    .and_then(Result::ok)
+                    .ok_or_else(|| Error::damaged("a scratch file"))
+            }
+        }
+    }
+}
+
+/// Keys that cut `runs` into about `parts` ranges of equal size. The first is empty.
+pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
+    let mut samples: Vec<_> = runs
+        .iter()
+        .flat_map(|run| &run.blocks)
+        .map(|block| &block.first_key)
+        .collect();
+    samples.sort_unstable();
+    let step = samples.len().div_ceil(parts).max(1);
+    let mut keys = vec![Vec::new()];
+    keys.extend(
+        samples
+            .into_iter()
+            .step_by(step)
+            .skip(1)
+            .map(|key| key.to_vec()),
+    );
+    keys.dedup();
+    keys
+}
+
+/// One run's place in a [`Merge`].
+struct Source<'a> {
+    unread: &'a [Block],
+    rank: usize,
+    /// A block is not read until its first key is the least of all. Till then `block` has only that key.
+    waiting: Option<&'a Block>,
+    block: Vec<u8>,
+    abbreviation: u128,
+    key: Range<usize>,
+    value: Option<Range<usize>>,
+    /// Where the entry after this one starts.
+    next: usize,
+}
+
+impl Source<'_> {
+    fn key(&self) -> &[u8] {
+        &self.block[self.key.clone()]
+    }
+
+    /// Moves to the next entry, and tells whether there is one. Its value is there only after [`Source::wake`].
+    #[inline]
+    fn step(&mut self) -> bool {
+        if self.next < self.block.len() {
+            self.read_entry();
+            return true;
+        }
+        self.waiting = self.unread.split_off_first();
+        let Some(Block { first_key, .. }) = self.waiting else {
+            return false;
+        };
+        (self.block, self.abbreviation, self.key) = (
+            first_key.to_vec(),
+            abbreviate(first_key),
+            0..first_key.len(),
+        );
+        true
+    }
+
+    fn wake(&mut self) -> Result<()> {
+        if let Some(block) = self.waiting.take() {
+            (self.block, self.next) = (block.read()?, 0);
+            self.read_entry();
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn read_entry(&mut self) {
+        let mut reader = Reader(&self.block[self.next..]);
+        let (key, value) = read_entry(&mut reader).expect("a block is whole entries");
+        let range = |part: &[u8]| {
+            let start = part.as_ptr().addr() - self.block.as_ptr().addr();
+            start..start + part.len()
+        };
+        (self.abbreviation, self.key, self.value) = (abbreviate(key), range(key), value.map(range));
+        self.next = self.block.len() - reader.0.len();
+    }
+}
+
+impl Ord for Source<'_> {
+    /// Reversed, since the heap gives its greatest first.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let by_key = other
+            .abbreviation
+            .cmp(&self.abbreviation)
+            .then_with(|| other.key().cmp(self.key()));
+        by_key.then(other.rank.cmp(&self.rank))
+    }
+}
+
+impl PartialOrd for Source<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Source<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Source<'_> {}
+
+/// The entries of many runs in key order. Equal keys come in the order of their runs.
+pub(crate) struct Merge<'a> {
+    /// Boxed so that the heap moves pointers.
+    sources: BinaryHeap<Box<Source<'a>>>,
+    end: Option<&'a [u8]>,
+    latest: (Vec<u8>, Vec<u8>),
+}
+
+impl<'a> Merge<'a> {
+    /// From `start` up to but not including `end`.
+    pub(crate) fn new(
+        runs: impl IntoIterator<Item = &'a Run>,
+        start: &[u8],
+        end: Option<&'a [u8]>,
+    ) -> Result<Self> {
+        let mut sources = BinaryHeap::new();
+        for (rank, run) in runs.into_iter().enumerate() {
+            let unread = run.blocks_between(start, end);
+            let mut source = Source {
+                unread,
+                rank,
+                waiting: None,
+                block: Vec::new(),
+                abbreviation: 0,
+                key: 0..0,
+                value: None,
+                next: 0,
+            };
+            while source.step() {
+                if source.key() >= start {
+                    sources.push(Box::new(source));
+                    break;
+                }
+                source.wake()?;
+            }
+        }
+        let mut merge = Self {
+            sources,
+            end,
+            latest: Default::default(),
+        };
+        merge.wake_least().map(|()| merge)
+    }
+
+    #[inline]
+    fn wake_least(&mut self) -> Result<()> {
+        self.sources
+            .peek_mut()
+            .filter(|source| source.waiting.is_some())
+            .map_or(Ok(()), |mut source| source.wake())
+    }
+
+    #[inline]
+    pub(crate) fn peek(&self) -> Option<Entry<'_>> {
+        let source = self
+            .sources
+            .peek()
+            .filter(|source| self.end.is_none_or(|end| source.key() < end))?;
+        Some((
+            source.key(),
+            source.value.clone().map(|range| &source.block[range]),
+        ))
+    }
+
+    #[inline]
+    pub(crate) fn skip(&mut self) -> Result<()> {
+        if let Some(mut source) = self.sources.peek_mut()
+            && !source.step()
+        {
+            PeekMut::pop(source);
+        }
+        self.wake_least()
+    }
+
+    /// The next key, with the last of its values.
+    #[inline]
+    pub(crate) fn next_latest(&mut self) -> Result<Option<Entry<'_>>> {
+        let (mut key, mut value) = std::mem::take(&mut self.latest);
+        let mut found = None;
+        while let Some((next_key, next_value)) = self.peek() {
+            match found {
+                None => next_key.clone_into(&mut key),
+                Some(_) if next_key != key => break,
+                Some(_) => {}
+            }
+            next_value.unwrap_or_default().clone_into(&mut value);
+            found = Some(next_value.is_some());
+            self.skip()?;
+        }
+        self.latest = (key, value);
+        Ok(found.map(|has_value| (&self.latest.0[..], has_value.then_some(&self.latest.1[..]))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Moving 30,000 children in a publish that also brought a 60 MB value read that value for each of them, for hours.
+    #[test]
+    fn looking_keys_up_does_not_read_a_huge_neighbour() {
+        let huge = vec![0; 4 * BLOCK_BYTES];
+        let entries = [(b"a", &[1][..]), (b"c", &huge), (b"e", &[2])];
+        let mut file = RunFile::create_in(&std::env::temp_dir()).unwrap();
+        let mut run = Run::write(
+            entries
+                .into_iter()
+                .map(|(key, value)| (&key[..], Some(value))),
+            Some(&mut file),
+        )
+        .unwrap();
+        let Content::Disk { checksum, .. } = &mut run.blocks[1].content else {
+            panic!("the run is in a file")
+        };
+        *checksum ^= 1;
+        let mut found = Vec::new();
+        run.find(&b"abdef".map(|key| [key]), |number, (_, value)| {
+            found.push((number, value.unwrap()[0]))
+        })
+        .unwrap();
+        assert_eq!(found, [(0, 1), (3, 2)]);
+        assert!(run.find(&[*b"c"], |_, _| ()).is_err());
+    }
+
+    /// Large rows make runs of a block or two, so a block of each would be half of all the data.
+    #[test]
+    fn a_merge_holds_no_block_before_its_turn() {
+        let (keys, huge) = (
+            Vec::from_iter((0..100).map(|key| [key])),
+            vec![0; 4 * BLOCK_BYTES],
+        );
+        let run = |keys: &[[u8; 1]]| {
+            Run::write(keys.iter().map(|key| (&key[..], Some(&huge[..]))), None).unwrap()
+        };
+        let runs = Vec::from_iter(keys.chunks(2).map(run));
+        let mut merge = Merge::new(&runs, &[], None).unwrap();
+        for key in &keys {
+            assert!(
+                merge
+                    .sources
+                    .iter()
+                    .map(|source| source.block.len())
+                    .sum::<usize>()
+                    < 2 * huge.len()
+            );
+            assert_eq!(
+                merge.next_latest().unwrap(),
+                Some((&key[..], Some(&huge[..])))
+            );
+        }
+    }
+
+    #[test]
+    fn the_entries_of_one_prefix_are_found_in_all_of_their_blocks() {
+        let (keys, value) = (Vec::from_iter((0..4000u16).map(u16::to_be_bytes)), [0; 100]);
+        let run = Run::write(keys.iter().map(|key| (&key[..], Some(&value[..]))), None).unwrap();
+        let mut counts = [0; 5];
+        run.find(&[[0], [1], [7], [15], [16]], |number, _| {
+            counts[number] += 1
+        })
+        .unwrap();
+        assert_eq!(counts, [256, 256, 256, 160, 0]);
+    }
+}

@@ -1,0 +1,136 @@
+//! Sorting more than fits in memory: fill a buffer, sort it, write it out as a [`Run`], and start again.
+
+use std::path::PathBuf;
+
+use crate::bytes::Reader;
+use crate::rocks::keys::Sink;
+use crate::write::run::{Entry, Run, RunFile, abbreviate, put_entry, read_entry};
+use crate::{Error, Result};
+
+pub(crate) struct Sorter {
+    scratch: PathBuf,
+    budget: usize,
+    entries: Vec<u8>,
+    /// Each entry's abbreviated key, and where it starts.
+    slots: Vec<(u128, usize)>,
+    file: Option<RunFile>,
+    runs: Vec<Run>,
+    /// Kept for [`Sorter::finish`], since deriving entries has no way to fail.
+    failure: Option<Error>,
+}
+
+impl Sorter {
+    /// A sorter that holds about `budget` bytes in memory, and the rest in a file in `scratch`.
+    pub(crate) fn new(scratch: PathBuf, budget: usize) -> Self {
+        Self {
+            scratch,
+            budget,
+            entries: Vec::new(),
+            slots: Vec::new(),
+            file: None,
+            runs: Vec::new(),
+            failure: None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn add(&mut self, entry: Entry<'_>) {
+        self.slots.push((abbreviate(entry.0), self.entries.len()));
+        put_entry(&mut self.entries, entry);
+        if self.entries.len() + size_of_val(&self.slots[..]) >= self.budget {
+            self.failure = self.failure.take().or_else(|| self.spill().err());
+            self.entries.clear();
+            self.slots.clear();
+        }
+    }
+
+    /// Whether all that was added so far could be kept.
+    pub(crate) fn status(&self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// All that was added, oldest run first. What never filled the buffer stays in memory.
+    pub(crate) fn finish(mut self) -> Result<Vec<Run>> {
+        self.status()?;
+        if !self.slots.is_empty() {
+            self.write_run()?;
+        }
+        Ok(self.runs)
+    }
+
+    fn spill(&mut self) -> Result<()> {
+        if self.file.is_none() {
+            self.file = Some(RunFile::create_in(&self.scratch)?);
+        }
+        self.write_run()
+    }
+
+    fn write_run(&mut self) -> Result<()> {
+        let entry = |at: usize| {
+            read_entry(&mut Reader(&self.entries[at..])).expect("a slot is an entry's start")
+        };
+        let key = |at: usize| Reader(&self.entries[at..]).sized();
+        // Stable, which keeps equal keys in order and is quick on the sorted stretches that most input has.
+        self.slots.sort_by(|left, right| {
+            left.0
+                .cmp(&right.0)
+                .then_with(|| key(left.1).cmp(&key(right.1)))
+        });
+        self.runs.push(Run::write(
+            self.slots.iter().map(|slot| entry(slot.1)),
+            self.file.as_mut(),
+        )?);
+        Ok(())
+    }
+}
+
+impl Sink for Sorter {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.add((key, Some(value)));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.add((key, None));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::write::run::{Merge, split_keys};
+
+    proptest! {
+        #[test]
+        fn the_last_value_of_each_key_comes_back_in_order(
+            entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..200),
+            long_prefix: bool,
+            budget in 100..200_000usize,
+            parts in 1..5usize,
+        ) {
+            let scratch = tempfile::tempdir().unwrap();
+            let mut sorter = Sorter::new(scratch.path().to_owned(), budget);
+            let mut expected = BTreeMap::new();
+            for (suffix, len) in entries {
+                let key = [vec![7; if long_prefix { 15 } else { 0 }], suffix].concat();
+                let value = len.map(|len| vec![len as u8; len]);
+                sorter.add((&key, value.as_deref()));
+                expected.insert(key, value);
+            }
+            let runs = sorter.finish().unwrap();
+            let starts = split_keys(&runs.iter().collect::<Vec<_>>(), parts);
+            let mut found = Vec::new();
+            for (index, start) in starts.iter().enumerate() {
+                let mut merge = Merge::new(&runs, start, starts.get(index + 1).map(Vec::as_slice)).unwrap();
+                while let Some((key, value)) = merge.next_latest().unwrap() {
+                    found.push((key.to_vec(), value.map(<[u8]>::to_vec)));
+                }
+            }
+            prop_assert_eq!(found, expected.into_iter().collect::<Vec<_>>());
+        }
+    }
+}

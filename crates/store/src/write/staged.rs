@@ -1,0 +1,402 @@
+//! What a large publish has prepared so far: sorted runs of changes to keys, and the files made from them.
+//!
+//! The invariant is that the runs, applied in order to the snapshot `basis`, give the state that the publish is after.
+//! Later runs win over earlier ones, as later files do in one ingestion.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::read::snapshot::row_key;
+use crate::rocks::engine::{Engine, Writes, WrittenFile};
+use crate::rocks::keys::{self, Sink};
+use crate::store::Shared;
+use crate::write::changes::ChangeList;
+use crate::write::evolution::evolve;
+use crate::write::parallel::share_out;
+use crate::write::rewrite::Totals;
+use crate::write::run::{Entry, Merge, Run, split_keys};
+use crate::write::sorter::Sorter;
+use crate::{Document, LiveSet, Result, RowKey, Schema, ScopeSet, Snapshot, TableId, prefix_end};
+
+/// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
+const FILE_BYTES_MIN: usize = 16 << 20;
+const FILE_BYTES_MAX: usize = 512 << 20;
+
+/// What a publish changes apart from merging rows.
+pub(crate) struct Plan {
+    pub(crate) schema: Arc<dyn Schema>,
+    pub(crate) stale: Stale,
+    /// The changes to rows of schema tables, which make `schema` of the basis's.
+    pub(crate) schema_changes: ChangeList,
+    /// Only while the publish catches up with a schema commit.
+    pub(crate) outdated: Option<Outdated>,
+    /// Fragments outside these are taken away.
+    pub(crate) holdings: ScopeSet,
+    /// Rows that are taken away altogether.
+    pub(crate) lost: BTreeSet<RowKey>,
+    /// As in a [`Publication`](crate::Publication).
+    pub(crate) censuses: Vec<LiveSet>,
+    pub(crate) mends: Option<u64>,
+    pub(crate) drafted_at: Option<Snapshot>,
+}
+
+/// Tables whose staged entries were derived under another schema than the plan's.
+pub(crate) struct Outdated {
+    pub(crate) schema: Arc<dyn Schema>,
+    pub(crate) tables: BTreeSet<TableId>,
+}
+
+/// The tables whose every row has its keys written anew.
+pub(crate) enum Stale {
+    Tables(Vec<TableId>),
+    Everything,
+}
+
+impl Plan {
+    /// The plan that changes nothing.
+    pub(crate) fn keeping(now: &Snapshot) -> Self {
+        let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
+        let (lost, censuses, mends) = Default::default();
+        Self {
+            schema,
+            stale: Stale::Tables(Vec::new()),
+            schema_changes: Vec::new(),
+            outdated: None,
+            holdings,
+            lost,
+            censuses,
+            mends,
+            drafted_at: None,
+        }
+    }
+
+    /// Takes from a row that has just been merged what the node is not to keep, and tells whether
+    /// there was any. It leaves the row's fragments [reviewed](Document::review_fragments).
+    pub(crate) fn strip(&self, key: RowKey, document: &mut Document) -> bool {
+        let is_lost = self.lost.contains(&key);
+        let mut has_shrunk = document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
+        document.review_fragments(key);
+        for census in &self.censuses {
+            if census.apply(key, document, &*self.schema) {
+                has_shrunk = true;
+                document.review_fragments(key);
+            }
+        }
+        has_shrunk
+    }
+}
+
+/// A row as the runs have it.
+pub(crate) struct Prepared {
+    pub(crate) document: Document,
+    /// The row in the basis.
+    pub(crate) base: Document,
+}
+
+/// Runs are kept in groups, so that looking a row or its children up reads only runs that can have them.
+#[derive(Clone, Copy)]
+enum Group {
+    Documents,
+    Children,
+    Notes,
+    Rest,
+}
+
+const GROUPS: usize = 4;
+
+/// A bit for each row whose document is in some runs, which it shares with other rows. Looking a row up reads a block of every
+/// run, and without this that is slower than a busy node writes rows, so that catching up never would.
+#[derive(Default)]
+struct RowFilter(Vec<u64>);
+
+impl RowFilter {
+    const WORDS: usize = 1 << 17;
+
+    /// `key` is in the space of documents or of graves.
+    fn bit(key: &[u8]) -> (usize, u64) {
+        let hash = crc32c::crc32c(&key[1..]) as usize;
+        (hash / 64 % Self::WORDS, 1 << (hash % 64))
+    }
+
+    fn insert(&mut self, key: &[u8]) {
+        let (word, bit) = Self::bit(key);
+        self.0.resize(Self::WORDS, 0);
+        self.0[word] |= bit;
+    }
+
+    fn may_have(&self, key: &[u8]) -> bool {
+        let (word, bit) = Self::bit(key);
+        self.0.get(word).is_some_and(|word| word & bit != 0)
+    }
+
+    fn absorb(&mut self, other: Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0
+            .iter_mut()
+            .zip(other.0)
+            .for_each(|(word, more)| *word |= more);
+    }
+}
+
+/// Sorts one thread's changes to keys.
+pub(crate) struct Spool([Sorter; GROUPS], RowFilter);
+
+impl Spool {
+    pub(crate) fn new(shared: &Shared) -> Self {
+        let sorter =
+            |share| Sorter::new(shared.engine.scratch(), shared.options.sort_bytes() / share);
+        Self([4, 8, 16, 2].map(sorter), RowFilter::default())
+    }
+
+    /// Sorts what is left. Each thread does this for its own spool.
+    pub(crate) fn finish(self) -> Result<Spooled> {
+        let [documents, children, notes, rest] = self.0.map(Sorter::finish);
+        Ok(Spooled([documents?, children?, notes?, rest?], self.1))
+    }
+
+    fn sorter(&mut self, key: &[u8]) -> &mut Sorter {
+        let group = match key[0] {
+            keys::DOCUMENT | keys::GRAVE => {
+                self.1.insert(key);
+                Group::Documents
+            }
+            keys::CHILD => Group::Children,
+            keys::NOTE => Group::Notes,
+            _ => Group::Rest,
+        };
+        &mut self.0[group as usize]
+    }
+}
+
+impl Sink for Spool {
+    fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.sorter(key).put(key, value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.sorter(key).delete(key);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Spooled([Vec<Run>; GROUPS], RowFilter);
+
+pub(crate) struct Staged {
+    pub(crate) plan: Plan,
+    pub(crate) basis: Snapshot,
+    runs: Spooled,
+    /// How many runs of each group have been written out.
+    written: [usize; GROUPS],
+    /// The sums that are in no run yet.
+    unwritten: Totals,
+    /// The sums that are.
+    pub(crate) totals: Totals,
+}
+
+impl Staged {
+    pub(crate) fn new(plan: Plan, basis: Snapshot) -> Self {
+        let (runs, written, unwritten, totals) = Default::default();
+        Self {
+            plan,
+            basis,
+            runs,
+            written,
+            unwritten,
+            totals,
+        }
+    }
+
+    pub(crate) fn add(&mut self, spooled: Spooled, totals: Totals) {
+        self.runs
+            .0
+            .iter_mut()
+            .zip(spooled.0)
+            .for_each(|(runs, more)| runs.extend(more));
+        self.runs.1.absorb(spooled.1);
+        self.unwritten.absorb(totals);
+    }
+
+    pub(crate) fn has_wanderers(&self) -> bool {
+        self.unwritten.has_wanderers || self.totals.has_wanderers
+    }
+
+    /// Each of the ascending `rows`, if the runs have any key of it. `stored` is what `now` has of them.
+    pub(crate) fn prepared(
+        &self,
+        rows: &[RowKey],
+        now: &Snapshot,
+        stored: &[Document],
+    ) -> Result<Vec<Option<Prepared>>> {
+        let mut staged = vec![None; rows.len()];
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            let mut latest = vec![None; rows.len()];
+            self.find(Group::Documents, space, rows, |row, (_, value)| {
+                latest[row] = Some(value.map(<[u8]>::to_vec))
+            })?;
+            for (staged, latest) in staged.iter_mut().zip(latest) {
+                match latest {
+                    Some(Some(bytes)) => *staged = Some(Document::decode(&bytes)?),
+                    Some(None) => _ = staged.get_or_insert_default(),
+                    None => {}
+                }
+            }
+        }
+        let is_stale = |key: &RowKey| match &self.plan.stale {
+            Stale::Tables(tables) => tables.contains(&key.table),
+            Stale::Everything => true,
+        };
+        let bases = if self.basis.sequence() == now.sequence() {
+            stored
+        } else {
+            &self.basis.documents(rows)?.collect::<Result<Vec<_>>>()?
+        };
+        let prepared = rows
+            .iter()
+            .zip(staged)
+            .zip(bases)
+            .map(|((key, staged), base)| {
+                let document = staged.or_else(|| is_stale(key).then(|| base.clone()))?;
+                Some(Prepared {
+                    document,
+                    base: base.clone(),
+                })
+            });
+        Ok(prepared.collect())
+    }
+
+    /// Bases the plan on the schema of `now`, which has changed since the basis. The caller must stage the rows that this
+    /// returns anew, and then clear [`Plan::outdated`].
+    pub(crate) fn adopt_schema(&mut self, now: &Snapshot) -> Result<Vec<RowKey>> {
+        let evolved = evolve(now, &self.plan.schema_changes)?;
+        let Stale::Tables(stale) = &mut self.plan.stale else {
+            unreachable!("a schema commit passes only a merge");
+        };
+        // What is stored has changed, what is to be stored has, or the two now differ.
+        let mut tables = BTreeSet::from_iter(now.schema().stale_tables(&**self.basis.schema()));
+        tables.extend(evolved.schema.stale_tables(&*self.plan.schema));
+        tables.extend(evolved.stale.iter().filter(|table| !stale.contains(table)));
+        // From here on these count as stale, so all of their rows are noted again along with the merge. It may have
+        // deleted the parents of a foreign key that it did not know of, and so have left no note of them.
+        stale.retain(|table| !tables.contains(table));
+        stale.extend(&tables);
+
+        let mut rows = Vec::new();
+        for table in &tables {
+            for space in [keys::DOCUMENT, keys::GRAVE] {
+                let prefix = keys::table(space, *table);
+                let mut stored = now.scan_prefix(&prefix, 0);
+                while let Some((key, _)) = stored.advance()? {
+                    rows.push(row_key(key)?);
+                }
+                let (runs, end) = (&self.runs.0[Group::Documents as usize], prefix_end(&prefix));
+                let mut staged = Merge::new(runs, &prefix, end.as_deref())?;
+                while let Some((key, _)) = staged.next_latest()? {
+                    rows.push(row_key(key)?);
+                }
+            }
+        }
+        let schema = std::mem::replace(&mut self.plan.schema, evolved.schema);
+        self.plan.outdated = Some(Outdated { schema, tables });
+        Ok(rows)
+    }
+
+    /// Every row that the runs mention as a child of one of the ascending `parents`.
+    pub(crate) fn children(&self, parents: &[RowKey]) -> Result<Vec<RowKey>> {
+        let mut children = Vec::new();
+        self.find(Group::Children, keys::CHILD, parents, |_, (key, _)| {
+            children.push(row_key(key))
+        })?;
+        children.into_iter().collect()
+    }
+
+    fn find(
+        &self,
+        group: Group,
+        space: u8,
+        rows: &[RowKey],
+        mut found: impl FnMut(usize, Entry<'_>),
+    ) -> Result<()> {
+        let may_have =
+            |prefix: &[u8]| !matches!(group, Group::Documents) || self.runs.1.may_have(prefix);
+        let prefixes = rows
+            .iter()
+            .map(|row| keys::row(space, *row))
+            .enumerate()
+            .filter(|(_, prefix)| may_have(prefix));
+        let (numbers, prefixes): (Vec<_>, Vec<_>) = prefixes.unzip();
+        let mut runs = self.runs.0[group as usize].iter();
+        runs.try_for_each(|run| run.find(&prefixes, |number, entry| found(numbers[number], entry)))
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.runs.0.iter().flatten().map(|run| run.bytes).sum()
+    }
+
+    /// The runs that have not been written out, with the sums so far, which are additive and must be written just once.
+    /// Notes are left for a call that asks for them.
+    pub(crate) fn take_unwritten(
+        &mut self,
+        shared: &Shared,
+        with_notes: bool,
+    ) -> Result<Vec<&Run>> {
+        let mut sums = Spool::new(shared);
+        self.unwritten.write(&mut sums);
+        self.totals.absorb(std::mem::take(&mut self.unwritten));
+        self.add(sums.finish()?, Totals::default());
+        let mut unwritten = Vec::new();
+        for (group, (runs, written)) in self.runs.0.iter().zip(&mut self.written).enumerate() {
+            if with_notes || group != Group::Notes as usize {
+                unwritten.extend(&runs[std::mem::replace(written, runs.len())..]);
+            }
+        }
+        Ok(unwritten)
+    }
+}
+
+/// Adds `runs` to a write batch.
+pub(crate) fn write_batch(runs: Vec<&Run>, writes: &mut Writes) -> Result<()> {
+    let mut merge = Merge::new(runs, &[], None)?;
+    while let Some((key, value)) = merge.next_latest()? {
+        match value {
+            Some(value) => writes.put(key, value),
+            None => writes.delete(key),
+        }
+    }
+    Ok(())
+}
+
+/// Turns `runs` into files that do not overlap, on up to `threads` threads.
+pub(crate) fn write_files(
+    runs: Vec<&Run>,
+    engine: &Engine,
+    threads: usize,
+) -> Result<Vec<WrittenFile>> {
+    let bytes: usize = runs.iter().map(|run| run.bytes).sum();
+    let parts = (bytes / FILE_BYTES_MIN)
+        .clamp(1, threads)
+        .max(bytes.div_ceil(FILE_BYTES_MAX));
+    let starts = split_keys(&runs, parts);
+    let files = share_out(
+        threads.min(starts.len()),
+        (0..starts.len()).map(Ok),
+        |parts| {
+            let mut files = Vec::new();
+            for part in parts {
+                let mut merge = Merge::new(
+                    runs.iter().copied(),
+                    &starts[part],
+                    starts.get(part + 1).map(Vec::as_slice),
+                )?;
+                if merge.peek().is_some() {
+                    let mut file = engine.sorted_file()?;
+                    while let Some((key, value)) = merge.next_latest()? {
+                        file.add(key, value)?;
+                    }
+                    files.push(file.finish()?);
+                }
+            }
+            Ok(files)
+        },
+    )?;
+    Ok(files.into_iter().flatten().collect())
+}

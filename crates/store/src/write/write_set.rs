@@ -1,0 +1,447 @@
+//! A local transaction's writes, on their way to [`Store::commit`](crate::Store::commit).
+//!
+//! Each write is turned into cells against the document that the transaction saw, and from there on is merged like a
+//! peer's change. So a merge that landed since the transaction read the row is neither lost nor specially handled.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::crdt::provenance::{Mover, unsigned_link};
+use crate::crdt::stamp::Clock;
+use crate::rocks::keys::{self, Sink};
+use crate::store::{Shared, Size};
+use crate::write::changes::{Changes, join_rows, stamp, value_bytes};
+use crate::write::evolution::evolve;
+use crate::write::outbox::Footprint;
+use crate::write::placer::NARROW_SCOPES_MAX;
+use crate::write::round::stored_children;
+use crate::{
+    Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey, ScopeId,
+    ScopeSet, Snapshot, TableId, Version,
+};
+
+/// The most that one write may put into a row, so that every item fits in a frame.
+pub const ROW_BYTES_MAX: usize = 64 << 20;
+
+/// A commit with more than this in its values is large, however few rows it has.
+const MEDIUM_BYTES_MAX: usize = 64 << 20;
+
+/// Writes that are not replicated: local keys, and the clearing of notes.
+#[derive(Default)]
+pub(crate) struct LocalWrites(Vec<(Vec<u8>, Option<Vec<u8>>)>);
+
+impl LocalWrites {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn set(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        self.0.push((key, value));
+    }
+
+    pub(crate) fn write(&self, sink: &mut impl Sink) {
+        for (key, value) in &self.0 {
+            match value {
+                Some(value) => sink.put(key, value),
+                None => sink.delete(key),
+            }
+        }
+    }
+}
+
+/// Takes at most one write for each row. However many there are, it uses bounded memory.
+pub struct WriteSet {
+    shared: Arc<Shared>,
+    pub(crate) changes: Changes,
+    pub(crate) local: LocalWrites,
+    /// Changes to catalog rows wait here, because they are signed once they have a version.
+    pub(crate) unsigned: Vec<(RowKey, Document)>,
+    pub(crate) scopes: BTreeSet<ScopeId>,
+    /// The rows that move to another scope, until there are too many for a medium commit.
+    moved: Vec<RowKey>,
+    /// The wall clock when the draft began, which says what is in the future and needs a floor.
+    began: u64,
+    /// What the transaction's time must exceed, to beat the values that it replaces.
+    pub(crate) replaces: u64,
+    /// Notes are kept if there was a merge after this sequence. `None` keeps them anyway.
+    pub(crate) checked_at: Option<u64>,
+    pub(crate) is_gated: bool,
+    /// How long the transaction has waited for others, for the [`CommitHook`](crate::CommitHook) to know.
+    pub waited: Duration,
+    /// The newest snapshot when the draft was begun.
+    pub(crate) drafted_at: Snapshot,
+    /// Whether rows were collected before that, while the transaction ran.
+    is_thinned: bool,
+    /// `None` on a node that holds everything, and once the transaction cannot have one.
+    pub(crate) footprint: Option<Footprint>,
+}
+
+impl WriteSet {
+    pub(crate) fn new(shared: Arc<Shared>, checked_at: u64) -> Self {
+        let (local, unsigned, scopes, replaces, waited) = Default::default();
+        let drafted_at = shared.snapshot();
+        let is_thinned = drafted_at.facts().last_collection > checked_at;
+        let (changes, checked_at) = (Changes::new(&shared), Some(checked_at));
+        let is_depot = *drafted_at.holdings() == ScopeSet::Everything;
+        Self {
+            footprint: (!is_depot).then(Footprint::default),
+            began: Clock::round((shared.options.clock)()),
+            shared,
+            changes,
+            local,
+            unsigned,
+            scopes,
+            replaces,
+            moved: Vec::new(),
+            checked_at,
+            is_gated: true,
+            waited,
+            drafted_at,
+            is_thinned,
+        }
+    }
+
+    /// Adds a row, whose id must be [born](crate::RowId::born_in) in the scope of `location`.
+    /// A column that is not given has no cell, which is not the same as a NULL.
+    pub fn insert<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V)>,
+    ) -> Result<()> {
+        self.update(key, Document::EMPTY, location, values)
+    }
+
+    /// Writes `values` to the row that the transaction saw as `seen`, and moves it if `location` differs from its own.
+    /// Its children move with it. With an empty `seen` this is an insert.
+    pub fn update<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V)>,
+    ) -> Result<()> {
+        self.delete_if_collected(key, seen)?;
+        let (values, previous) = (values.into_iter(), seen.location());
+        let mut cells = Vec::with_capacity(values.size_hint().0 + 1);
+        if previous != Some(location) {
+            let column = if previous.is_some() {
+                ColumnId::RELOCATION
+            } else {
+                assert!(
+                    key.table < TableId::FIRST_USER || key.row.is_born_in(location.scope),
+                    "a row's id names the scope of its insert"
+                );
+                ColumnId::LOCATION
+            };
+            cells.push(self.cell(seen, location.scope, column, location.encode()));
+            if let Some(parent) = location.parent {
+                self.refer_to(parent);
+            }
+        }
+        for (column, value) in values {
+            assert!(column.is_user(), "the other columns are the store's own");
+            cells.push(self.cell(
+                seen,
+                location.scope,
+                column,
+                CellValue::from_slice(value.as_ref()),
+            ));
+        }
+        if let Some(previous) = previous.filter(|previous| previous.scope != location.scope) {
+            // Forwarding would copy it there, but not if the row is collected before this commits.
+            cells.push(self.cell(
+                seen,
+                previous.scope,
+                ColumnId::RELOCATION,
+                location.encode(),
+            ));
+            let now = self.shared.snapshot();
+            let link = self.link(&now, key, seen, location.scope);
+            cells.push(Cell {
+                scope: previous.scope,
+                ..link.clone()
+            });
+            cells.push(link);
+            if self.moved.len() <= self.shared.options.medium_rows() {
+                self.moved.push(key);
+            }
+        }
+        self.add(key, Document::from_cells(cells))
+    }
+
+    /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
+    /// with the row's key. On a row that is deleted already, this erases the late updates.
+    pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
+        let Some(scope) = seen.scope() else {
+            return Ok(());
+        };
+        let mut cells = Vec::new();
+        if seen.cell(ColumnId::DELETED).is_none() {
+            cells.push(self.cell(seen, scope, ColumnId::DELETED, seen.digests()));
+        }
+        cells.extend(
+            seen.columns()
+                .filter(|cell| !cell.erased)
+                .map(|cell| cell.erasure(scope, keep)),
+        );
+        for cell in seen.columns() {
+            self.note_replaced(seen, cell);
+        }
+        self.add(key, Document::from_cells(cells))
+    }
+
+    /// Announces cells that already have their versions, such as a row of another node's [`Proposal`](crate::Proposal).
+    /// If their author announces them too, they are merged as one write.
+    pub fn adopt(&mut self, key: RowKey, change: Document) -> Result<()> {
+        let mut change = Document::from_cells(change.into_all_cells());
+        change
+            .cells_mut()
+            .iter_mut()
+            .for_each(|cell| cell.place = Dot::PENDING);
+        self.keep_notes();
+        // These cells may have been made from the ones that they replace.
+        if self.footprint.is_some() {
+            let stored = self.shared.snapshot().document(key)?;
+            for cell in change.cells() {
+                if let Some(replaced) = stored.cell(cell.column) {
+                    self.note_replaced(&stored, replaced);
+                }
+            }
+        }
+        self.add(key, change)
+    }
+
+    /// The scopes that have been written in so far.
+    pub fn scopes(&self) -> &BTreeSet<ScopeId> {
+        &self.scopes
+    }
+
+    /// Says that a row of the transaction refers to the row `parent`, so that no peer shows the
+    /// transaction without that row.
+    pub fn refer_to(&mut self, parent: RowKey) {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_parent(parent);
+        }
+    }
+
+    /// Says that the transaction has read the cells at `places`, so that it is not sent ahead of them.
+    pub fn depend_on(&mut self, places: &DotSet) {
+        if let Some(footprint) = &mut self.footprint {
+            footprint.note_read(places);
+        }
+    }
+
+    /// Says that it is not known what the transaction saw, so that it is never sent ahead of anything.
+    pub fn depend_on_everything(&mut self) {
+        self.footprint = None;
+    }
+
+    /// Has `write` add bookkeeping that the transaction is whole without. To share such a row does
+    /// not make one transaction depend on another.
+    pub fn aside<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {
+        let footprint = self.footprint.take();
+        let outcome = write(self);
+        self.footprint = footprint;
+        outcome
+    }
+
+    /// `cell` is one of `row`'s.
+    fn note_replaced(&mut self, row: &Document, cell: &Cell) {
+        let Some(footprint) = &mut self.footprint else {
+            return;
+        };
+        footprint.note_replaced(cell);
+        // A cell that a move has copied is not where its transaction put it, so its place does not
+        // say what a peer must have first.
+        let is_same_write = |other: &Cell| {
+            other.scope != cell.scope
+                && (other.column, other.version) == (cell.column, cell.version)
+        };
+        if row.has_fragments() && row.cells().iter().any(is_same_write) {
+            self.footprint = None;
+        }
+    }
+
+    fn note_written(&mut self, key: RowKey) {
+        let Some(footprint) = &mut self.footprint else {
+            return;
+        };
+        footprint.note_written(key);
+        // The schema and the membership travel only in whole snapshots.
+        if key.table.is_catalog() || footprint.is_too_large() {
+            self.footprint = None;
+        }
+    }
+
+    pub fn put_local(&mut self, key: &[u8], value: &[u8]) {
+        self.local
+            .set(keys::prefixed(keys::LOCAL, key), Some(value.to_vec()));
+    }
+
+    pub fn delete_local(&mut self, key: &[u8]) {
+        self.local.set(keys::prefixed(keys::LOCAL, key), None);
+    }
+
+    /// Removes the [`NotePage`](crate::NotePage) with this number.
+    pub fn clear_notes(&mut self, number: u64) {
+        self.local.set(keys::note(number).to_vec(), None);
+    }
+
+    /// Keeps the notes that the schema makes of these writes even if no merge raced with them.
+    pub fn keep_notes(&mut self) {
+        self.checked_at = None;
+    }
+
+    /// Commits without asking the [`CommitHook`](crate::CommitHook). For the node's own housekeeping, never for a client's write.
+    pub fn skip_gate(&mut self) {
+        self.is_gated = false;
+    }
+
+    /// The row may have been deleted and collected since the transaction saw it. Only `seen` then has the key under which
+    /// its update is to be listed.
+    fn delete_if_collected(&mut self, key: RowKey, seen: &Document) -> Result<()> {
+        if !self.is_thinned || seen.is_empty() || self.drafted_at.document(key)?.has_root() {
+            return Ok(());
+        }
+        let key_columns = self.drafted_at.schema().key_columns(key.table);
+        self.delete(key, seen, &key_columns)
+    }
+
+    /// The link that proves a move of the row to the scope `to`.
+    fn link(&self, now: &Snapshot, key: RowKey, seen: &Document, to: ScopeId) -> Cell {
+        // Scoping a table moves all of its rows, and signatures would be larger than most of them.
+        // They prove nothing that the id of a row that was born in the global scope does not.
+        let is_being_scoped = seen.location() == Some(Location::GLOBAL)
+            && key.row.is_born_in(ScopeId::GLOBAL)
+            && *now.holdings() == ScopeSet::Everything;
+        if is_being_scoped {
+            return unsigned_link(to, to);
+        }
+        let mover = Mover {
+            key: &self.shared.key,
+            fleet: now.fleet(),
+            holdings: now.holdings(),
+        };
+        mover.link(key, seen, to)
+    }
+
+    fn cell(
+        &mut self,
+        seen: &Document,
+        scope: ScopeId,
+        column: ColumnId,
+        value: CellValue,
+    ) -> Cell {
+        // A row's first move follows its insert, which children's ranks rely on.
+        let replaced = if column.is_location() {
+            seen.location_cell()
+        } else {
+            seen.cell(column)
+        };
+        let mut version = Version::PENDING;
+        if let Some(replaced) = replaced {
+            let (floors, micros) = replaced.version.time.to_beat(self.began);
+            version.time.floors = floors;
+            self.replaces = self.replaces.max(micros);
+            self.note_replaced(seen, replaced);
+        }
+        Cell {
+            scope,
+            column,
+            version,
+            place: Dot::PENDING,
+            erased: false,
+            value,
+            seal: None,
+        }
+    }
+
+    fn add(&mut self, key: RowKey, change: Document) -> Result<()> {
+        if change.is_empty() {
+            return Ok(());
+        }
+        if value_bytes(&change) > ROW_BYTES_MAX {
+            return Err(Error::RowTooBig);
+        }
+        self.scopes
+            .extend(change.fragments().map(|fragment| fragment[0].scope));
+        self.note_written(key);
+        if key.table.is_catalog() {
+            self.unsigned.push((key, change));
+            return Ok(());
+        }
+        self.changes.add(key, change)
+    }
+
+    /// Which way the commit is to be written.
+    pub(crate) fn size(&self) -> Result<Size> {
+        let options = &self.shared.options;
+        if self.changes.bytes > MEDIUM_BYTES_MAX {
+            return Ok(Size::Large);
+        }
+        let mut written = self.changes.count + self.unsigned.len();
+        let changes_schema = self.unsigned.iter().any(|(key, _)| key.table.is_schema());
+        if changes_schema {
+            match self.count_stale_rows_if_passing()? {
+                Some(rows) => written += rows,
+                None => return Ok(Size::Large),
+            }
+        }
+        let enough = (options.medium_rows() + 1).saturating_sub(written);
+        let rows = written + self.count_followers(enough)?;
+        // A wide transaction's needs would travel with all later commits of its writer in the global scope.
+        let is_wide = self.scopes.len() > NARROW_SCOPES_MAX;
+        Ok(if rows > options.medium_rows() {
+            Size::Large
+        } else if rows > options.small_rows
+            || is_wide
+            || changes_schema
+            || !self.changes.are_small()
+        {
+            Size::Medium
+        } else {
+            Size::Small
+        })
+    }
+
+    /// For a change of the schema that has a merge to pass and may do so, the rows whose entries it derives anew.
+    fn count_stale_rows_if_passing(&self) -> Result<Option<usize>> {
+        let shared = &self.shared;
+        if !shared.large_merges.is_locked() {
+            return Ok(None);
+        }
+        // The commit's size decides its real version. This one wins against the same cells.
+        let version = Version {
+            time: Clock::default().after((shared.options.clock)(), self.replaces),
+            ..Version::PENDING
+        };
+        let mut changes = self.unsigned.clone();
+        changes.retain(|(key, _)| key.table.is_schema());
+        for (_, change) in &mut changes {
+            stamp(change, version);
+        }
+        let now = shared.snapshot();
+        let stale = evolve(&now, &join_rows(changes.into_iter()))?.stale;
+        let rows: u64 = stale.iter().map(|table| now.row_count(*table)).sum();
+        let may_pass = shared.busy_tables.lock().are_apart_from(&stale);
+        Ok(may_pass.then_some(rows as usize))
+    }
+
+    /// Counts the descendants of the rows that move, which will follow them, and stops at `enough`.
+    fn count_followers(&self, enough: usize) -> Result<usize> {
+        let (mut generation, mut count) = (self.moved.clone(), 0);
+        while !generation.is_empty() && count < enough {
+            let snapshot = self.shared.snapshot();
+            let mut parents = std::mem::take(&mut generation);
+            parents.sort_unstable();
+            for of_one_table in parents.chunk_by(|one, next| one.table == next.table) {
+                let children = stored_children(&snapshot, of_one_table, enough - count)?;
+                count += children.len();
+                generation.extend(children);
+            }
+        }
+        Ok(count)
+    }
+}

@@ -1,0 +1,5 @@
+//! Relays, caches and the avoidance of duplicates. They save time and bytes, and nothing else.
+
+pub(crate) mod cache;
+pub(crate) mod relay;
+pub(crate) mod sharing;

@@ -1,0 +1,142 @@
+//! Encoded chunks, so that a depot reads and encodes a stretch of rows once for a whole crew.
+//!
+//! A chunk from an *older* snapshot can stand in for a newer one's: it has every cell that is still alive there, and
+//! the rest have been overwritten by cells that the batch also brings. One from a newer snapshot cannot, since it lacks
+//! cells whose replacements the batch does not bring.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::proto::manifest::{Cursor, Span};
+
+#[derive(Clone, Default)]
+pub(crate) struct Encoded {
+    pub chunk: Bytes,
+    pub items: usize,
+    /// Where it stops, if the rows did not all fit.
+    pub cut_short_at: Option<Cursor>,
+}
+
+/// The sequence of a snapshot and its chunk. Locked while that is made, so that others wait rather than make it too.
+type Slot = Arc<Mutex<Option<(u64, Encoded)>>>;
+
+pub(crate) struct ChunkCache {
+    capacity: usize,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Default)]
+struct Contents {
+    slots: BTreeMap<Span, Slot>,
+    /// The oldest first, with their sizes.
+    order: VecDeque<(Span, usize)>,
+    bytes: usize,
+    /// Chunks of earlier snapshots, which jobs may still be making, stand in for none.
+    oldest_sequence: u64,
+}
+
+/// What a slot costs besides its chunk.
+const SLOT_BYTES: usize = 256;
+
+impl ChunkCache {
+    pub fn new(capacity: usize) -> Self {
+        Self {
+            capacity,
+            contents: Mutex::default(),
+        }
+    }
+
+    /// The chunk of `span` for the snapshot numbered `sequence`.
+    pub fn get(
+        &self,
+        span: Span,
+        sequence: u64,
+        encode: impl FnOnce() -> Result<Encoded>,
+    ) -> Result<Encoded> {
+        let mut contents = self.contents.lock();
+        let (slot, usable) = (
+            contents.slots.entry(span).or_default().clone(),
+            contents.oldest_sequence..=sequence,
+        );
+        drop(contents);
+        let mut slot = slot.lock();
+        if let Some((_, encoded)) = slot
+            .as_ref()
+            .filter(|(made_at, _)| usable.contains(made_at))
+        {
+            return Ok(encoded.clone());
+        }
+        let encoded = encode();
+        *slot = encoded
+            .clone()
+            .ok()
+            .filter(|encoded| encoded.cut_short_at.is_none())
+            .map(|encoded| (sequence, encoded));
+        self.account(
+            span,
+            SLOT_BYTES + slot.as_ref().map_or(0, |(_, encoded)| encoded.chunk.len()),
+        );
+        encoded
+    }
+
+    /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were mended, or scopes
+    /// dropped.
+    pub fn clear(&self, sequence: u64) {
+        *self.contents.lock() = Contents {
+            oldest_sequence: sequence,
+            ..Contents::default()
+        };
+    }
+
+    fn account(&self, span: Span, bytes: usize) {
+        let mut contents = self.contents.lock();
+        contents.order.push_back((span, bytes));
+        contents.bytes += bytes;
+        while contents.bytes > self.capacity
+            && let Some((span, bytes)) = contents.order.pop_front()
+        {
+            contents.slots.remove(&span);
+            contents.bytes -= bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use siding_store::{ScopeId, WriterId};
+
+    use super::*;
+
+    #[test]
+    fn a_chunk_serves_later_snapshots_until_it_is_cleared_or_crowded_out() {
+        let cache = ChunkCache::new(4 * SLOT_BYTES);
+        let made_at = |from, sequence| {
+            let span = Span {
+                lane: (ScopeId::GLOBAL, WriterId(1)),
+                from,
+                to: from + 1,
+            };
+            cache
+                .get(span, sequence, || {
+                    Ok(Encoded {
+                        items: sequence as usize,
+                        ..Encoded::default()
+                    })
+                })
+                .unwrap()
+                .items
+        };
+        assert_eq!(
+            [5, 6, 4, 6].map(|sequence| made_at(0, sequence)),
+            [5, 5, 4, 4]
+        );
+        cache.clear(7);
+        assert_eq!([6, 7, 8].map(|sequence| made_at(0, sequence)), [6, 7, 7]);
+        (1..5).for_each(|from| _ = made_at(from, 8));
+        assert_eq!((made_at(4, 9), made_at(0, 9)), (8, 9));
+    }
+}

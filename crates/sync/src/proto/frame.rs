@@ -1,0 +1,191 @@
+//! What is said on the bulk stream. A batch is a run of frames; a live commit fits in one.
+//!
+//! ```text
+//! frame: | flags | round, manifest: if it begins | censuses: if any | cursor: unless it ends | count | head ... | chunk |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... |
+//!        | count | the time of an undecided transaction ... |
+//! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
+//! ```
+//!
+//! An *offer* is a first frame that has only the manifest. No more of its batch follows until the receiver has trimmed it.
+//!
+//! A head travels with the first rows of its span, which gives its lane and position.
+
+use bytes::Bytes;
+use siding_store::{Dependency, Head, LiveSet, NodeId, Origin, ScopeId, Signature, WriterId};
+
+use crate::error::{Error, Result};
+use crate::proto::codec::{Put, Reader, seal, unseal};
+use crate::proto::manifest::{Cursor, Manifest};
+
+const BEGINS: u8 = 1;
+const ENDS: u8 = 2;
+const OFFERS: u8 = 4;
+const HAS_CENSUSES: u8 = 8;
+
+pub(crate) struct Frame<'a> {
+    /// The round and the manifest, in the first frame of a batch.
+    pub beginning: Option<(u64, Manifest)>,
+    pub is_offer: bool,
+    /// They come with the first rows, since even a part of the batch lacks the tombstones that they stand for.
+    pub censuses: Vec<LiveSet>,
+    /// How far this frame takes the batch, or `None` if to its end.
+    pub reach: Option<Cursor>,
+    /// Their positions are not filled in.
+    pub heads: Vec<Head>,
+    /// Empty if there are no items.
+    pub chunk: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub fn encode(
+        beginning: Option<(u64, &Manifest)>,
+        censuses: &[LiveSet],
+        reach: Option<Cursor>,
+        heads: &[Head],
+        chunk: &[u8],
+    ) -> Bytes {
+        let mut bytes = vec![
+            if beginning.is_some() { BEGINS } else { 0 } | if reach.is_none() { ENDS } else { 0 },
+        ];
+        if let Some((round, manifest)) = beginning {
+            bytes.put_varint(round);
+            manifest.encode(&mut bytes);
+        }
+        if !censuses.is_empty() {
+            bytes[0] |= HAS_CENSUSES;
+            bytes.put_varint(censuses.len() as u64);
+            censuses
+                .iter()
+                .for_each(|census| bytes.put_bytes(&census.encode()));
+        }
+        if let Some(cursor) = reach {
+            bytes.put_varint(cursor.span as u64);
+            bytes.put_varint(cursor.positions);
+        }
+        bytes.put_varint(heads.len() as u64);
+        heads.iter().for_each(|head| put_head(&mut bytes, head));
+        bytes.extend_from_slice(chunk);
+        seal(bytes)
+    }
+
+    pub fn offer(round: u64, manifest: &Manifest) -> Bytes {
+        let mut bytes = vec![OFFERS];
+        bytes.put_varint(round);
+        manifest.encode(&mut bytes);
+        seal(bytes)
+    }
+
+    pub fn decode(frame: &'a [u8]) -> Result<Self> {
+        let mut reader = Reader::new(unseal(frame)?);
+        let flags = reader.byte()?;
+        if flags == OFFERS {
+            return Self::decode_offer(reader);
+        }
+        if flags & !(BEGINS | ENDS | HAS_CENSUSES) != 0 {
+            return Err(Error::Malformed("it has unknown flags"));
+        }
+        let beginning = if flags & BEGINS == 0 {
+            None
+        } else {
+            Some((reader.varint()?, Manifest::decode(&mut reader)?))
+        };
+        let census = |reader: &mut Reader| {
+            LiveSet::decode(reader.bytes()?).ok_or(Error::Malformed("its census is unreadable"))
+        };
+        let censuses = if flags & HAS_CENSUSES == 0 {
+            Vec::new()
+        } else {
+            reader.list(census)?
+        };
+        let reach = if flags & ENDS == 0 {
+            Some(Cursor {
+                span: reader.narrow()?,
+                positions: reader.varint()?,
+            })
+        } else {
+            None
+        };
+        Ok(Self {
+            beginning,
+            is_offer: false,
+            censuses,
+            reach,
+            heads: reader.list(read_head)?,
+            chunk: reader.rest(),
+        })
+    }
+
+    fn decode_offer(mut reader: Reader<'a>) -> Result<Self> {
+        let (round, manifest) = (reader.varint()?, Manifest::decode(&mut reader)?);
+        if manifest.spans.is_empty() || !reader.rest().is_empty() {
+            return Err(Error::Malformed("its offer makes no sense"));
+        }
+        let (beginning, reach) = (Some((round, manifest)), Some(Cursor::default()));
+        Ok(Self {
+            beginning,
+            is_offer: true,
+            censuses: Vec::new(),
+            reach,
+            heads: Vec::new(),
+            chunk: &[],
+        })
+    }
+}
+
+fn put_head(bytes: &mut Vec<u8>, head: &Head) {
+    bytes.extend_from_slice(&head.origin.node.0);
+    bytes.put_u64(head.origin.nonce);
+    bytes.extend_from_slice(
+        head.signature
+            .as_ref()
+            .map_or(&[0; 64], Signature::as_bytes),
+    );
+    put_needs(bytes, &head.needs, head.origin);
+    bytes.put_varint(head.undecided.len() as u64);
+    for micros in &head.undecided {
+        bytes.put_varint(*micros);
+    }
+}
+
+fn put_needs(bytes: &mut Vec<u8>, needs: &[Dependency], origin: Origin) {
+    bytes.put_varint(needs.len() as u64);
+    for need in needs {
+        let is_another = need.writer != origin.writer();
+        bytes.put_varint(need.position << 1 | u64::from(is_another));
+        bytes.put_u64(need.scope.0);
+        if is_another {
+            bytes.put_u64(need.writer.0);
+        }
+    }
+}
+
+fn read_head(reader: &mut Reader) -> Result<Head> {
+    let origin = Origin {
+        node: NodeId(reader.array()?),
+        nonce: reader.u64()?,
+    };
+    let signature = Some(Signature::from_bytes(reader.array()?));
+    let read_need = |reader: &mut Reader| {
+        let (position, scope) = (reader.varint()?, ScopeId(reader.u64()?));
+        let writer = if position & 1 == 1 {
+            WriterId(reader.u64()?)
+        } else {
+            origin.writer()
+        };
+        Ok(Dependency {
+            scope,
+            writer,
+            position: position >> 1,
+        })
+    };
+    let needs = reader.list(read_need)?;
+    Ok(Head {
+        position: 0,
+        needs,
+        undecided: reader.list(|reader| reader.varint())?,
+        horizon: Default::default(),
+        origin,
+        signature,
+    })
+}

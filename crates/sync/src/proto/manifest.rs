@@ -1,0 +1,240 @@
+//! What a batch says of itself before its rows: which stretch of each writer's work it brings.
+//!
+//! A batch is all that one snapshot of the sender has and the receiver lacks. Its manifest has a [`Span`] for every
+//! head of that snapshot that the receiver has not published, so it is both the table of contents and the condition on
+//! which any part of the batch may be shown.
+
+use siding_store::{Dependency, ScopeId, ScopeSet, Seq, WriterId};
+
+use crate::error::{Error, Result};
+use crate::proto::codec::{Put, Reader};
+use crate::session::overtaking::Early;
+
+/// One writer's work in one scope: what a head is the head of.
+pub(crate) type Lane = (ScopeId, WriterId);
+
+/// The positions of a lane after `from`, up to and including `to`. The receiver has those up to `from`, published or
+/// staged.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) struct Span {
+    pub lane: Lane,
+    pub from: Seq,
+    pub to: Seq,
+}
+
+impl Span {
+    pub fn len(&self) -> u64 {
+        self.to - self.from
+    }
+
+    /// That the lane be covered to the end of this span.
+    pub fn need(&self) -> Dependency {
+        Dependency {
+            scope: self.lane.0,
+            writer: self.lane.1,
+            position: self.to,
+        }
+    }
+}
+
+/// How far a batch has come: all spans before `span` are done, and `positions` of that one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Cursor {
+    pub span: usize,
+    pub positions: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Manifest {
+    /// Strictly ordered by lane, which puts the schema and the membership first.
+    pub spans: Vec<Span>,
+    /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them with it.
+    pub whole_in: Option<ScopeSet>,
+    /// The scopes of a repair, which has no spans and brings items from behind the receiver's heads.
+    pub mends: Option<ScopeSet>,
+    /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once
+    /// was.
+    pub returns_writes: bool,
+    /// Whether it is a tablet's batch, which the sender has not published itself (`fanout/relay.rs`).
+    pub is_relayed: bool,
+    /// Whether it answers a request to pass the batches that are held back (`session/overtaking.rs`). It
+    /// then waits for none of them, and is not counted among them.
+    pub overtakes: bool,
+    /// For an answer of early transactions. Its spans are of the writer that reissues them.
+    pub early: Option<Early>,
+    /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would have had.
+    pub collected_in: Vec<ScopeId>,
+    /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads as the sender's.
+    pub compared: Option<u64>,
+}
+
+/// More positions than any writer can take, and few enough that adding them up cannot overflow.
+const MAX_POSITION: Seq = 1 << 56;
+
+impl Manifest {
+    pub fn end(&self) -> Cursor {
+        Cursor {
+            span: self.spans.len(),
+            positions: 0,
+        }
+    }
+
+    pub fn find(&self, lane: Lane) -> Option<usize> {
+        self.spans
+            .binary_search_by_key(&lane, |span| span.lane)
+            .ok()
+    }
+
+    /// The part of a span that lies before `cursor`.
+    pub fn part_before(&self, index: usize, cursor: Cursor) -> Span {
+        let span = self.spans[index];
+        let done = match index.cmp(&cursor.span) {
+            std::cmp::Ordering::Less => span.len(),
+            std::cmp::Ordering::Equal => cursor.positions,
+            std::cmp::Ordering::Greater => 0,
+        };
+        Span {
+            to: span.from + done,
+            ..span
+        }
+    }
+
+    /// The cursor just after `position` of the span numbered `index`.
+    pub fn cursor_at(&self, index: usize, position: Seq) -> Cursor {
+        match self.spans[index] {
+            span if position == span.to => Cursor {
+                span: index + 1,
+                positions: 0,
+            },
+            span => Cursor {
+                span: index,
+                positions: position - span.from,
+            },
+        }
+    }
+
+    pub fn is_valid(&self, cursor: Cursor) -> bool {
+        cursor == self.end()
+            || self
+                .spans
+                .get(cursor.span)
+                .is_some_and(|span| cursor.positions < span.len().max(1))
+    }
+
+    /// The non-empty parts of spans between two cursors, each with the number of its span.
+    pub fn between(&self, start: Cursor, end: Cursor) -> impl Iterator<Item = (usize, Span)> {
+        let part = move |index| Span {
+            from: self.part_before(index, start).to,
+            ..self.part_before(index, end)
+        };
+        let parts =
+            (start.span..self.spans.len().min(end.span + 1)).map(move |index| (index, part(index)));
+        parts.filter(|(_, part)| part.from < part.to)
+    }
+
+    /// The spans whose first position lies between two cursors.
+    pub fn begun_between(&self, start: Cursor, end: Cursor) -> impl Iterator<Item = Span> {
+        let begun = self
+            .between(start, end)
+            .filter(|(index, part)| part.from == self.spans[*index].from);
+        begun.map(|(index, _)| self.spans[index])
+    }
+
+    pub fn positions(&self) -> u64 {
+        self.spans
+            .iter()
+            .fold(0, |sum, span| sum.saturating_add(span.len()))
+    }
+
+    /// ```text
+    /// | flags | whole_in or mends, if flagged | early, if flagged | count | span ... |
+    /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
+    /// ```
+    pub fn encode(&self, bytes: &mut Vec<u8>) {
+        let flags = [
+            self.whole_in.is_some(),
+            self.mends.is_some(),
+            self.returns_writes,
+            self.is_relayed,
+            self.overtakes,
+            self.early.is_some(),
+        ];
+        bytes.push(
+            flags
+                .into_iter()
+                .rev()
+                .fold(0, |byte, flag| byte << 1 | u8::from(flag)),
+        );
+        for scopes in self.whole_in.iter().chain(&self.mends) {
+            bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
+        }
+        if let Some(early) = &self.early {
+            bytes.put_bytes(&postcard::to_stdvec(early).expect("places serialise"));
+        }
+        bytes.put_varint(self.spans.len() as u64);
+        let mut scope = ScopeId::GLOBAL;
+        for span in &self.spans {
+            let is_new = std::mem::replace(&mut scope, span.lane.0) != span.lane.0;
+            bytes.put_varint(span.len() << 1 | u64::from(is_new));
+            if is_new {
+                bytes.put_u64(scope.0);
+            }
+            bytes.put_u64(span.lane.1.0);
+            bytes.put_varint(span.from);
+        }
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self> {
+        const BAD: Error = Error::Malformed("its manifest makes no sense");
+        let flags = reader.byte()?;
+        let mut scopes = |flag: u8| {
+            (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
+        };
+        let (whole_in, mends) = (scopes(1).transpose()?, scopes(2).transpose()?);
+        let mut early = None;
+        if flags & 32 != 0 {
+            early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
+        }
+        let mut scope = ScopeId::GLOBAL;
+        let spans = reader.list(|reader| {
+            let length = reader.varint()?;
+            if length & 1 == 1 {
+                scope = ScopeId(reader.u64()?);
+            }
+            let (writer, from) = (WriterId(reader.u64()?), reader.varint()?);
+            let to = from
+                .checked_add(length >> 1)
+                .filter(|to| *to <= MAX_POSITION)
+                .ok_or(BAD)?;
+            Ok(Span {
+                lane: (scope, writer),
+                from,
+                to,
+            })
+        })?;
+        let overtakes = flags & 16 != 0;
+        let is_sound_answer = if overtakes {
+            mends.is_none() && whole_in.is_none()
+        } else {
+            early.is_none()
+        };
+        let is_sound = flags < 64
+            && is_sound_answer
+            && spans.is_sorted_by(|one, next| one.lane < next.lane)
+            && (mends.is_none() || (spans.is_empty() && whole_in.is_none()));
+        let (returns_writes, is_relayed) = (flags & 4 != 0, flags & 8 != 0);
+        let manifest = Self {
+            spans,
+            whole_in,
+            mends,
+            returns_writes,
+            is_relayed,
+            overtakes,
+            early,
+            ..Self::default()
+        };
+        if is_sound { Ok(manifest) } else { Err(BAD) }
+    }
+}

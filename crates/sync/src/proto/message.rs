@@ -1,0 +1,117 @@
+//! What is said on the control stream. Each frame is one [`Message`], in postcard's encoding.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siding_store::{Dependency, ScopeId, ScopeSet};
+
+use crate::error::{Error, Result};
+use crate::gc::epoch::News;
+use crate::proto::codec::{seal, unseal};
+use crate::proto::manifest::Span;
+use crate::session::hand_over::Block;
+use crate::session::overtaking::Request;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Message {
+    /// A message of an earlier round than the present one is ignored.
+    pub round: u64,
+    pub body: Body,
+}
+
+/// Batches are counted from 1 in each round and direction.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// A turn of the descent over heads. Each side's first has its terms, and the very first opens the round.
+    Compare {
+        terms: Option<Terms>,
+        turn: Vec<u8>,
+    },
+    /// This many of your batches are published here, and whether the next is held back.
+    Shown {
+        batches: u64,
+        holds_back: bool,
+    },
+    /// The answer to an offer: for each of its spans, how many positions I want, counted back from its end.
+    Take {
+        lengths: Vec<u64>,
+    },
+    /// Once you show this many of my batches, tell me how many of yours bring all that you then have.
+    Ask {
+        ticket: u64,
+        batches: u64,
+    },
+    Answer {
+        ticket: u64,
+        batches: u64,
+    },
+    /// Fingerprints of all of `scopes`, and sometimes of each.
+    Audit {
+        scopes: ScopeSet,
+        whole: Fingerprints,
+        each: Vec<(ScopeId, Fingerprints)>,
+    },
+    /// A turn of the descent over items. The first names the scopes and the fingerprint of their heads.
+    Repair {
+        subject: Option<(Vec<ScopeId>, u64)>,
+        turn: Vec<u8>,
+    },
+    /// Your repair batch is published here.
+    Mended,
+    /// What I have of the scopes that I am to give up.
+    Inventory {
+        blocks: Vec<Block>,
+    },
+    /// Which of those blocks, in order, are not the same here.
+    Differing {
+        indices: Vec<u16>,
+    },
+    /// How the roll calls of some scopes stood in a snapshot that you show.
+    RollCalls {
+        news: Vec<News>,
+    },
+    /// I hold your batches back. Send me what can pass them.
+    Overtake(Request),
+}
+
+/// What one side wants of a round.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// The scopes whose heads are compared.
+    pub scopes: ScopeSet,
+    /// The scopes that I want rows of.
+    pub reads: ScopeSet,
+    /// Whether I want further batches after the first.
+    pub follows: bool,
+    /// Whether I have no other peer. Neither of us then gains by offering a batch before sending it.
+    pub is_alone: bool,
+    /// Whether I can store batches. If not, you send none in this round, and I still send mine.
+    pub has_room: bool,
+    pub staged: Vec<Staged>,
+}
+
+/// Part of an earlier batch, from any peer, that need not be sent again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Staged {
+    /// The unpublished heads of the snapshot that it came from. It is of use only with a snapshot that covers them.
+    pub basis: Vec<Dependency>,
+    pub received: Vec<Span>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fingerprints {
+    pub heads: u64,
+    pub items: u64,
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        seal(postcard::to_stdvec(self).expect("messages serialise"))
+    }
+
+    pub fn decode(frame: &[u8]) -> Result<Self> {
+        match postcard::take_from_bytes(unseal(frame)?) {
+            Ok((message, [])) => Ok(message),
+            _ => Err(Error::Malformed("it is no message of the protocol")),
+        }
+    }
+}

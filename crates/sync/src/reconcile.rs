@@ -1,0 +1,5 @@
+//! Range-based set reconciliation, and the audits that use it as anti-entropy.
+
+pub(crate) mod audit;
+pub(crate) mod reconciler;
+pub(crate) mod sets;

@@ -1,0 +1,293 @@
+//! The two sets that peers reconcile, as the descent sees them: a snapshot's heads, and its items.
+
+use std::ops::{Range, RangeInclusive};
+
+use siding_store::{Dot, Fingerprint, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
+
+use crate::error::Result;
+use crate::proto::manifest::Lane;
+use crate::reconcile::reconciler::{Member, Point, Set, shorten};
+
+pub(crate) const ALL_WRITERS: RangeInclusive<WriterId> = WriterId::MIN..=WriterId::MAX;
+
+/// How far `snapshot` covers a lane.
+pub(crate) fn position(snapshot: &Snapshot, (scope, writer): Lane) -> Result<Seq> {
+    Ok(snapshot
+        .head(scope, writer)?
+        .map_or(0, |head| head.position))
+}
+
+pub(crate) fn is_within(inner: &ScopeSet, outer: &ScopeSet) -> bool {
+    inner.intersection(outer) == *inner
+}
+
+/// The part of a snapshot that a peer may learn about.
+pub(crate) struct Shown {
+    pub snapshot: Snapshot,
+    /// Those of the shared scopes that have any heads, in order.
+    pub scopes: Vec<ScopeId>,
+}
+
+impl Shown {
+    pub fn new(snapshot: Snapshot, shared: &ScopeSet) -> Result<Self> {
+        let scopes = Vec::from_iter(
+            snapshot
+                .scopes()?
+                .into_iter()
+                .filter(|scope| shared.contains(*scope)),
+        );
+        Ok(Self { snapshot, scopes })
+    }
+
+    fn has(&self, scope: ScopeId) -> bool {
+        self.scopes.binary_search(&scope).is_ok()
+    }
+
+    /// The part of `range` in each scope.
+    fn parts(&self, range: &Range<Point>) -> impl Iterator<Item = (ScopeId, RangeInclusive<Dot>)> {
+        let Range { start, end } = *range;
+        let scopes = &self.scopes[self.scopes.partition_point(|scope| *scope < start.scope)..];
+        scopes
+            .iter()
+            .take_while(move |scope| **scope <= end.scope)
+            .filter_map(move |&scope| {
+                let first = if scope == start.scope {
+                    start.place
+                } else {
+                    Dot::MIN
+                };
+                let last = if scope == end.scope {
+                    end.place.to_number().checked_sub(1)?
+                } else {
+                    u128::MAX
+                };
+                Some((scope, first..=Dot::from_number(last)))
+            })
+    }
+
+    /// Cuts between scopes if `range` has several, and otherwise by `within`.
+    fn cuts(
+        &self,
+        range: &Range<Point>,
+        fan_out: usize,
+        within: impl FnOnce(ScopeId, RangeInclusive<Dot>) -> Result<Vec<Dot>>,
+    ) -> Result<Vec<Point>> {
+        let parts = Vec::from_iter(self.parts(range));
+        let mut cuts = if let [(scope, places)] = &parts[..] {
+            Vec::from_iter(
+                within(*scope, places.clone())?
+                    .into_iter()
+                    .map(|place| Point {
+                        scope: *scope,
+                        place,
+                    }),
+            )
+        } else {
+            let starts = parts
+                .iter()
+                .step_by(parts.len().div_ceil(fan_out).max(1))
+                .skip(1);
+            starts
+                .map(|(scope, _)| Point {
+                    scope: *scope,
+                    place: Dot::MIN,
+                })
+                .collect()
+        };
+        cuts.retain(|cut| range.start < *cut && *cut < range.end);
+        Ok(cuts)
+    }
+}
+
+/// About `fan_out` round numbers after `first` and up to `last`. Round ones are short, and fall on stored summaries.
+fn even_cuts(first: u64, last: u64, fan_out: usize) -> impl Iterator<Item = u64> {
+    let step = (last.saturating_sub(first) / fan_out as u64 + 1).next_power_of_two();
+    (first / step..last / step).map(move |multiple| (multiple + 1) * step)
+}
+
+/// Writers' ids are hashes, so even cuts give even parts.
+fn writer_cuts(places: &RangeInclusive<Dot>, fan_out: usize) -> Vec<Dot> {
+    even_cuts(places.start().writer.0, places.end().writer.0, fan_out)
+        .map(|id| Dot::new(WriterId(id), 0))
+        .collect()
+}
+
+/// A head stands at position 0 of its lane, and its value is its position.
+pub(crate) struct HeadSet(pub Shown);
+
+pub(crate) fn head_point((scope, writer): Lane) -> Point {
+    Point {
+        scope,
+        place: Dot::new(writer, 0),
+    }
+}
+
+impl HeadSet {
+    /// Wide, because every turn costs half a round trip while the user waits.
+    const FAN_OUT: usize = 32;
+
+    fn parts(
+        &self,
+        range: &Range<Point>,
+    ) -> impl Iterator<Item = (ScopeId, RangeInclusive<WriterId>)> {
+        self.0.parts(range).filter_map(|(scope, places)| {
+            let first = places
+                .start()
+                .writer
+                .0
+                .checked_add(u64::from(places.start().position > 0))?;
+            Some((scope, WriterId(first)..=places.end().writer))
+                .filter(|(_, writers)| !writers.is_empty())
+        })
+    }
+}
+
+impl Set for HeadSet {
+    const LIST_LIMIT: u64 = 32;
+    /// A batch must be whole.
+    const DIFFERENCE_LIMIT: usize = usize::MAX;
+
+    fn summary(&self, range: &Range<Point>) -> Result<Fingerprint> {
+        self.parts(range)
+            .map(|(scope, writers)| Ok(self.0.snapshot.head_summary(scope, writers)?))
+            .sum()
+    }
+
+    fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
+        let members = self.parts(range).flat_map(|(scope, writers)| {
+            let heads = self.0.snapshot.heads(scope, writers);
+            heads.map(move |found| {
+                found.map(|(writer, head)| (head_point((scope, writer)), head.position))
+            })
+        });
+        Ok(members.take(limit).collect::<Result<_, _>>()?)
+    }
+
+    fn member(&self, point @ Point { scope, place }: Point) -> Result<(u64, Fingerprint)> {
+        let (snapshot, is_head) = (&self.0.snapshot, point == head_point((scope, place.writer)));
+        let head = if is_head && self.0.has(scope) {
+            snapshot.head(scope, place.writer)?
+        } else {
+            None
+        };
+        let summary = |head| Fingerprint::of_head(snapshot.fleet(), scope, place.writer, head);
+        Ok(head.as_ref().map_or((0, Fingerprint::EMPTY), |head| {
+            (head.position, summary(head))
+        }))
+    }
+
+    fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>> {
+        self.0.cuts(range, Self::FAN_OUT, |_, places| {
+            Ok(writer_cuts(&places, Self::FAN_OUT))
+        })
+    }
+
+    fn is_owed(one: u64, other: u64) -> bool {
+        one > other
+    }
+}
+
+/// An item stands at its place, and its value is a hash of its cells.
+pub(crate) struct ItemSet {
+    pub shown: Shown,
+    pub salt: u64,
+}
+
+impl ItemSet {
+    /// Narrow, because nobody waits for a repair and the bytes grow with the width.
+    const FAN_OUT: usize = 16;
+
+    /// Cuts between writers if `places` has several, and otherwise between positions.
+    fn cuts_within(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Result<Vec<Dot>> {
+        let (first, last) = (*places.start(), *places.end());
+        let heads = self
+            .shown
+            .snapshot
+            .heads(scope, first.writer..=last.writer)
+            .take(Self::FAN_OUT + 1);
+        Ok(match &heads.collect::<Result<Vec<_>, _>>()?[..] {
+            [(writer, head)] => {
+                let low = if first.writer == *writer {
+                    first.position
+                } else {
+                    0
+                };
+                let high = if last.writer == *writer {
+                    last.position.min(head.position)
+                } else {
+                    head.position
+                };
+                even_cuts(low, high, Self::FAN_OUT)
+                    .map(|position| Dot::new(*writer, position))
+                    .collect()
+            }
+            heads if heads.len() > Self::FAN_OUT => writer_cuts(&places, Self::FAN_OUT),
+            heads => heads
+                .iter()
+                .skip(1)
+                .map(|(writer, _)| Dot::new(*writer, 0))
+                .collect(),
+        })
+    }
+}
+
+impl Set for ItemSet {
+    const LIST_LIMIT: u64 = 16;
+    const DIFFERENCE_LIMIT: usize = 1 << 19;
+
+    fn summary(&self, range: &Range<Point>) -> Result<Fingerprint> {
+        self.shown
+            .parts(range)
+            .map(|(scope, places)| Ok(self.shown.snapshot.summary(scope, places)?))
+            .sum()
+    }
+
+    fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
+        let snapshot = &self.shown.snapshot;
+        let items = self
+            .shown
+            .parts(range)
+            .flat_map(|(scope, places)| snapshot.items(scope, places).without_tombstones());
+        let member = |item: siding_store::Item| {
+            (
+                Point {
+                    scope: item.scope,
+                    place: item.place,
+                },
+                shorten(item.summary(snapshot.fleet()), self.salt),
+            )
+        };
+        Ok(items
+            .take(limit)
+            .map(|item| item.map(member))
+            .collect::<Result<_, _>>()?)
+    }
+
+    fn member(&self, Point { scope, place }: Point) -> Result<(u64, Fingerprint)> {
+        let summary = if self.shown.has(scope) {
+            self.shown.snapshot.summary(scope, place..=place)?
+        } else {
+            Fingerprint::EMPTY
+        };
+        Ok((
+            if summary == Fingerprint::EMPTY {
+                0
+            } else {
+                shorten(summary, self.salt)
+            },
+            summary,
+        ))
+    }
+
+    fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>> {
+        self.shown.cuts(range, Self::FAN_OUT, |scope, places| {
+            self.cuts_within(scope, places)
+        })
+    }
+
+    /// Where both have an item and they differ, both send it, and the merge rule decides. A side that seems to
+    /// have none may have a tombstone, which the other must hear of.
+    fn is_owed(one: u64, other: u64) -> bool {
+        one != other
+    }
+}

@@ -1,0 +1,277 @@
+//! Making sure that a peer has all of a scope before this node gives it up.
+//!
+//! That the peer's heads cover ours is not enough: it may have lost rows behind them, or got the heads from a relay that
+//! left rows out. Repair would mend that in time, but not once the only copy is gone. Nor can repair's descent be used
+//! here. It needs equal heads, and this node may no longer fetch the scope or see the peer's fingerprints of it.
+//!
+//! So the comparison goes one way. This node lists its blocks of positions, the peer names those where its own items are
+//! not the same, and this node sends them whole as a repair. An item that the peer has overwritten merges to nothing.
+//!
+//! ```text
+//! Inventory  blocks and their fingerprints   ---->
+//!                                            <----   Differing  some of them
+//! a repair batch, if any differ              ---->
+//!                                            <----   Mended
+//! ... and so on to the last block
+//! ```
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use siding_store::{Dot, Fingerprint, NodeId, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
+
+use crate::error::{Error, Result};
+use crate::proto::manifest::Lane;
+use crate::proto::message::Body;
+use crate::reconcile::reconciler::{Point, shorten};
+use crate::reconcile::sets::{ALL_WRITERS, is_within};
+use crate::session::sender::{Opening, Sender};
+
+/// Blocks start at multiples of this, where the store keeps summaries.
+const BLOCK_POSITIONS: u64 = 256;
+const BLOCKS_IN_AN_INVENTORY: usize = 1024;
+/// A repair that breaks off is lost, so each is about a chunk.
+const BLOCKS_IN_A_REPAIR: usize = 128;
+
+/// A stretch of a lane, and what this node has there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Block {
+    lane: Lane,
+    first: Seq,
+    last: Seq,
+    fingerprint: u64,
+}
+
+impl Block {
+    fn places(&self) -> std::ops::RangeInclusive<Dot> {
+        Dot::new(self.lane.1, self.first)..=Dot::new(self.lane.1, self.last)
+    }
+
+    fn fingerprint_in(&self, snapshot: &Snapshot) -> Result<u64> {
+        Ok(shorten(snapshot.summary(self.lane.0, self.places())?, 0))
+    }
+
+    fn end(&self) -> Point {
+        Point {
+            scope: self.lane.0,
+            place: Dot::new(self.lane.1, self.last + 1),
+        }
+    }
+}
+
+/// How far a hand-over has come. The node keeps it, so that a link that keeps breaking still gets to the end.
+#[derive(Clone, Copy)]
+pub(crate) struct Bookmark {
+    pub peer: NodeId,
+    /// Of all that is being handed over. If that changes, the hand-over starts again.
+    items: Fingerprint,
+    /// The peer has every item before this.
+    reached: Point,
+}
+
+enum Step {
+    Ready,
+    /// These blocks are listed, and reach to this point.
+    Listed(Vec<Block>, Point),
+    /// The peer will have everything before this point once it shows the repair.
+    Mending(Point),
+}
+
+/// The scopes to keep, and a snapshot whose other scopes a peer is to have.
+pub(crate) struct HandOver {
+    pub keep: ScopeSet,
+    pub delivered: Snapshot,
+    pub bookmark: Bookmark,
+    /// The lanes that are not done, with their heads' positions.
+    lanes: VecDeque<(Lane, Seq)>,
+    step: Step,
+}
+
+impl HandOver {
+    /// What a node that is to hold only `reads` can give to `peer`, once that shows the first batch of `opening`.
+    pub fn plan(
+        opening: &Opening,
+        reads: &ScopeSet,
+        peer: NodeId,
+        earlier: Option<Bookmark>,
+    ) -> Result<Option<Self>> {
+        let snapshot = &opening.compared;
+        if is_within(snapshot.holdings(), reads) {
+            return Ok(None);
+        }
+        let undelivered = snapshot
+            .scopes()?
+            .into_iter()
+            .filter(|scope| !opening.scopes.contains(*scope));
+        let keep = reads.union(&ScopeSet::only(undelivered));
+        if is_within(snapshot.holdings(), &keep) {
+            return Ok(None);
+        }
+        let (mut items, mut lanes) = (Fingerprint::EMPTY, VecDeque::new());
+        for scope in snapshot
+            .scopes()?
+            .into_iter()
+            .filter(|scope| !keep.contains(*scope))
+        {
+            items += snapshot.summary(scope, Dot::MIN..=Dot::MAX)?;
+            for head in snapshot.heads(scope, ALL_WRITERS) {
+                lanes.push_back(head.map(|(writer, head)| ((scope, writer), head.position))?);
+            }
+        }
+        let earlier = earlier.filter(|earlier| (earlier.peer, earlier.items) == (peer, items));
+        let bookmark = earlier.unwrap_or(Bookmark {
+            peer,
+            items,
+            reached: Point::ALL.start,
+        });
+        let mut hand_over = Self {
+            keep,
+            delivered: snapshot.clone(),
+            bookmark,
+            lanes,
+            step: Step::Ready,
+        };
+        hand_over.reach(bookmark.reached);
+        Ok(Some(hand_over))
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.lanes.is_empty()
+    }
+
+    /// The next blocks, unless an answer is awaited or none is left.
+    pub fn next_inventory(&mut self) -> Result<Option<Body>> {
+        if self.is_complete() || !matches!(self.step, Step::Ready) {
+            return Ok(None);
+        }
+        let mut blocks = Vec::new();
+        for &(lane, head) in &self.lanes {
+            let mut from = self.bookmark.reached.max(point_at(lane, 0)).place.position;
+            while blocks.len() < BLOCKS_IN_AN_INVENTORY
+                && let Some(block) = self.next_block(lane, from, head)?
+            {
+                blocks.push(block);
+                from = block.last + 1;
+            }
+        }
+        let end = blocks
+            .get(BLOCKS_IN_AN_INVENTORY - 1)
+            .map_or(Point::ALL.end, Block::end);
+        self.step = Step::Listed(blocks.clone(), end);
+        Ok(Some(Body::Inventory { blocks }))
+    }
+
+    /// Sends the first of the blocks that the peer names. The others are listed again afterwards.
+    pub fn receive_differing(&mut self, indices: &[u16], outflow: &mut Sender) -> Result<()> {
+        let Step::Listed(blocks, end) = std::mem::replace(&mut self.step, Step::Ready) else {
+            return Err(UNASKED);
+        };
+        let is_named = |(index, _): &(u16, Block)| indices.binary_search(index).is_ok();
+        let differing = Vec::from_iter((0..).zip(blocks).filter(is_named).take(BLOCKS_IN_A_REPAIR));
+        let Some((_, last)) = differing.last() else {
+            self.reach(end);
+            return Ok(());
+        };
+        self.step = Step::Mending(if differing.len() < BLOCKS_IN_A_REPAIR {
+            end
+        } else {
+            last.end()
+        });
+        let mut points = Vec::new();
+        for (
+            _,
+            block @ Block {
+                lane: (scope, _), ..
+            },
+        ) in differing
+        {
+            for item in self.delivered.item_keys(scope, block.places()) {
+                points.push(Point {
+                    scope,
+                    place: item?.0,
+                });
+            }
+        }
+        outflow.send_repair(self.delivered.clone(), points.into_iter())
+    }
+
+    pub fn receive_mended(&mut self) -> Result<()> {
+        let Step::Mending(end) = std::mem::replace(&mut self.step, Step::Ready) else {
+            return Err(UNASKED);
+        };
+        self.reach(end);
+        Ok(())
+    }
+
+    fn reach(&mut self, point: Point) {
+        self.bookmark.reached = point;
+        while self
+            .lanes
+            .pop_front_if(|(lane, head)| point_at(*lane, *head) < point)
+            .is_some()
+        {}
+    }
+
+    /// The first block of a lane that has an item at `from` or later. A writer can put its head as far on as it likes, so
+    /// empty blocks must cost nothing.
+    fn next_block(
+        &self,
+        lane @ (scope, writer): Lane,
+        from: Seq,
+        head: Seq,
+    ) -> Result<Option<Block>> {
+        let mut items = self
+            .delivered
+            .item_keys(scope, Dot::new(writer, from)..=Dot::new(writer, Seq::MAX));
+        let Some((place, _)) = items
+            .next()
+            .transpose()?
+            .filter(|(place, _)| place.position <= head)
+        else {
+            return Ok(None);
+        };
+        let first = place.position / BLOCK_POSITIONS * BLOCK_POSITIONS;
+        let block = Block {
+            lane,
+            first,
+            last: head.min(first + BLOCK_POSITIONS - 1),
+            fingerprint: 0,
+        };
+        Ok(Some(Block {
+            fingerprint: block.fingerprint_in(&self.delivered)?,
+            ..block
+        }))
+    }
+}
+
+const UNASKED: Error = Error::Malformed("it answers nothing that was sent");
+
+fn point_at((scope, writer): (ScopeId, WriterId), position: Seq) -> Point {
+    Point {
+        scope,
+        place: Dot::new(writer, position),
+    }
+}
+
+/// The peer's side: which of `blocks` are not the same in `snapshot`. They must be in `scopes`.
+pub(crate) fn examine(snapshot: &Snapshot, scopes: &ScopeSet, blocks: &[Block]) -> Result<Body> {
+    let is_sound = |block: &Block| {
+        block
+            .last
+            .checked_sub(block.first)
+            .is_some_and(|len| len < BLOCK_POSITIONS)
+    };
+    if blocks.len() > BLOCKS_IN_AN_INVENTORY || !blocks.iter().all(is_sound) {
+        return Err(Error::Malformed("its inventory is too large"));
+    }
+    if !blocks.iter().all(|block| scopes.contains(block.lane.0)) {
+        return Err(Error::Forbidden(
+            "it hands over a scope that the two nodes do not share".into(),
+        ));
+    }
+    let mut indices = Vec::new();
+    for (index, block) in (0..).zip(blocks) {
+        indices.extend((block.fingerprint_in(snapshot)? != block.fingerprint).then_some(index));
+    }
+    Ok(Body::Differing { indices })
+}

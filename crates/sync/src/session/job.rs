@@ -1,0 +1,79 @@
+//! The work of making one frame of the bulk stream, which a session hands out so that it need not be done under its lock.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+
+use crate::error::Result;
+use crate::fanout::relay::Replay;
+use crate::session::overtaking::Search;
+use crate::session::upload::{Cut, Source};
+
+/// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any later of its batch.
+#[derive(Clone, Default)]
+pub struct Demand(Arc<AtomicBool>);
+
+impl Demand {
+    pub fn has_ended(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn end(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// A frame that is yet to be made. Jobs may run in parallel.
+pub struct Job {
+    pub(crate) demand: Demand,
+    pub(crate) work: Work,
+}
+
+pub(crate) enum Work {
+    /// A frame with only a manifest, and the frames that are to follow it at once.
+    Heading(Bytes, Option<Replay>),
+    Rows(Cut),
+    Replay(Replay),
+    /// Finds the early transactions of a snapshot, and sends them.
+    Early(Search, Box<Source>),
+}
+
+impl Job {
+    /// Whether it takes about as long as a commit, rather than tens of milliseconds.
+    pub fn is_small(&self) -> bool {
+        match &self.work {
+            Work::Heading(..) | Work::Replay(_) => true,
+            Work::Rows(cut) => cut.is_small(),
+            Work::Early(..) => false,
+        }
+    }
+
+    pub fn demand(&self) -> Demand {
+        self.demand.clone()
+    }
+
+    /// Returns the frame. It may also return the rest of the job, whose frame is the next to send.
+    pub fn run(self) -> Result<(Bytes, Option<Job>)> {
+        let (frame, rest) = match self.work {
+            Work::Heading(frame, rest) => (frame, rest.map(Work::Replay)),
+            Work::Rows(cut) => cut
+                .encode()
+                .map(|(frame, rest)| (frame, rest.map(Work::Rows)))?,
+            Work::Early(search, source) => {
+                let (frame, rest) = search.run(*source)?.encode()?;
+                (frame, rest.map(Work::Rows))
+            }
+            Work::Replay(replay) => replay
+                .next()
+                .map(|(frame, rest)| (frame, rest.map(Work::Replay)))?,
+        };
+        Ok((
+            frame,
+            rest.map(|work| Self {
+                demand: self.demand,
+                work,
+            }),
+        ))
+    }
+}

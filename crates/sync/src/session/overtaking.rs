@@ -1,0 +1,456 @@
+//! Letting a peer's other work pass a batch that is held back.
+//!
+//! A batch is a whole snapshot, so half a transaction in it holds up all the rest. That lasts as
+//! long as the other half is away, which can be a week once a depot has been restored from a backup.
+//! The held batches stay as they are, and later ones queue behind them. Beside them the receiver
+//! asks for what it could show now, and the sender answers each request with one batch:
+//!
+//! ```text
+//! receiver                                          sender
+//! Overtake  what I have of your batches   ---->
+//!                                         <----     whole scopes, or early transactions, or nothing
+//! ```
+//!
+//! - **Whole scopes** are those in which nothing is awaited. They are an ordinary batch, such as a
+//!   node with only those scopes would send.
+//! - **Early transactions** are the sender's own, in the other scopes, that share no row with
+//!   anything that the receiver lacks (`outbox.rs` in the store). They are sent at new places
+//!   (`session/reissue.rs`), and so reach the receiver's other peers as any work does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use siding_store::{
+    Dependency, Dot, DotSet, NodeId, Origin, PeerView, ScopeId, ScopeSet, Seq, Snapshot,
+};
+
+use crate::error::{Error, Result};
+use crate::proto::manifest::{Lane, Manifest, Span};
+use crate::reconcile::sets::position;
+use crate::replica::Replica;
+use crate::session::receiver::Receiver;
+use crate::session::reissue::{Reissue, Reissuer};
+use crate::session::upload::{Cut, Source};
+
+/// How long a batch is held before anything overtakes it. The rest of a transaction is usually on
+/// its way between two depots, and is then not worth sending rows twice for.
+const GRACE: Duration = Duration::from_secs(2);
+/// The least time between two requests.
+const PAUSE: Duration = Duration::from_millis(200);
+/// The most ranges of places that are remembered for a peer, or for all early transactions.
+pub(crate) const RANGES_MAX: usize = 1 << 20;
+
+/// A request for what can pass the held batches.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    /// The scopes that I hold.
+    holdings: ScopeSet,
+    /// False while the record of your membership is among what is held back. I could then not
+    /// take a head of yours, nor could my peers.
+    takes_early: bool,
+    /// How far I cover the lanes that your batches bring or need, where I have not told you yet.
+    heads: Vec<Dependency>,
+    /// The same for the early transactions that I have in those lanes, from any peer.
+    early: DotSet,
+    /// The scopes in which your batches wait for something. They are only for your operator.
+    awaited: Vec<ScopeId>,
+}
+
+/// What a batch of early transactions says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Early {
+    pub places: DotSet,
+    /// With the sender's key, these make the ids of the writers.
+    nonces: BTreeSet<u64>,
+    /// Whether it is worth asking again at once.
+    pub has_more: bool,
+}
+
+impl Early {
+    /// Other peers will be told that these places are here, so `node` may name only its own, in
+    /// the `scopes` where it may write.
+    pub fn may_come_from(&self, node: NodeId, scopes: &ScopeSet) -> bool {
+        let writer = |&nonce| Origin { node, nonce }.writer();
+        let writers = BTreeSet::from_iter(self.nonces.iter().map(writer));
+        let mut ranges = self.places.ranges();
+        ranges.all(|((scope, writer), _, _)| scopes.contains(scope) && writers.contains(&writer))
+    }
+}
+
+/// The receiver's side, for one round.
+#[derive(Default)]
+pub(crate) struct Requester {
+    /// When the next request may go. `None` while nothing is held back.
+    not_before: Option<Instant>,
+    /// The store's sequence and the numbers of batches and of answers when a request was last
+    /// considered. There can be nothing new to ask for until they change.
+    considered: Option<(u64, u64, u64)>,
+    /// Whether there is a reason to ask that waits only for the time.
+    is_due: bool,
+    requests: u64,
+    /// The number of batches that had begun at the last request.
+    batches: u64,
+    told_heads: BTreeMap<Lane, Seq>,
+    told_early: DotSet,
+    awaited: Vec<ScopeId>,
+}
+
+impl Requester {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.not_before.filter(|_| self.is_due)
+    }
+
+    pub fn next_request(
+        &mut self,
+        replica: &Replica,
+        peer: NodeId,
+        inflow: &mut Receiver,
+        now: Instant,
+    ) -> Result<Option<Request>> {
+        self.is_due = false;
+        if !inflow.is_holding_back() {
+            self.not_before = None;
+            return Ok(None);
+        }
+        let not_before = *self.not_before.get_or_insert(now + GRACE);
+        let snapshot = replica.store.snapshot();
+        let state = (snapshot.sequence(), inflow.begun(), inflow.answers_shown);
+        if inflow.answers_shown < self.requests || self.considered == Some(state) {
+            return Ok(None);
+        }
+        if now < not_before {
+            self.is_due = true;
+            return Ok(None);
+        }
+        (self.considered, self.not_before) = (Some(state), Some(now + PAUSE));
+
+        let heads = self.untold_heads(replica, inflow, &snapshot)?;
+        let early = self.untold_early(replica, inflow);
+        let is_first = self.requests == 0;
+        let has_news = !heads.is_empty() || !early.is_empty() || self.batches < inflow.begun();
+        if !is_first && !has_news && !inflow.has_more_to_ask_for {
+            return Ok(None);
+        }
+        // This has every piece judged again, so it is not done just because the peer writes on.
+        if is_first || !heads.is_empty() {
+            self.awaited = replica.awaited_scopes(&peer);
+        }
+        for head in &heads {
+            self.told_heads
+                .insert((head.scope, head.writer), head.position);
+        }
+        self.told_early.insert_all(&early);
+        self.requests += 1;
+        self.batches = inflow.begun();
+        inflow.expects_answer = true;
+        Ok(Some(Request {
+            holdings: snapshot.holdings().clone(),
+            takes_early: takes_heads_of(replica, peer, inflow),
+            heads,
+            early,
+            awaited: self.awaited.clone(),
+        }))
+    }
+
+    fn untold_heads(
+        &self,
+        replica: &Replica,
+        inflow: &Receiver,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<Dependency>> {
+        let inbox = replica.inbox.lock();
+        let mut heads = BTreeMap::new();
+        for lane in inflow.unshown_lanes() {
+            heads.insert(lane, inbox.published.get(snapshot, lane)?);
+        }
+        // Of other scopes the peer learns only which of the needs that it has sent are met. A scope
+        // that this node is about to gain is not among them, since the peer would later take the
+        // answer for a head.
+        let mut review = None;
+        let entries = inflow
+            .unshown()
+            .filter_map(|piece| inbox.entries.get(&piece.number));
+        for need in entries.flat_map(|entry| &entry.needs) {
+            let lane = (need.scope, need.writer);
+            if inflow.scopes().contains(need.scope) || heads.get(&lane) >= Some(&need.position) {
+                continue;
+            }
+            let is_met = !snapshot.holdings().contains(need.scope)
+                || inbox.published.get(snapshot, lane)? >= need.position
+                || review
+                    .get_or_insert_with(|| replica.authority.review(&[]))
+                    .is_released(need);
+            if is_met {
+                heads.insert(lane, need.position);
+            }
+        }
+        let mut untold = Vec::new();
+        for (lane @ (scope, writer), position) in heads {
+            if self.told_heads.get(&lane).copied().unwrap_or(0) < position {
+                untold.push(Dependency {
+                    scope,
+                    writer,
+                    position,
+                });
+            }
+        }
+        Ok(untold)
+    }
+
+    fn untold_early(&self, replica: &Replica, inflow: &Receiver) -> DotSet {
+        let inbox = replica.inbox.lock();
+        let mut untold = DotSet::default();
+        for lane in inflow.unshown_lanes() {
+            for (from, to) in inbox.early.ranges_of(lane) {
+                if !self.told_early.contains_range(lane, from, to) {
+                    untold.insert_range(lane, from, to);
+                }
+            }
+        }
+        untold
+    }
+}
+
+fn takes_heads_of(replica: &Replica, peer: NodeId, inflow: &Receiver) -> bool {
+    let review = replica.authority.review(&[]);
+    let scopes = BTreeSet::from_iter(inflow.unshown_lanes().into_iter().map(|(scope, _)| scope));
+    let mut verdicts = scopes.into_iter().map(|it| review.check_writer(peer, it));
+    verdicts.all(|verdict| verdict.is_ok())
+}
+
+/// The sender's side, for one round.
+#[derive(Default)]
+pub(crate) struct Responder {
+    /// The request that is yet to be answered.
+    asked: Option<Request>,
+    /// The scopes in which the peer last said that it waits for something.
+    pub awaited: Vec<ScopeId>,
+    peer_heads: BTreeMap<Lane, Seq>,
+    /// Whole scopes and early transactions take turns, so that neither starves the other.
+    has_sent_scopes_last: bool,
+    /// A job has it while it searches, and the peer does not ask again meanwhile.
+    search: Arc<Mutex<SearchState>>,
+}
+
+#[derive(Default)]
+struct SearchState {
+    peer_early: DotSet,
+    /// The transactions up to this sequence have been sent, or wait for one of `blockers`.
+    examined: u64,
+    blockers: BTreeSet<(ScopeId, Dot)>,
+    /// The peer has all of it, since it has shown each answer before it asks again.
+    reissuer: Option<Reissuer>,
+}
+
+/// The answer to one request.
+pub(crate) enum Answer {
+    Scopes(Manifest),
+    Early(Search),
+}
+
+impl Responder {
+    pub fn receive(&mut self, request: Request) -> Result<()> {
+        if self.asked.is_some() || Arc::strong_count(&self.search) > 1 {
+            return Err(Error::Malformed("it asks again before it is answered"));
+        }
+        let peer_early = &mut self.search.lock().peer_early;
+        peer_early.insert_all(&request.early);
+        for head in &request.heads {
+            self.peer_heads
+                .insert((head.scope, head.writer), head.position);
+        }
+        if peer_early.range_count() + self.peer_heads.len() > 4 * RANGES_MAX {
+            return Err(Error::Malformed("it lists too much"));
+        }
+        self.awaited.clone_from(&request.awaited);
+        self.asked = Some(request);
+        Ok(())
+    }
+
+    pub fn is_asked(&self) -> bool {
+        self.asked.is_some()
+    }
+
+    /// The batches so far bring all of `snapshot` in `scopes`. `behind` has the lanes of those that
+    /// are not shown, each with a position that the peer is sure to cover.
+    pub fn answer(
+        &mut self,
+        snapshot: &Snapshot,
+        scopes: &ScopeSet,
+        mut behind: BTreeMap<Lane, Seq>,
+    ) -> Result<Answer> {
+        let request = self.asked.take().expect("the peer has asked");
+        let scopes = scopes.intersection(&request.holdings);
+        behind.retain(|(scope, _), _| scopes.contains(*scope));
+        for (lane, covered) in &mut behind {
+            *covered = self.peer_head(*lane).max(*covered);
+        }
+        let manifest = self.whole_scopes(snapshot, &scopes, &behind)?;
+        let has_scopes = !manifest.spans.is_empty();
+        self.has_sent_scopes_last = has_scopes && !self.has_sent_scopes_last;
+        if self.has_sent_scopes_last || !request.takes_early {
+            return Ok(Answer::Scopes(manifest));
+        }
+        Ok(Answer::Early(Search {
+            state: self.search.clone(),
+            scopes,
+            behind,
+            has_scopes,
+        }))
+    }
+
+    fn peer_head(&self, lane: Lane) -> Seq {
+        self.peer_heads.get(&lane).copied().unwrap_or(0)
+    }
+
+    /// The batch of the most scopes in which the peer can meet every need. It is empty unless the
+    /// global scope is among them, since the others' rows may need its schema.
+    fn whole_scopes(
+        &self,
+        snapshot: &Snapshot,
+        scopes: &ScopeSet,
+        behind: &BTreeMap<Lane, Seq>,
+    ) -> Result<Manifest> {
+        let mut spans = Vec::new();
+        // Each pair is a scope, and one that must be sent with it.
+        let (mut blocked, mut ties) = (BTreeSet::new(), BTreeSet::new());
+        for (&lane @ (scope, writer), &from) in behind {
+            let head = snapshot.head(scope, writer)?;
+            let Some(head) = head.filter(|head| from < head.position) else {
+                continue;
+            };
+            for need in &head.needs {
+                let other = (need.scope, need.writer);
+                if need.position <= self.peer_head(other) {
+                    continue;
+                }
+                if !scopes.contains(need.scope) || position(snapshot, other)? < need.position {
+                    blocked.insert(scope);
+                } else if behind.get(&other).is_some_and(|at| *at < need.position) {
+                    ties.insert((scope, need.scope));
+                }
+            }
+            let to = head.position;
+            spans.push((Span { lane, from, to }, from < head.horizon.position));
+        }
+        while let Some(&(scope, _)) = ties
+            .iter()
+            .find(|(scope, other)| blocked.contains(other) && !blocked.contains(scope))
+        {
+            blocked.insert(scope);
+        }
+
+        let mut manifest = Manifest {
+            overtakes: true,
+            ..Manifest::default()
+        };
+        for (span, needs_census) in spans {
+            let scope = span.lane.0;
+            if blocked.contains(&scope) || blocked.contains(&ScopeId::GLOBAL) {
+                continue;
+            }
+            manifest.spans.push(span);
+            if needs_census && manifest.collected_in.last() != Some(&scope) {
+                manifest.collected_in.push(scope);
+            }
+        }
+        Ok(manifest)
+    }
+}
+
+/// The search for early transactions. It reads their rows, so it is not done under a session's lock.
+pub(crate) struct Search {
+    state: Arc<Mutex<SearchState>>,
+    scopes: ScopeSet,
+    behind: BTreeMap<Lane, Seq>,
+    /// Whether there are whole scopes for the next answer.
+    has_scopes: bool,
+}
+
+impl Search {
+    /// Returns the batch of `source`'s snapshot that answers the request. It may be empty.
+    pub fn run(self, mut source: Source) -> Result<Cut> {
+        let snapshot = &source.snapshot;
+        let state = &mut *self.state.lock();
+        let peer = PeerView {
+            scopes: &self.scopes,
+            behind: &self.behind,
+            early: &state.peer_early,
+        };
+        let mut blockers = state.blockers.iter();
+        if blockers.any(|&(scope, place)| !peer.lacks(scope, place)) {
+            state.examined = 0;
+            state.blockers.clear();
+        }
+        // A broken transfer of these is not resumed, so they go about a chunk at a time.
+        let size = source.replica.config().chunk_positions;
+        let mut found = snapshot.separable(&peer, state.examined, size)?;
+        let mut nonces = BTreeSet::new();
+        let lanes = BTreeSet::from_iter(found.places.ranges().map(|(lane, _, _)| lane));
+        for (scope, writer) in lanes {
+            nonces.extend(snapshot.head(scope, writer)?.map(|head| head.origin.nonce));
+        }
+        if !found.places.is_empty() {
+            let Replica {
+                store, reissuers, ..
+            } = &*source.replica;
+            let reissuer = match state.reissuer.take() {
+                Some(reissuer) => reissuer,
+                None => reissuers.take(store, snapshot, &peer)?,
+            };
+            let reissue = reissuer.reissue(store, snapshot, &found.places);
+            state.reissuer = Some(reissuer);
+            source.reissue = match reissue {
+                Ok(reissue) => Some(reissue),
+                // The connection is still good for all else. They are found again at the next request.
+                Err(error) if error.of_bad_disk().is_some() => {
+                    return Ok(answer(source, Early::default()));
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        if !found.has_more {
+            state.examined = snapshot.sequence();
+            state.blockers.append(&mut found.blockers);
+        }
+        let early = Early {
+            places: found.places,
+            nonces,
+            has_more: found.has_more || self.has_scopes,
+        };
+        Ok(answer(source, early))
+    }
+}
+
+fn answer(mut source: Source, early: Early) -> Cut {
+    source.manifest = Manifest {
+        spans: source.reissue.iter().flat_map(Reissue::spans).collect(),
+        overtakes: true,
+        early: Some(early),
+        ..Manifest::default()
+    };
+    Cut::whole(source)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_can_name_only_its_own_places_in_its_own_scopes_as_early() {
+        let (honest, thief, scope) = (NodeId([1; 32]), NodeId([2; 32]), ScopeId(7));
+        let origin = Origin {
+            node: honest,
+            nonce: 5,
+        };
+        let mut early = Early::default();
+        early.places.insert_range((scope, origin.writer()), 0, 3);
+        early.nonces.insert(origin.nonce);
+        assert!(early.may_come_from(honest, &ScopeSet::only([scope])));
+        assert!(!early.may_come_from(thief, &ScopeSet::only([scope])));
+        assert!(!early.may_come_from(honest, &ScopeSet::only([ScopeId(8)])));
+    }
+}

@@ -1,0 +1,99 @@
+//! "Do both of us show all that either had when I asked?", which is what `siding.wait_for_sync` needs to know.
+//!
+//! The asker names its batches that bring all that it had. Once the peer shows those, it names its own batches that
+//! bring all that it has by then, which includes the rows that merging made it move. The asker waits until it shows
+//! those, and until the peer shows what *that* merge moved.
+
+use std::collections::VecDeque;
+
+use crate::proto::message::Body;
+use crate::session::receiver::Receiver;
+use crate::session::sender::Sender;
+
+/// Names one call of [`Session::ask`](crate::Session::ask). A later ticket's answer is also an earlier one's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub(crate) u64);
+
+/// A peer that asks faster than it is answered has its newest questions merged.
+const MAX_OPEN: usize = 64;
+
+/// The questions of one round, in both directions. Each queue is in order of tickets.
+#[derive(Default)]
+pub(crate) struct Questions {
+    asked: Ticket,
+    ours: VecDeque<Wait>,
+    theirs: VecDeque<Wait>,
+}
+
+/// Waits first for some of the peer's batches to be shown, then on what the store had at that moment.
+struct Wait {
+    ticket: u64,
+    batches: u64,
+    sequence: Option<u64>,
+}
+
+impl Questions {
+    /// Asks, once the batches have been started that bring all that there was at `sequence`.
+    pub fn ask(&mut self, ticket: Ticket, sequence: u64, outflow: &Sender) -> Option<Body> {
+        (self.asked < ticket && outflow.has_started_through(sequence)).then(|| {
+            self.asked = ticket;
+            Body::Ask {
+                ticket: ticket.0,
+                batches: outflow.batches_started(),
+            }
+        })
+    }
+
+    pub fn receive_question(&mut self, ticket: u64, batches: u64) {
+        self.theirs.truncate(MAX_OPEN);
+        self.theirs.push_back(Wait {
+            ticket,
+            batches,
+            sequence: None,
+        });
+    }
+
+    pub fn receive_answer(&mut self, ticket: u64, batches: u64) {
+        self.ours.truncate(MAX_OPEN);
+        self.ours.push_back(Wait {
+            ticket: ticket.min(self.asked.0),
+            batches,
+            sequence: None,
+        });
+    }
+
+    /// `sequence` is the store's, taken after `inflow` last counted its batches.
+    pub fn note(&mut self, inflow: &Receiver, sequence: u64) {
+        for wait in self
+            .ours
+            .iter_mut()
+            .chain(&mut self.theirs)
+            .filter(|wait| wait.batches <= inflow.shown)
+        {
+            wait.sequence.get_or_insert(sequence);
+        }
+    }
+
+    pub fn next_answer(&mut self, outflow: &Sender) -> Option<Body> {
+        let is_ready = |wait: &mut Wait| {
+            wait.sequence
+                .is_some_and(|sequence| outflow.has_started_through(sequence))
+        };
+        let wait = self.theirs.pop_front_if(is_ready)?;
+        Some(Body::Answer {
+            ticket: wait.ticket,
+            batches: outflow.batches_started(),
+        })
+    }
+
+    /// The newest of our tickets that has been answered since the last call.
+    pub fn take_answered(&mut self, outflow: &Sender) -> Option<Ticket> {
+        let is_done = |wait: &mut Wait| {
+            wait.sequence
+                .is_some_and(|sequence| outflow.is_shown_through(sequence))
+        };
+        std::iter::from_fn(|| self.ours.pop_front_if(is_done))
+            .map(|wait| Ticket(wait.ticket))
+            .last()
+    }
+}

@@ -1,0 +1,449 @@
+//! A round: one comparison of heads, and all the batches that follow from it.
+//!
+//! Either side may open a new round at any time, and that is the answer to everything unusual: changed rights, a lost
+//! piece, a transfer that is challenged, a peer that is not followed. Nothing carries over but what is staged, so a new round on an old
+//! connection is no different from a new connection.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use siding_store::{NodeId, ScopeSet};
+
+use crate::error::{Error, Result};
+use crate::fanout::sharing::Setbacks;
+use crate::gc::collector::Herald;
+use crate::proto::message::{Body, Terms};
+use crate::reconcile::audit::Audit;
+use crate::reconcile::reconciler::{Point, Reconciler, Turn};
+use crate::reconcile::sets::{HeadSet, Shown, head_point, is_within};
+use crate::replica::Replica;
+use crate::session::hand_over::{self, HandOver};
+use crate::session::overtaking::Requester;
+use crate::session::questions::{Questions, Ticket};
+use crate::session::receiver::Receiver;
+use crate::session::sender::{Opening, Sender};
+use crate::staging::piece::Piece;
+
+/// How many of the heads that changed last are sent unasked. They are usually all that differ.
+const GUESSES: usize = 32;
+
+const OUT_OF_TURN: Error = Error::Malformed("it comes out of turn");
+
+/// What this node believes that the two may say to each other.
+#[derive(Clone, PartialEq)]
+pub(crate) struct View {
+    /// The scopes whose heads may be compared.
+    pub scopes: ScopeSet,
+    reads: ScopeSet,
+    pub peer_reads: ScopeSet,
+    /// Whether this node holds more than it is to, and may give it to this peer.
+    may_hand_over: bool,
+}
+
+impl View {
+    pub fn new(replica: &Replica, peer: &NodeId) -> Result<Self> {
+        let rights = |node, who| {
+            replica
+                .authority
+                .rights(node)
+                .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
+        };
+        let (ours, theirs) = (
+            rights(&replica.store.node(), "this node")?,
+            rights(peer, "it")?,
+        );
+        let involved = replica.store.snapshot().holdings().union(&ours.read);
+        let scopes = involved
+            .intersection(&ours.write)
+            .intersection(&theirs.write);
+        let may_hand_over =
+            !is_within(&involved, &ours.read) && replica.authority.may_take_over(peer);
+        Ok(Self {
+            scopes,
+            reads: ours.read,
+            peer_reads: theirs.read,
+            may_hand_over,
+        })
+    }
+}
+
+/// What a session brings to a new round.
+pub(crate) struct Setting {
+    pub replica: Arc<Replica>,
+    pub peer: NodeId,
+    pub view: View,
+    pub follows: bool,
+    pub is_alone: bool,
+    /// Whether the peer may send batches in this round.
+    pub has_room: bool,
+    /// The newest question so far. The round's first batches answer it, even if there are no later ones.
+    pub ticket: Ticket,
+    pub rows_sent: Arc<AtomicU64>,
+}
+
+pub(crate) struct Round {
+    pub number: u64,
+    pub setting: Setting,
+    /// The scopes whose heads are compared: no more than either side's view.
+    scopes: ScopeSet,
+    /// Until they are sent.
+    our_terms: Option<Terms>,
+    /// Until the comparison ends.
+    peer_terms: Option<Terms>,
+    comparison: Option<Reconciler<HeadSet>>,
+    pub outflow: Option<Sender>,
+    pub inflow: Receiver,
+    pub questions: Questions,
+    pub audit: Audit,
+    pub requester: Requester,
+    herald: Herald,
+    /// What the peer was last told of its batches.
+    acknowledged: (u64, bool),
+    has_settled: bool,
+    hand_over: Option<HandOver>,
+    has_handed_over: bool,
+}
+
+impl Round {
+    pub fn new(
+        number: u64,
+        setting: Setting,
+        scopes: ScopeSet,
+        setbacks: Setbacks,
+    ) -> Result<Self> {
+        let Setting {
+            replica,
+            peer,
+            view,
+            follows,
+            is_alone,
+            ..
+        } = &setting;
+        let reads = view.reads.intersection(&scopes);
+        replica.await_arrivals(*peer);
+        // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the
+        // snapshot's.
+        let inbox = replica.inbox.lock();
+        let (snapshot, epoch) = (replica.store.snapshot(), inbox.epoch);
+        // A depot's offer will be trimmed of what is on its way to being published, and such a list can be megabytes.
+        let will_trim =
+            !is_alone && view.peer_reads == ScopeSet::Everything && setbacks.doubted.is_empty();
+        let is_worth_telling =
+            |piece: &Piece| !will_trim || piece.peer == *peer || inbox.has_failed(piece);
+        let (counted_on, staged) = inbox
+            .staged(&snapshot, &reads, is_worth_telling)?
+            .into_iter()
+            .unzip();
+        drop(inbox);
+        let mut inflow = Receiver::new(replica.clone(), *peer, reads.clone(), epoch);
+        (inflow.counted_on, inflow.setbacks) = (counted_on, setbacks);
+        Ok(Self {
+            number,
+            our_terms: Some(Terms {
+                scopes: scopes.clone(),
+                reads,
+                follows: *follows,
+                is_alone: *is_alone,
+                has_room: setting.has_room,
+                staged,
+            }),
+            peer_terms: None,
+            comparison: Some(Reconciler::new(
+                HeadSet(Shown::new(snapshot, &scopes)?),
+                number,
+            )),
+            outflow: None,
+            inflow,
+            questions: Questions::default(),
+            audit: Audit::default(),
+            requester: Requester::default(),
+            herald: Herald::default(),
+            acknowledged: (0, false),
+            has_settled: false,
+            hand_over: None,
+            has_handed_over: false,
+            scopes,
+            setting,
+        })
+    }
+
+    pub fn open(&mut self) -> Result<Body> {
+        let guesses = guesses(&self.setting.replica, &self.scopes);
+        let turn = self
+            .comparison
+            .as_mut()
+            .expect("a new round is comparing")
+            .open(guesses)?;
+        Ok(Body::Compare {
+            terms: self.our_terms.take(),
+            turn: turn.encode(),
+        })
+    }
+
+    /// Returns the reply, if there is one.
+    pub fn receive(&mut self, body: Body) -> Result<Option<Body>> {
+        let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
+        let may_repair =
+            !self.is_handing_over() && self.setting.has_room && !self.is_peer_out_of_room();
+        match (body, &mut self.outflow) {
+            (Body::Compare { terms, turn }, None) => {
+                return self.compare(terms, Turn::decode(&turn)?);
+            }
+            (
+                Body::Audit {
+                    scopes,
+                    whole,
+                    each,
+                },
+                Some(_),
+            ) if may_repair => {
+                return self.audit.examine(snapshot, &mutual, (scopes, whole, each));
+            }
+            // The heads differ, or the comparison would be over; or the repairs are a hand-over's; or one side
+            // could not store them.
+            (Body::Audit { .. }, _) => {}
+            (Body::Repair { subject, turn }, Some(outflow)) => {
+                let is_still = subject.map_or(Ok(true), |subject| {
+                    self.audit.join(snapshot, &mutual, subject)
+                })?;
+                let turn = if is_still {
+                    Turn::decode(&turn)?
+                } else {
+                    Turn::default()
+                };
+                let reply = self
+                    .audit
+                    .take_turn(turn, outflow)?
+                    .or_else(|| (!is_still).then(Turn::default));
+                return Ok(reply.map(|turn| Body::Repair {
+                    subject: None,
+                    turn: turn.encode(),
+                }));
+            }
+            (Body::Mended, Some(_)) => match &mut self.hand_over {
+                Some(hand_over) => hand_over.receive_mended()?,
+                None => self.audit.repairs_acknowledged += 1,
+            },
+            (Body::Inventory { blocks }, _) => {
+                let scopes = self.scopes.intersection(&self.setting.view.reads);
+                return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
+            }
+            (Body::Differing { indices }, Some(outflow)) => {
+                self.hand_over
+                    .as_mut()
+                    .ok_or(OUT_OF_TURN)?
+                    .receive_differing(&indices, outflow)?;
+            }
+            (
+                Body::Shown {
+                    batches,
+                    holds_back,
+                },
+                Some(outflow),
+            ) => outflow.acknowledge(batches, holds_back)?,
+            (Body::Take { lengths }, Some(outflow)) => outflow.receive_take(&lengths)?,
+            (Body::Overtake(request), Some(outflow)) => outflow.responder.receive(request)?,
+            (Body::RollCalls { news }, _) => {
+                self.setting
+                    .replica
+                    .hear_roll_calls(&self.setting.peer, &mutual, news)?
+            }
+            (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
+            (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
+            _ => return Err(OUT_OF_TURN),
+        }
+        Ok(None)
+    }
+
+    fn compare(&mut self, terms: Option<Terms>, turn: Turn) -> Result<Option<Body>> {
+        match (terms, &self.peer_terms) {
+            (Some(terms), None) if terms.scopes == self.scopes => self.peer_terms = Some(terms),
+            (None, Some(_)) => {}
+            _ => return Err(Error::Malformed("its terms are missing or wrong")),
+        }
+        let comparison = self
+            .comparison
+            .as_mut()
+            .expect("there is no outflow until the comparison ends");
+        let reply = comparison.receive(turn, || guesses(&self.setting.replica, &self.scopes))?;
+        if let Some(comparison) = self
+            .comparison
+            .take_if(|comparison| comparison.is_finished())
+        {
+            let Terms {
+                reads,
+                follows,
+                is_alone,
+                has_room,
+                staged,
+                ..
+            } = self.peer_terms.take().expect("checked above");
+            let (HeadSet(shown), owed) = comparison.into_result();
+            let opening = Opening {
+                scopes: reads
+                    .intersection(&self.setting.view.peer_reads)
+                    .intersection(&self.scopes),
+                is_followed: follows,
+                is_peer_alone: is_alone,
+                has_peer_room: has_room,
+                compared: shown.snapshot,
+                owed: owed
+                    .into_iter()
+                    .map(|(point, theirs)| ((point.scope, point.place.writer), theirs))
+                    .collect(),
+                staged,
+            };
+            let Setting {
+                replica,
+                peer,
+                view,
+                ..
+            } = &self.setting;
+            if view.may_hand_over && has_room && self.setting.has_room {
+                let bookmark = replica.schedule.lock().bookmark;
+                self.hand_over = HandOver::plan(&opening, &view.reads, *peer, bookmark)?;
+            }
+            self.outflow = Some(Sender::new(&self.setting, self.number, opening));
+        }
+        Ok(reply.map(|turn| Body::Compare {
+            terms: self.our_terms.take(),
+            turn: turn.encode(),
+        }))
+    }
+
+    /// The scopes that both nodes are to hold.
+    fn mutual_scopes(&self) -> ScopeSet {
+        self.scopes
+            .intersection(&self.setting.view.reads)
+            .intersection(&self.setting.view.peer_reads)
+    }
+
+    /// Besides the regular ones there is an audit when the round first settles, since then the heads are sure to agree.
+    pub fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
+        let has_just_settled = self.is_settled() && !std::mem::replace(&mut self.has_settled, true);
+        if self
+            .audit
+            .due
+            .is_none_or(|due| now < due && !has_just_settled)
+        {
+            return Ok(None);
+        }
+        // Its repair could not be told from a hand-over's. The round that follows the hand-over has one.
+        if self.is_handing_over() || (self.setting.view.may_hand_over && self.comparison.is_some())
+        {
+            self.audit.postpone(now);
+            return Ok(None);
+        }
+        self.audit.start(
+            self.setting.replica.store.snapshot(),
+            self.mutual_scopes(),
+            now,
+        )
+    }
+
+    /// Asks for what can pass the batches that are held back. A depot's are held only for a moment.
+    pub fn next_request(&mut self, now: Instant) -> Result<Option<Body>> {
+        let Setting {
+            replica,
+            peer,
+            view,
+            follows,
+            ..
+        } = &self.setting;
+        if view.peer_reads == ScopeSet::Everything || !follows {
+            return Ok(None);
+        }
+        let request = self
+            .requester
+            .next_request(replica, *peer, &mut self.inflow, now)?;
+        Ok(request.map(Body::Overtake))
+    }
+
+    pub fn next_roll_calls(&mut self) -> Option<Body> {
+        self.herald.next_message(
+            &self.setting.replica,
+            &self.setting.peer,
+            self.outflow.as_ref()?,
+        )
+    }
+
+    /// What the peer has yet to hear of its batches.
+    pub fn next_acknowledgement(&mut self) -> Option<Body> {
+        if self
+            .inflow
+            .repair
+            .take_if(|piece| piece.is_shown())
+            .is_some()
+        {
+            self.audit.repairs_shown += 1;
+            return Some(Body::Mended);
+        }
+        let now @ (batches, holds_back) = (self.inflow.shown, self.inflow.is_holding_back());
+        (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown {
+            batches,
+            holds_back,
+        })
+    }
+
+    /// Goes on with handing over the scopes that this node is no longer to hold, and has the replica give them up once
+    /// this peer has all of them.
+    pub fn hand_over(&mut self) -> Result<Option<Body>> {
+        let is_shown = self
+            .outflow
+            .as_ref()
+            .is_some_and(|outflow| outflow.shown_sequence.is_some());
+        let Some(hand_over) = self.hand_over.as_mut().filter(|_| is_shown) else {
+            return Ok(None);
+        };
+        let (replica, is_complete) = (&self.setting.replica, hand_over.is_complete());
+        replica.schedule.lock().bookmark = (!is_complete).then_some(hand_over.bookmark);
+        if !is_complete {
+            return hand_over.next_inventory();
+        }
+        replica.schedule.lock().hand_over = self.hand_over.take().map(Box::new);
+        (replica.wake)();
+        self.has_handed_over = true;
+        Ok(None)
+    }
+
+    /// It stays so until dropping the scopes ends the round.
+    pub fn is_handing_over(&self) -> bool {
+        self.hand_over.is_some() || self.has_handed_over
+    }
+
+    /// Whether the peer has asked to be sent nothing, because of its disk.
+    pub fn is_peer_out_of_room(&self) -> bool {
+        self.outflow
+            .as_ref()
+            .is_some_and(|outflow| !outflow.has_peer_room)
+    }
+
+    /// Whether both sides send each change as it happens.
+    pub fn is_live(&self) -> bool {
+        self.setting.follows && self.outflow.as_ref().is_none_or(Sender::is_live)
+    }
+
+    /// Whether a new round would lose nothing that is on its way.
+    pub fn is_idle(&self) -> bool {
+        (self.inflow.is_idle() || !self.setting.has_room)
+            && self.outflow.as_ref().is_some_and(Sender::is_idle)
+            && !self.audit.is_repairing()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        let is_busy = self.audit.is_repairing() || self.is_handing_over();
+        self.inflow.is_settled()
+            && self.outflow.as_ref().is_some_and(Sender::is_settled)
+            && !is_busy
+    }
+}
+
+fn guesses(replica: &Replica, scopes: &ScopeSet) -> Vec<Point> {
+    replica
+        .store
+        .recent_heads(scopes, GUESSES)
+        .into_iter()
+        .map(head_point)
+        .collect()
+}

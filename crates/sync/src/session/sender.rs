@@ -1,0 +1,612 @@
+//! One round's batches to the peer: which is next, and how much the peer has shown.
+//!
+//! The first batch brings what the comparison found. Each later one brings what changed between the snapshot of the
+//! batch before it and a new one, less what the peer itself has offered, so nothing is echoed back.
+//!
+//! A large batch is offered before it is sent, so that the peer can trim it (`fanout/sharing.rs`). So are those that follow it
+//! until it is shown, since the peer is then catching up, probably with several others.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use siding_store::{Head, NodeId, ScopeSet, Seq, Snapshot};
+
+use crate::Progress;
+use crate::error::{Error, Result};
+use crate::fanout::relay::{MAX_RELAYS, Relay, Replay};
+use crate::proto::frame::Frame;
+use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::proto::message::Staged;
+use crate::reconcile::reconciler::Point;
+use crate::reconcile::sets::position;
+use crate::replica::Replica;
+use crate::session::job::{Demand, Job, Work};
+use crate::session::overtaking::{Answer, Responder};
+use crate::session::receiver::PeerHas;
+use crate::session::round::Setting;
+use crate::session::upload::{Source, Upload};
+
+/// With this many batches not yet shown, changes wait and go as one.
+const WINDOW: usize = 48;
+/// The same behind a large batch. They would be merged together in any case.
+const NARROW_WINDOW: usize = 6;
+/// After an offer, the next waits this long for each span of which the peer took nothing, or until the peer shows that batch.
+/// When a partition heals, the manifests that a depot is offered would otherwise outweigh the rows.
+const PAUSE_PER_REFUSED_SPAN: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// Unless the peer holds them back: a later batch may be what another peer's is waiting for, so they trickle on.
+const TRICKLE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Sender {
+    replica: Arc<Replica>,
+    peer: NodeId,
+    round: u64,
+    rows_sent: Arc<AtomicU64>,
+    /// The scopes that the peer wants and may have.
+    pub scopes: ScopeSet,
+    is_followed: bool,
+    /// If not, this round sends it nothing.
+    pub has_peer_room: bool,
+    /// The peer has, or has been sent, all of this but `owed`. `None` once no more will be sent.
+    basis: Option<Snapshot>,
+    /// The peer's positions where the comparison found it behind, and what it has staged.
+    owed: BTreeMap<Lane, Seq>,
+    staged: Vec<Staged>,
+    is_peer_alone: bool,
+    /// The batch that waits for the peer to say what it takes.
+    offer: Option<Batch>,
+    /// Other peers' batches to pass on, and the number of the last that was considered.
+    relays: VecDeque<Arc<Relay>>,
+    relays_seen: u64,
+    /// What is to be sent before anything else.
+    ready: Option<Work>,
+    /// The number of the latest large batch that was offered.
+    last_large: u64,
+    upload: Option<Upload>,
+    repair: Option<Upload>,
+    started: u64,
+    last_start: Option<Instant>,
+    /// How long after that the next batch may start.
+    pause: Duration,
+    unshown: VecDeque<Unshown>,
+    pub responder: Responder,
+    pub shown_sequence: Option<u64>,
+    pub is_held_back: bool,
+    /// For the frames of this round's batches. It ends with the round.
+    demand: Demand,
+    /// The store has forgotten what changed since the basis, so it takes a new comparison.
+    pub has_lost_track: bool,
+}
+
+/// A batch that the peer has yet to show.
+struct Unshown {
+    /// The sequence that the peer will then show.
+    sequence: u64,
+    /// The lanes that it brings, each with how far the peer and the earlier batches have it.
+    starts: Vec<(Lane, Seq)>,
+}
+
+enum Batch {
+    Own(Snapshot, Manifest),
+    Relayed(Arc<Relay>),
+}
+
+/// What the comparison and the peer's terms say of the first batch.
+pub(crate) struct Opening {
+    pub scopes: ScopeSet,
+    pub is_followed: bool,
+    pub is_peer_alone: bool,
+    pub has_peer_room: bool,
+    pub compared: Snapshot,
+    pub owed: BTreeMap<Lane, Seq>,
+    pub staged: Vec<Staged>,
+}
+
+impl Sender {
+    pub fn new(setting: &Setting, round: u64, opening: Opening) -> Self {
+        let Opening {
+            scopes,
+            is_followed,
+            is_peer_alone,
+            has_peer_room,
+            compared,
+            owed,
+            staged,
+        } = opening;
+        Self {
+            replica: setting.replica.clone(),
+            peer: setting.peer,
+            round,
+            rows_sent: setting.rows_sent.clone(),
+            scopes,
+            is_followed,
+            has_peer_room,
+            basis: has_peer_room.then_some(compared),
+            owed,
+            staged,
+            is_peer_alone,
+            offer: None,
+            relays: VecDeque::new(),
+            relays_seen: 0,
+            ready: None,
+            last_large: 0,
+            upload: None,
+            repair: None,
+            started: 0,
+            last_start: None,
+            pause: Duration::ZERO,
+            unshown: VecDeque::new(),
+            responder: Responder::default(),
+            shown_sequence: None,
+            is_held_back: false,
+            demand: Demand::default(),
+            has_lost_track: false,
+        }
+    }
+
+    pub fn next_job(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<Option<Job>> {
+        if self.is_between_batches() {
+            self.upload = self.repair.take();
+        }
+        if self.is_between_batches() && self.responder.is_asked() {
+            self.answer_request()?;
+        }
+        while self.is_between_batches() && self.has_room(now) && self.has_more() {
+            self.start_next(peer_has, now)?;
+        }
+        let work = self.ready.take().or_else(|| {
+            self.upload
+                .as_mut()
+                .map(|upload| Work::Rows(upload.next_cut()))
+        });
+        self.upload.take_if(|upload| upload.is_finished());
+        Ok(work.map(|work| Job {
+            demand: self.demand.clone(),
+            work,
+        }))
+    }
+
+    /// Starts the batch that overtakes those which the peer holds back.
+    fn answer_request(&mut self) -> Result<()> {
+        // Without a basis, a new round is on its way.
+        let Some(basis) = self.basis.clone() else {
+            return Ok(());
+        };
+        let mut behind = BTreeMap::new();
+        for &(lane, start) in self.unshown.iter().flat_map(|batch| &batch.starts) {
+            behind.entry(lane).or_insert(start);
+        }
+        match self.responder.answer(&basis, &self.scopes, behind)? {
+            Answer::Scopes(manifest) => {
+                self.upload = Some(Upload::new(self.source(basis, manifest), [].into()));
+            }
+            Answer::Early(search) => {
+                let source = self.source(basis, Manifest::default());
+                self.ready = Some(Work::Early(search, Box::new(source)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the batches that are to be passed on to this peer.
+    pub fn collect_relays(&mut self) {
+        let inbox = self.replica.inbox.lock();
+        let room = if self.is_live() {
+            MAX_RELAYS - self.relays.len()
+        } else {
+            0
+        };
+        self.relays.extend(
+            inbox
+                .relays
+                .after(self.relays_seen, self.peer, &self.scopes)
+                .take(room)
+                .cloned(),
+        );
+        self.relays_seen = self
+            .relays
+            .back()
+            .map_or(self.relays_seen, |relay| relay.number);
+    }
+
+    fn is_between_batches(&self) -> bool {
+        self.upload.is_none() && self.offer.is_none() && self.ready.is_none()
+    }
+
+    fn has_room(&self, now: Instant) -> bool {
+        self.wait().is_some_and(|wait| {
+            self.last_start
+                .is_none_or(|last| wait.is_zero() || last + wait <= now)
+        })
+    }
+
+    /// How long after the last batch the next may start. `None` if not until the peer shows more.
+    fn wait(&self) -> Option<Duration> {
+        match self.unshown.len() {
+            0 => Some(Duration::ZERO),
+            unshown if self.is_held_back => Some(if unshown < WINDOW {
+                Duration::ZERO
+            } else {
+                TRICKLE
+            }),
+            unshown => (unshown
+                < if self.is_behind_large() {
+                    NARROW_WINDOW
+                } else {
+                    WINDOW
+                })
+            .then_some(self.pause),
+        }
+    }
+
+    fn has_more(&self) -> bool {
+        self.basis.is_some() && (self.started == 0 || !self.relays.is_empty() || self.has_news())
+    }
+
+    fn is_behind_large(&self) -> bool {
+        self.started - (self.unshown.len() as u64) < self.last_large && !self.is_held_back
+    }
+
+    /// When a batch that is being kept back may go.
+    pub fn deadline(&self) -> Option<Instant> {
+        let wait = self
+            .wait()
+            .filter(|wait| !wait.is_zero() && self.is_between_batches() && self.has_more())?;
+        Some(self.last_start? + wait)
+    }
+
+    fn has_news(&self) -> bool {
+        self.basis
+            .as_ref()
+            .is_some_and(|basis| basis.sequence() < self.replica.store.snapshot().sequence())
+    }
+
+    /// Starts a batch, unless it turns out that the peer has all of it.
+    fn start_next(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<()> {
+        let basis = self.basis.clone().expect("there is more to send");
+        let is_next = |relay: &mut Arc<Relay>| {
+            self.started > 0 && relay.snapshot.sequence() <= basis.sequence()
+        };
+        let batch = if let Some(relay) = self.relays.pop_front_if(is_next) {
+            relayed_batch(relay, &basis, &mut peer_has.positions)?
+        } else {
+            // A later snapshot than the relay's could have its rows, which would then have to be encoded.
+            let awaited = self
+                .relays
+                .front()
+                .map(|relay| &relay.snapshot)
+                .filter(|it| it.sequence() > basis.sequence());
+            let snapshot = awaited
+                .cloned()
+                .unwrap_or_else(|| self.replica.store.snapshot());
+            self.own_batch(&basis, snapshot, &mut peer_has.positions)?
+        };
+        let Some(mut batch) = batch else {
+            return Ok(());
+        };
+        // Before what is staged is left out, since the peer has not published that.
+        let starts = Self::starts(&batch);
+        if let Batch::Own(snapshot, manifest) = &mut batch {
+            self.skip_staged(snapshot, &mut manifest.spans)?;
+        }
+        let (manifest, sequence) = match &batch {
+            Batch::Own(snapshot, manifest) => (manifest, snapshot.sequence()),
+            Batch::Relayed(relay) => (&relay.manifest, basis.sequence()),
+        };
+        let has_company = !self.is_peer_alone && !self.replica.is_alone();
+        // When a partition heals, every link across it has the same first batch, so there much less counts as large.
+        let limit =
+            self.replica.config().first_chunk_positions() / if self.started == 0 { 64 } else { 1 };
+        let is_large = has_company && manifest.positions() > limit;
+        let is_offered =
+            is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
+        self.started += 1;
+        (self.last_start, self.pause) = (Some(now), Duration::ZERO);
+        self.unshown.push_back(Unshown { sequence, starts });
+        if is_large {
+            self.last_large = self.started;
+        }
+        match batch {
+            _ if is_offered => {
+                self.ready = Some(Work::Heading(Frame::offer(self.round, manifest), None));
+                self.offer = Some(batch);
+            }
+            Batch::Own(snapshot, manifest) => {
+                self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()))
+            }
+            Batch::Relayed(relay) => {
+                let heading = Frame::encode(
+                    Some((self.round, &relay.manifest)),
+                    &[],
+                    Some(Cursor::default()),
+                    &[],
+                    &[],
+                );
+                self.ready = Some(Work::Heading(
+                    heading,
+                    Some(Replay::new(relay, self.rows_sent.clone())),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn starts(batch: &Batch) -> Vec<(Lane, Seq)> {
+        let spans = match batch {
+            Batch::Own(_, manifest) => &manifest.spans,
+            Batch::Relayed(relay) => &relay.manifest.spans,
+        };
+        Vec::from_iter(spans.iter().map(|span| (span.lane, span.from)))
+    }
+
+    /// Makes `snapshot` the basis, and returns what the peer lacks of it.
+    fn own_batch(
+        &mut self,
+        basis: &Snapshot,
+        snapshot: Snapshot,
+        offered: &mut BTreeMap<Lane, Seq>,
+    ) -> Result<Option<Batch>> {
+        let is_first = self.started == 0;
+        let Some(mut manifest) = self.manifest(basis, &snapshot, offered)? else {
+            (self.basis, self.has_lost_track) = (None, true);
+            return Ok(None);
+        };
+        self.basis = self.is_followed.then(|| snapshot.clone());
+        let holds = |snapshot: &Snapshot| snapshot.holdings().intersection(&self.scopes);
+        manifest.whole_in =
+            Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(basis));
+        if manifest.spans.is_empty() && manifest.whole_in.is_none() {
+            match self.unshown.back_mut() {
+                Some(last) => last.sequence = snapshot.sequence(),
+                None => self.shown_sequence = Some(snapshot.sequence()),
+            }
+            return Ok(None);
+        }
+        Ok(Some(Batch::Own(snapshot, manifest)))
+    }
+
+    /// Goes on with the batch that was offered.
+    pub fn receive_take(&mut self, lengths: &[u64]) -> Result<()> {
+        const NOT_OFFERED: Error = Error::Malformed("it takes what was not offered");
+        let (snapshot, mut manifest) = match self
+            .offer
+            .take()
+            .filter(|_| self.ready.is_none())
+            .ok_or(NOT_OFFERED)?
+        {
+            Batch::Own(snapshot, manifest) => (snapshot, manifest),
+            Batch::Relayed(relay)
+                if relay
+                    .manifest
+                    .spans
+                    .iter()
+                    .map(Span::len)
+                    .eq(lengths.iter().copied()) =>
+            {
+                self.ready = Some(Work::Replay(Replay::new(relay, self.rows_sent.clone())));
+                return Ok(());
+            }
+            Batch::Relayed(_) if lengths.iter().any(|length| *length > 0) => {
+                return Err(NOT_OFFERED);
+            }
+            Batch::Relayed(relay) => (relay.snapshot.clone(), relay.manifest.clone()),
+        };
+        let fits = |(span, length): (&Span, &u64)| *length <= span.len();
+        if lengths.len() != manifest.spans.len() || !manifest.spans.iter().zip(lengths).all(fits) {
+            return Err(NOT_OFFERED);
+        }
+        let refused = lengths.iter().filter(|length| **length == 0).count();
+        self.pause = LONGEST_PAUSE.min(PAUSE_PER_REFUSED_SPAN.saturating_mul(refused as u32));
+        manifest
+            .spans
+            .iter_mut()
+            .zip(lengths)
+            .for_each(|(span, length)| span.from = span.to - length);
+        self.upload = Some(Upload::taken(self.source(snapshot, manifest)));
+        Ok(())
+    }
+
+    /// All that `snapshot` has and the peer lacks, if that can be told.
+    fn manifest(
+        &mut self,
+        basis: &Snapshot,
+        snapshot: &Snapshot,
+        offered: &mut BTreeMap<Lane, Seq>,
+    ) -> Result<Option<Manifest>> {
+        let Some(changed) = self.replica.store.changed_heads(basis.sequence()) else {
+            return Ok(None);
+        };
+        let mut owed = std::mem::take(&mut self.owed);
+        for lane in changed {
+            if self.scopes.contains(lane.0) && !owed.contains_key(&lane) {
+                owed.insert(lane, position(basis, lane)?);
+            }
+        }
+        let mut manifest = Manifest::default();
+        for (lane, from) in owed
+            .into_iter()
+            .filter(|(lane, _)| self.scopes.contains(lane.0))
+        {
+            let Some(Head {
+                position: to,
+                origin,
+                horizon,
+                ..
+            }) = snapshot.head(lane.0, lane.1)?
+            else {
+                continue;
+            };
+            let theirs = offered.get(&lane).copied().unwrap_or(0);
+            if theirs <= to {
+                offered.remove(&lane);
+            }
+            if from.max(theirs) < to {
+                manifest.spans.push(Span {
+                    lane,
+                    from: from.max(theirs),
+                    to,
+                });
+                manifest.returns_writes |= origin.node == self.peer;
+                manifest
+                    .collected_in
+                    .extend((from.max(theirs) < horizon.position).then_some(lane.0));
+            }
+        }
+        manifest.collected_in.dedup();
+        Ok(Some(manifest))
+    }
+
+    /// Goes on from what the peer has staged, but only where this snapshot covers the one that it came from. Otherwise
+    /// the peer could not publish the two together. A span that is left empty stays, as a condition.
+    fn skip_staged(&mut self, snapshot: &Snapshot, spans: &mut [Span]) -> Result<()> {
+        let mut received = Vec::new();
+        'pieces: for staged in std::mem::take(&mut self.staged) {
+            for need in staged.basis {
+                if !self.scopes.contains(need.scope)
+                    || position(snapshot, (need.scope, need.writer))? < need.position
+                {
+                    continue 'pieces;
+                }
+            }
+            received.extend(staged.received);
+        }
+        received.sort_unstable();
+        for part in received {
+            if let Ok(index) = spans.binary_search_by_key(&part.lane, |span| span.lane)
+                && part.from <= spans[index].from
+            {
+                spans[index].from = part.to.clamp(spans[index].from, spans[index].to);
+            }
+        }
+        Ok(())
+    }
+
+    fn source(&self, snapshot: Snapshot, manifest: Manifest) -> Source {
+        let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
+        Source {
+            replica,
+            snapshot,
+            round: self.round,
+            manifest,
+            rows_sent,
+            reissue: None,
+        }
+    }
+
+    /// Sends all that the scope has of each row with an item at one of `points`. Part of a row would not tell the peer
+    /// whether it is deleted, or one that it has collected.
+    pub fn send_repair(
+        &mut self,
+        snapshot: Snapshot,
+        points: impl Iterator<Item = Point>,
+    ) -> Result<()> {
+        let mut whole = BTreeSet::new();
+        for point @ Point { scope, place } in
+            points.filter(|point| self.scopes.contains(point.scope))
+        {
+            if !whole.contains(&point)
+                && let Some((_, key)) = snapshot
+                    .item_keys(scope, place..=place)
+                    .next()
+                    .transpose()?
+            {
+                let cells = snapshot
+                    .document(key)?
+                    .into_all_cells()
+                    .into_iter()
+                    .filter(|cell| cell.scope == scope);
+                whole.extend(cells.map(|cell| Point {
+                    scope,
+                    place: cell.place,
+                }));
+            }
+        }
+        let manifest = Manifest {
+            mends: Some(self.scopes.clone()),
+            ..Manifest::default()
+        };
+        self.repair = Some(Upload::new(
+            self.source(snapshot, manifest),
+            whole.into_iter().collect(),
+        ));
+        Ok(())
+    }
+
+    pub fn acknowledge(&mut self, batches: u64, holds_back: bool) -> Result<()> {
+        let still_unshown = self
+            .started
+            .checked_sub(batches)
+            .ok_or(Error::Malformed("it answers nothing that was sent"))?;
+        while self.unshown.len() as u64 > still_unshown {
+            self.shown_sequence = self.unshown.pop_front().map(|batch| batch.sequence);
+        }
+        // The peer can show a batch before it has all of it, when the rest came from elsewhere.
+        self.upload
+            .take_if(|upload| still_unshown == 0 && upload.is_numbered());
+        self.is_held_back = holds_back;
+        Ok(())
+    }
+
+    /// Whether changes from now on will be sent in this round.
+    pub fn is_live(&self) -> bool {
+        self.basis.is_some() && self.is_followed
+    }
+
+    pub fn batches_started(&self) -> u64 {
+        self.started
+    }
+
+    /// Whether the batches so far bring all that there was at `sequence`, or all that this round will bring.
+    pub fn has_started_through(&self, sequence: u64) -> bool {
+        let last = self.unshown.back().map(|batch| batch.sequence);
+        let latest = last.or(self.shown_sequence);
+        latest.is_some_and(|latest| latest >= sequence || !self.is_followed)
+    }
+
+    /// The same for the batches that the peer shows.
+    pub fn is_shown_through(&self, sequence: u64) -> bool {
+        self.shown_sequence
+            .is_some_and(|shown| shown >= sequence || !self.is_followed)
+    }
+
+    /// Whether the peer shows all that this round has to send.
+    pub fn is_settled(&self) -> bool {
+        self.started > 0 && self.unshown.is_empty() && !self.has_more() && !self.has_lost_track
+    }
+
+    /// Whether a new round would lose nothing that is on its way.
+    pub fn is_idle(&self) -> bool {
+        self.is_between_batches()
+            && (self.shown_sequence.is_some() || self.is_held_back || !self.has_peer_room)
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.upload.as_ref().map(Upload::progress)
+    }
+}
+
+/// A relay is sent only to a peer that has none of it. Later batches then leave it out.
+fn relayed_batch(
+    relay: Arc<Relay>,
+    basis: &Snapshot,
+    offered: &mut BTreeMap<Lane, Seq>,
+) -> Result<Option<Batch>> {
+    let spans = || relay.manifest.spans.iter().filter(|span| span.len() > 0);
+    for span in spans() {
+        if position(basis, span.lane)?.max(offered.get(&span.lane).copied().unwrap_or(0))
+            > span.from
+        {
+            return Ok(None);
+        }
+    }
+    offered.extend(spans().map(|span| (span.lane, span.to)));
+    Ok(Some(Batch::Relayed(relay)))
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        self.demand.end();
+    }
+}

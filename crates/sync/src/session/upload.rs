@@ -1,0 +1,310 @@
+//! Cutting one batch into frames, each of which is read and encoded without regard to the others.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use siding_store::{Dot, Error as StoreError, Head, Item, Snapshot};
+
+use crate::Progress;
+use crate::error::Result;
+use crate::fanout::cache::Encoded;
+use crate::proto::chunk::Builder;
+use crate::proto::frame::Frame;
+use crate::proto::manifest::{Cursor, Manifest, Span};
+use crate::reconcile::reconciler::Point;
+use crate::replica::Replica;
+use crate::session::reissue::Reissue;
+
+/// Each head in a frame costs a signature check, and about 110 bytes.
+const MAX_SPANS_IN_A_JOB: usize = 1024;
+
+/// A stretch of one lane that is longer than this share of a chunk goes alone, and is cached.
+const LONG_STRETCH_SHARE: u64 = 8;
+
+const SMALL_JOB_POSITIONS: u64 = 512;
+
+/// What all jobs of one batch share.
+pub(crate) struct Source {
+    pub replica: Arc<Replica>,
+    pub snapshot: Snapshot,
+    pub round: u64,
+    pub manifest: Manifest,
+    pub rows_sent: Arc<AtomicU64>,
+    /// For a batch of early transactions, whose heads and items are not the snapshot's own.
+    pub reissue: Option<Reissue>,
+}
+
+impl Source {
+    fn items(&self, part: Span) -> Box<dyn Iterator<Item = siding_store::Result<Item>> + '_> {
+        if let Some(reissue) = &self.reissue {
+            return Box::new(reissue.items(&self.snapshot, part));
+        }
+        let (scope, writer) = part.lane;
+        let places = Dot::new(writer, part.from + 1)..=Dot::new(writer, part.to);
+        Box::new(self.snapshot.items(scope, places))
+    }
+}
+
+/// A batch whose jobs have not all been taken.
+pub(crate) struct Upload {
+    source: Arc<Source>,
+    /// The items of a repair.
+    points: VecDeque<Point>,
+    cursor: Cursor,
+    has_begun: bool,
+    has_jobs_out: bool,
+    progress: Progress,
+}
+
+impl Upload {
+    pub fn new(source: Source, points: VecDeque<Point>) -> Self {
+        let progress = Progress {
+            done: 0,
+            total: source.manifest.positions() + points.len() as u64,
+        };
+        Self {
+            source: Arc::new(source),
+            points,
+            cursor: Cursor::default(),
+            has_begun: false,
+            has_jobs_out: false,
+            progress,
+        }
+    }
+
+    /// A batch whose manifest has gone ahead as an offer.
+    pub fn taken(source: Source) -> Self {
+        Self {
+            has_begun: true,
+            ..Self::new(source, VecDeque::new())
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    /// Whether it is one of the batches that the peer counts as it shows them.
+    pub fn is_numbered(&self) -> bool {
+        self.source.manifest.mends.is_none() && !self.source.manifest.overtakes
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.has_begun && self.points.is_empty() && self.cursor == self.source.manifest.end()
+    }
+
+    pub fn next_cut(&mut self) -> Cut {
+        let config = self.source.replica.config();
+        // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a break loses the chunk
+        // that is on its way, so none is more than a quarter of the batch.
+        let first = config.first_chunk_positions();
+        let size = self
+            .progress
+            .done
+            .saturating_mul(3)
+            .min(self.progress.total / 4 / first * first);
+        let size = size.clamp(first, config.longest_chunk_positions());
+        let points = Vec::from_iter(self.points.drain(..self.points.len().min(size as usize)));
+        let start = self.cursor;
+        self.progress.done += self.advance(size) + points.len() as u64;
+        let begins = !std::mem::replace(&mut self.has_begun, true);
+        Cut {
+            source: self.source.clone(),
+            begins,
+            is_first: !std::mem::replace(&mut self.has_jobs_out, true),
+            ends: self.is_finished(),
+            start,
+            end: self.cursor,
+            points,
+        }
+    }
+
+    /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go alone and are cut
+    /// at multiples of the chunk size, so that other peers' batches have the very same ones and find them cached.
+    fn advance(&mut self, size: u64) -> u64 {
+        let config = self.source.replica.config();
+        let (block, first, mut taken) = (config.longest_chunk_positions(), self.cursor.span, 0);
+        while let Some(span) = self.source.manifest.spans.get(self.cursor.span) {
+            let from = span.from + self.cursor.positions;
+            let stretch = (span.to.min((from / block + 1) * block) - from).min(size);
+            let is_long = stretch > config.chunk_positions / LONG_STRETCH_SHARE;
+            if taken > 0
+                && (is_long
+                    || taken + stretch > size
+                    || self.cursor.span - first >= MAX_SPANS_IN_A_JOB)
+            {
+                break;
+            }
+            taken += stretch;
+            self.cursor = self
+                .source
+                .manifest
+                .cursor_at(self.cursor.span, from + stretch);
+            if is_long {
+                break;
+            }
+        }
+        taken
+    }
+}
+
+/// The part of a batch that is to go in one frame.
+pub(crate) struct Cut {
+    source: Arc<Source>,
+    begins: bool,
+    /// Whether no frame but an offer comes before it.
+    is_first: bool,
+    ends: bool,
+    start: Cursor,
+    end: Cursor,
+    points: Vec<Point>,
+}
+
+impl Cut {
+    /// All of a batch.
+    pub fn whole(source: Source) -> Self {
+        Self {
+            end: source.manifest.end(),
+            source: Arc::new(source),
+            begins: true,
+            is_first: true,
+            ends: true,
+            start: Cursor::default(),
+            points: Vec::new(),
+        }
+    }
+
+    pub fn is_small(&self) -> bool {
+        let manifest = &self.source.manifest;
+        manifest.mends.is_none()
+            && manifest.collected_in.is_empty()
+            && manifest.positions() <= SMALL_JOB_POSITIONS
+    }
+
+    /// Returns the frame. Where rows are huge it also returns the rest, whose frame is the next to send.
+    pub fn encode(mut self) -> Result<(Bytes, Option<Cut>)> {
+        let source = self.source.clone();
+        let Source {
+            replica,
+            snapshot,
+            manifest,
+            ..
+        } = &*source;
+        let parts = Vec::from_iter(
+            manifest
+                .between(self.start, self.end)
+                .map(|(_, part)| part)
+                .take(2),
+        );
+        let encoded = match parts[..] {
+            _ if manifest.mends.is_some() => self.encode_points()?,
+            _ if source.reissue.is_some() => self.encode_spans()?,
+            [part] if part.len() > replica.config().chunk_positions / LONG_STRETCH_SHARE => replica
+                .chunks
+                .get(part, snapshot.sequence(), || self.encode_spans())?,
+            _ => self.encode_spans()?,
+        };
+        source
+            .rows_sent
+            .fetch_add(encoded.items as u64, Ordering::Relaxed);
+        let reach = encoded.cut_short_at.unwrap_or(self.end);
+        let is_done = encoded.cut_short_at.is_none();
+        let heads = manifest
+            .begun_between(self.start, reach)
+            .map(|span| self.head(span))
+            .collect::<Result<Vec<_>>>()?;
+        let beginning = self.begins.then_some((source.round, manifest));
+        let collected_in = manifest.collected_in.iter().filter(|_| self.is_first);
+        let censuses = collected_in
+            .map(|scope| snapshot.census(*scope))
+            .collect::<Result<Vec<_>, _>>()?;
+        let frame = Frame::encode(
+            beginning,
+            &censuses,
+            (!(is_done && self.ends)).then_some(reach),
+            &heads,
+            &encoded.chunk,
+        );
+        Ok((
+            frame,
+            (!is_done).then_some(Cut {
+                begins: false,
+                is_first: false,
+                start: reach,
+                ..self
+            }),
+        ))
+    }
+
+    fn head(
+        &self,
+        Span {
+            lane: (scope, writer),
+            ..
+        }: Span,
+    ) -> Result<Head> {
+        let head = match &self.source.reissue {
+            Some(reissue) => reissue.head(scope),
+            None => self.source.snapshot.head(scope, writer)?,
+        };
+        let mut head =
+            head.ok_or_else(|| StoreError::Damaged("a head has vanished from a snapshot".into()))?;
+        self.source.replica.store.sign_head(scope, &mut head);
+        Ok(head)
+    }
+
+    fn encode_spans(&self) -> Result<Encoded> {
+        let (mut builder, manifest) = (Builder::default(), &self.source.manifest);
+        for (index, part) in manifest.between(self.start, self.end) {
+            for item in self.source.items(part) {
+                let item = item?;
+                if !builder.has_room_for(&item) {
+                    return finish(
+                        builder,
+                        Some(manifest.cursor_at(index, item.place.position - 1)),
+                    );
+                }
+                builder.push(&item);
+            }
+        }
+        finish(builder, None)
+    }
+
+    /// Leaves the points that did not fit.
+    fn encode_points(&mut self) -> Result<Encoded> {
+        let mut builder = Builder::default();
+        for (index, Point { scope, place }) in self.points.iter().enumerate() {
+            let Some(item) = self
+                .source
+                .snapshot
+                .items(*scope, *place..=*place)
+                .next()
+                .transpose()?
+            else {
+                continue;
+            };
+            if !builder.has_room_for(&item) {
+                self.points.drain(..index);
+                return finish(builder, Some(self.start));
+            }
+            builder.push(&item);
+        }
+        finish(builder, None)
+    }
+}
+
+fn finish(builder: Builder, cut_short_at: Option<Cursor>) -> Result<Encoded> {
+    let items = builder.len();
+    let chunk = if items == 0 {
+        Bytes::new()
+    } else {
+        builder.finish()?.into()
+    };
+    Ok(Encoded {
+        chunk,
+        items,
+        cut_short_at,
+    })
+}

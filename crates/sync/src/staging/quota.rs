@@ -1,0 +1,59 @@
+//! How much a peer that is not a depot may bring, so that one member cannot fill a node's disk at the speed of its link.
+//!
+//! Each peer has an allowance that refills over a day. A batch is whole or nothing, so one that has begun is never cut
+//! short for it: the peer goes into debt, and its next batch waits. Nothing is lost, since the rows stay with the peer.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_store::{NodeId, ScopeSet};
+
+use crate::error::{Error, Result};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+pub(crate) struct Quotas {
+    daily_bytes_per_scope: u64,
+    /// The bytes that each peer had used, at a time.
+    used: Mutex<HashMap<NodeId, (u64, Instant)>>,
+}
+
+impl Quotas {
+    pub fn new(daily_bytes_per_scope: u64) -> Self {
+        Self {
+            daily_bytes_per_scope,
+            used: Mutex::default(),
+        }
+    }
+
+    pub fn charge(&self, peer: NodeId, bytes: u64, now: Instant) {
+        let mut used = self.used.lock();
+        let (total, _) = used.entry(peer).or_insert((0, now));
+        *total = total.saturating_add(bytes);
+    }
+
+    /// Fails if `peer`, which holds `scopes`, may not begin another batch yet.
+    pub fn check(&self, peer: NodeId, scopes: &ScopeSet, now: Instant) -> Result<()> {
+        let ScopeSet::Only(scopes) = scopes else {
+            return Ok(());
+        };
+        let daily_bytes = self
+            .daily_bytes_per_scope
+            .saturating_mul(scopes.len().max(1) as u64);
+        let mut used = self.used.lock();
+        let Some((total, since)) = used.get_mut(&peer) else {
+            return Ok(());
+        };
+        let refill =
+            daily_bytes as f64 * now.saturating_duration_since(*since).div_duration_f64(DAY);
+        if refill >= 1.0 {
+            (*total, *since) = (total.saturating_sub(refill as u64), now);
+        }
+        if *total > daily_bytes {
+            Err(Error::OverQuota(daily_bytes))
+        } else {
+            Ok(())
+        }
+    }
+}
