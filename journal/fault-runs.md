@@ -230,7 +230,8 @@ seed that passes shows little. So the causes of 21184 and 9511 were each confirm
 | 20142 | The `serial` ran dry, as in 10410. | Fixed in `580554c`. None of the 262 runs since has run dry. |
 | 9511 | Collection waited for an emptied tablet's old key. The tablet had joined again through a depot whose clock was a day slow. Our first guess was its salvage, in the middle of a roll call. | Fixed after the last check: the key that has heard of the other counts as the newer. |
 | 40142 | The strict node was still collecting when its 60 s were up. | **Open.** A run of seed 7021 on an overloaded machine had once ended alike, with one depot that kept tombstones and waited for nobody. That may have been the same, which was not confirmed. |
-| 4020589, 80378 | See [the guarantees](../docs/guarantees.md#what-has-been-run). | **Open.** |
+| 4020589 | Work that passed a held batch paused after each chunk. | [Fixed](overtaking.md#a-backlog-that-passed-too-slowly), and among CI's seeds. |
+| 80378 | See [the guarantees](../docs/guarantees.md#what-has-been-run). | **Open.** |
 
 **Checks that had become looser, and are strict again.**
 

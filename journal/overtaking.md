@@ -43,6 +43,28 @@ scope concerned, and another if its link breaks in the middle of an answer.
 **What still waits.** Two tablets that each overwrote the other's work on one row, when the depot has neither write, each wait for the other. Together they
 could be shown, but no node has both footprints.
 
+## A backlog that passed too slowly
+
+In seed 4020589 an unrelated transaction had not arrived after 60 simulated seconds. Nothing was stuck. A trace of the requests showed that every
+answer brought rows and said that there were more, and that the depot then sat out its pause of 200 ms all the same. That run's chunks had one or
+two transactions each, and its clock moves in steps of 5 s, so twelve chunks were all that could pass. On real nodes it cost 200 ms for each 32,768 rows.
+
+The pause is there so that a tablet which keeps writing is not searched after every commit. A backlog needs none, so the depot now asks again at once
+if an answer brought rows and promised more. An empty answer is still followed by the pause, or a peer could keep the depot asking at no cost to itself.
+With the clock stopped, 70 of a backlog's 400 rows arrived before, and all do now.
+
+## Work that comes through a mate
+
+This was only reasoned, and is not built. A tablet that reaches the depot only through a mate has its work shown there at once, since the mate does not
+hold the scope that is awaited. The mate cannot send that work ahead, since only the author has the footprints.
+
+| option | what it takes |
+| --- | --- |
+| The mate passes the depot's request on to the author | Both links must be up at once. The mate must carry the answer without merging it, since it has those cells at their first places and would drop the reissued ones. |
+| Footprints travel with batches between tablets | They must be signed, or a mate could tear another's transaction by lying about one. The mate would reissue cells that are not its own, and the depot lets a node name only its own places as early. |
+
+Either is a new part of the protocol. The second also works when the links are up at different times, and is the one to try.
+
 ## Figures
 
 One run on a machine that was very busy with other work, on loopback. A tablet had 6,000 transactions of 50 rows, and a tenth of them depended on the half.

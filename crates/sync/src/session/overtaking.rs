@@ -38,7 +38,7 @@ use crate::session::upload::{Cut, Source};
 /// How long a batch is held before anything overtakes it. The rest of a transaction is usually on
 /// its way between two depots, and is then not worth sending rows twice for.
 const GRACE: Duration = Duration::from_secs(2);
-/// The least time between two requests.
+/// The least time between two requests, unless the answer to the first was one part of a backlog.
 const PAUSE: Duration = Duration::from_millis(200);
 /// The most ranges of places that are remembered for a peer, or for all early transactions.
 pub(crate) const RANGES_MAX: usize = 1 << 20;
@@ -121,7 +121,7 @@ impl Requester {
         if inflow.answers_shown < self.requests || self.considered == Some(state) {
             return Ok(None);
         }
-        if now < not_before {
+        if now < not_before && !inflow.is_amid_backlog {
             self.is_due = true;
             return Ok(None);
         }

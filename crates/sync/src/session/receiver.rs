@@ -58,6 +58,9 @@ pub(crate) struct Receiver {
     pub answers_shown: u64,
     /// Whether the last of them said that there is more.
     pub has_more_to_ask_for: bool,
+    /// Whether it also brought something. Only then is the peer asked again without a pause, so
+    /// that empty answers cannot keep this node busy.
+    pub is_amid_backlog: bool,
     /// The staged pieces that the first batch may leave out.
     pub counted_on: Vec<Arc<Piece>>,
     pub peer_has: PeerHas,
@@ -85,6 +88,7 @@ impl Receiver {
             answer: None,
             answers_shown: 0,
             has_more_to_ask_for: false,
+            is_amid_backlog: false,
             counted_on,
             peer_has,
             setbacks,
@@ -161,6 +165,7 @@ impl Receiver {
             ));
         }
         self.has_more_to_ask_for = early.is_some_and(|early| early.has_more);
+        self.is_amid_backlog = self.has_more_to_ask_for && manifest.positions() > 0;
         self.peer_has
             .note(&manifest, &self.replica.store.snapshot())?;
         self.answer =

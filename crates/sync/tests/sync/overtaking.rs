@@ -234,6 +234,22 @@ fn a_backlog_overtakes_in_parts_and_is_not_sent_again_after_a_break() {
 }
 
 #[test]
+fn the_parts_of_a_backlog_follow_each_other_without_a_pause() {
+    let (mut fleet, _) = fleet_with_backup(Tuning::SMALL, "a");
+    write_across_and_restore(&mut fleet, &[]);
+    let rows = fleet.rows(DEPOT);
+    for _ in 0..40 {
+        fleet.insert(TABLET, "a", 10);
+    }
+    fleet.connect(TABLET, DEPOT);
+    fleet.settle();
+    fleet.pass(Duration::from_secs(3));
+    // The clock stands still from here on.
+    fleet.settle();
+    assert_eq!(fleet.rows(DEPOT), rows + 400);
+}
+
+#[test]
 fn rows_that_came_early_can_be_released_deleted_and_collected_like_any_other() {
     let (mut fleet, _) = fleet_with_backup(Tuning::REAL, "a");
     write_across_and_restore(&mut fleet, &[]);
