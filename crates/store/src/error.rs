@@ -34,6 +34,11 @@ pub enum Error {
     OutOfScope(ScopeId),
     #[error("the row is too big: it may have at most {} MB", crate::ROW_BYTES_MAX >> 20)]
     RowTooBig,
+    #[error("the value is too big: it may have at most 1 GB")]
+    ValueTooBig,
+    /// The bytes of a large value are not here, and could not be fetched for this reason.
+    #[error("the bytes of a large value are not on this node: {0}")]
+    BlobUnavailable(String),
     #[error("the scope was written while it was being dropped; try again")]
     ScopeChanged,
     /// The [`CommitHook`](crate::CommitHook) refused the commit, which is visible nowhere.
@@ -51,7 +56,8 @@ impl Error {
             Self::InUse(_) | Self::ScopeChanged => "55006",
             Self::Format { .. } | Self::OtherFleet => "55000",
             Self::DiskFull => "53100",
-            Self::RowTooBig => "54000",
+            Self::RowTooBig | Self::ValueTooBig => "54000",
+            Self::BlobUnavailable(_) => "58P01",
             Self::Damaged(_) | Self::KeyLost | Self::Malformed(_) => "XX001",
             Self::Io(_) => "58030",
             Self::OutOfScope(_) => "42501",

@@ -7,6 +7,7 @@
 //! Every write is atomic, is on disk before anybody can see it, and leaves rows, index entries, items and summaries in
 //! agreement. To read the crate, start with `crdt/document.rs`, `crdt/version_vector.rs` and `rocks/keys.rs`, then `store.rs` and `write/merge.rs`.
 
+mod blobs;
 mod bytes;
 mod cache;
 mod crdt;
@@ -21,6 +22,9 @@ mod start;
 mod store;
 mod write;
 
+pub use blobs::{
+    BLOB_BLOCK_BYTES, BlobFetcher, BlobId, BlobPin, BlobRef, BlobSlice, Blobs, StagedBlob,
+};
 pub use cache::{Portion, Reader};
 pub use crdt::document::{Cell, CellValue, Document, Item};
 pub use crdt::dot_set::DotSet;

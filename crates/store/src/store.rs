@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::blobs::{BlobPin, Blobs};
 use crate::crdt::stamp::Clock;
 use crate::read::recent::Recent;
 use crate::read::snapshot::Facts;
@@ -84,6 +85,8 @@ enum Source {
         ticket: Ticket,
         /// Encoded.
         footprint: Option<Vec<u8>>,
+        /// They keep the commit's large values until a snapshot refers to them.
+        _blob_pins: Vec<BlobPin>,
     },
     Peer {
         heads: VersionVector,
@@ -361,6 +364,11 @@ impl Store {
         self.shared.engine.folder.path()
     }
 
+    /// Where the bytes of large values are.
+    pub fn blobs(&self) -> &Arc<Blobs> {
+        &self.shared.engine.blobs
+    }
+
     pub fn options(&self) -> &Options {
         &self.shared.options
     }
@@ -483,6 +491,7 @@ impl Store {
         let WriteSet {
             mut changes,
             local,
+            blobs,
             unsigned,
             scopes,
             replaces,
@@ -493,6 +502,7 @@ impl Store {
             drafted_at,
             ..
         } = draft;
+        let blob_pins = blobs.install(self.blobs())?;
         let mut clock = self.clock.lock();
         let time = clock.after((self.shared.options.clock)(), replaces);
         let ticket = self.undecided.open(time.micros);
@@ -544,6 +554,7 @@ impl Store {
             is_clients: is_gated,
             ticket,
             footprint,
+            _blob_pins: blob_pins,
         };
         Ok(Proposal {
             version,

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rocksdb::{DBRawIterator, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions};
 use self_cell::self_cell;
 
+use crate::blobs::Blobs;
 use crate::bytes::Reader;
 use crate::cache;
 use crate::prefix_end;
@@ -57,6 +58,19 @@ self_cell!(
 #[derive(Clone)]
 pub struct Snapshot(Arc<(Pinned, Facts, cache::Version)>);
 
+/// A snapshot that may have been dropped.
+pub(crate) struct WeakSnapshot(Weak<(Pinned, Facts, cache::Version)>);
+
+impl WeakSnapshot {
+    pub(crate) fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    pub(crate) fn upgrade(&self) -> Option<Snapshot> {
+        self.0.upgrade().map(Snapshot)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
     Forward,
@@ -65,11 +79,22 @@ pub enum Direction {
 
 impl Snapshot {
     pub(crate) fn new(engine: &Arc<Engine>, facts: Facts) -> Self {
-        Self(Arc::new((
+        let snapshot = Self(Arc::new((
             Pinned::new(engine.clone(), |engine| engine.db.snapshot()),
             facts,
             engine.pages.version(),
-        )))
+        )));
+        engine.blobs.track(&snapshot);
+        snapshot
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakSnapshot {
+        WeakSnapshot(Arc::downgrade(&self.0))
+    }
+
+    /// Where the bytes of large values are.
+    pub fn blob_store(&self) -> &Arc<Blobs> {
+        &self.engine().blobs
     }
 
     pub(crate) fn facts(&self) -> &Facts {

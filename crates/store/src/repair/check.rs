@@ -16,7 +16,7 @@ use crate::write::parallel::share_out;
 use crate::write::rewrite::{Rewriter, Totals};
 use crate::write::run::Merge;
 use crate::write::staged::{Plan, Spool, Staged, Stale};
-use crate::{Document, Fingerprint, Result, RowKey, Snapshot, Store};
+use crate::{BlobId, Document, Fingerprint, Result, RowKey, Snapshot, Store};
 
 /// A key that is not as the documents say that it should be.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +35,7 @@ impl Disagreement {
     /// The row concerned, where the store can tell.
     pub fn row(&self) -> Option<RowKey> {
         match self.key[0] {
+            keys::BLOB => Some(BlobId::from_bytes(&self.key[1..])?.row),
             keys::ITEM => row_key(self.expected.as_ref().or(self.stored.as_ref())?).ok(),
             keys::CHILD | keys::WANDERER => row_key(&self.key).ok(),
             _ => None,
@@ -45,6 +46,7 @@ impl Disagreement {
 impl std::fmt::Display for Disagreement {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let subject = match self.key[0] {
+            keys::BLOB => "an entry in the list of large values",
             keys::ENTRY => "an index entry",
             keys::ITEM => "an entry in the sync order",
             keys::SUMMARY => "a range fingerprint",
@@ -118,6 +120,7 @@ fn compare(
     let mut staged = derive_everything(shared, snapshot)?;
     let runs = staged.take_unwritten(shared, false)?;
     for space in [
+        keys::BLOB,
         keys::CHILD,
         keys::ENTRY,
         keys::ITEM,

@@ -3,6 +3,7 @@
 //! ```text
 //! FORMAT     the version of all that follows
 //! LOCK       locked while a node has the folder open
+//! blobs/     large values, a file for each
 //! node.key   the node's private key, for its owner's eyes only. The database has it too, so either can be lost.
 //! rows/      RocksDB
 //! scratch/   files that a publish is working on; emptied at every start
@@ -89,6 +90,10 @@ impl Folder {
 
     pub(crate) fn rows(&self) -> PathBuf {
         self.path.join("rows")
+    }
+
+    pub(crate) fn blobs(&self) -> PathBuf {
+        self.path.join("blobs")
     }
 
     pub(crate) fn scratch(&self) -> PathBuf {

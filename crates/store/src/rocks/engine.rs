@@ -1,6 +1,7 @@
 //! RocksDB. Only this file, `read/snapshot.rs` and `rocks/damaged_database.rs` call it, and `rocks/tuning.rs` sets it up.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use rocksdb::{
 use tempfile::TempPath;
 
 use crate::Fingerprint;
+use crate::blobs::Blobs;
 use crate::cache::{ChangedKeys, ChangedRanges, Pages};
 use crate::repair::salvage::LIMPING;
 use crate::rocks::data_directory::Folder;
@@ -39,6 +41,7 @@ pub(crate) struct Engine {
     pub(crate) read_only: Option<Error>,
     pub(crate) pages: Pages,
     pub(crate) health: Health,
+    pub(crate) blobs: Arc<Blobs>,
     watermark: Mutex<Watermark>,
     runway: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `runway` is locked.
@@ -93,6 +96,7 @@ impl Engine {
             read_only,
             pages,
             health,
+            blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
             watermark,
             runway,
             logged_writes: AtomicU64::new(logged_writes),

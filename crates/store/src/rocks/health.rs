@@ -50,6 +50,10 @@ impl Health {
         self.0.lock().is_damaged
     }
 
+    pub(crate) fn has_write_failed(&self) -> bool {
+        self.0.lock().has_write_failed
+    }
+
     fn note(&self, flag: impl FnOnce(&mut State) -> &mut bool) {
         let mut state = self.0.lock();
         let is_news = !std::mem::replace(flag(&mut state), true);

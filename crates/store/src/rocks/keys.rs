@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! key                                   value
+//! b | table | row | hash | length       is attachment  the blobs that cells refer to
 //! c | parent's key | child's key        -              the rows that take their scope from a row
 //! d | table | row                       document       visible rows
 //! e | whatever the schema says          the same       index entries
@@ -24,6 +25,7 @@
 use crate::bytes::Reader;
 use crate::{Document, Dot, RowKey, ScopeId, TableId, WriterId};
 
+pub(crate) const BLOB: u8 = b'b';
 pub(crate) const CHILD: u8 = b'c';
 pub(crate) const DOCUMENT: u8 = b'd';
 pub(crate) const ENTRY: u8 = b'e';

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 
+use crate::blobs::derive_references;
 use crate::crdt::fingerprint::{Set, span};
 use crate::crdt::location::has_wandered;
 use crate::gc::tombstone::{self, is_tombstone_in};
@@ -182,6 +183,7 @@ impl<'a, S: Sink> Rewriter<'a, S> {
         self.totals.has_wanderers |= wanderer(new).is_some();
         self.mark(wanderer(old), wanderer(new));
 
+        derive_references(key, old, new, &mut self.sink);
         self.derive(|out| schema.derive(key, old, new, out));
     }
 

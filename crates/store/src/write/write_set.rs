@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::blobs::{BlobId, NewBlobs, StagedBlob};
 use crate::crdt::provenance::{Mover, unsigned_link};
 use crate::crdt::stamp::Clock;
 use crate::rocks::keys::{self, Sink};
@@ -55,6 +56,7 @@ pub struct WriteSet {
     shared: Arc<Shared>,
     pub(crate) changes: Changes,
     pub(crate) local: LocalWrites,
+    pub(crate) blobs: NewBlobs,
     /// Changes to catalog rows wait here, because they are signed once they have a version.
     pub(crate) unsigned: Vec<(RowKey, Document)>,
     pub(crate) scopes: BTreeSet<ScopeId>,
@@ -90,6 +92,7 @@ impl WriteSet {
             shared,
             changes,
             local,
+            blobs: NewBlobs::default(),
             unsigned,
             scopes,
             replaces,
@@ -211,6 +214,16 @@ impl WriteSet {
             }
         }
         self.add(key, change)
+    }
+
+    /// Stores a large value that a cell of `row` refers to. It is durable before the commit is.
+    pub fn put_blob(&mut self, row: RowKey, value: &StagedBlob) -> Result<()> {
+        self.blobs.put(&self.shared.engine.blobs, row, value)
+    }
+
+    /// The same for a value that another row has, and whose bytes are here.
+    pub fn copy_blob(&mut self, source: BlobId, row: RowKey) -> Result<()> {
+        self.blobs.copy(&self.shared.engine.blobs, source, row)
     }
 
     /// The scopes that have been written in so far.

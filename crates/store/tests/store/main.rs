@@ -1,5 +1,6 @@
 //! The store through its public interface, on real folders.
 
+mod blobs;
 mod clocks;
 mod commits;
 mod damage;

@@ -816,5 +816,5 @@ fn run_seeds_with(simulation: fn(u64, bool) -> Simulation, script: fn(&mut Simul
         .map_or(2, usize::from)
         .min(16);
     std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
-    assert_eq!(failed.into_inner(), [], "these seeds fail");
+    assert_eq!(failed.into_inner(), [0u64; 0], "these seeds fail");
 }

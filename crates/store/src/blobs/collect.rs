@@ -1,0 +1,105 @@
+//! Freeing the blobs that nothing needs.
+//!
+//! A blob is needed while any snapshot that is still in use refers to it, while it is pinned, and
+//! while the [`BlobFetcher`](super::BlobFetcher) claims it. The collector looks at the files
+//! themselves, so it finds what a delete, an overwrite, a failed commit and a crash leave alike.
+//!
+//! Whoever is about to write a reference pins the blob first, and unpins it only once a snapshot has
+//! the reference. So a blob that is in no snapshot while the pins are locked is garbage.
+
+use std::fs::{self, DirEntry};
+use std::time::Duration;
+
+use super::{BlobId, Blobs, Form, remove_if_present};
+use crate::{Result, Snapshot, Store};
+
+/// A transfer that broke off may go on this much later, and finds its blobs as it left them.
+const PARTIAL_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+impl Blobs {
+    /// Called for every snapshot that is made.
+    pub(crate) fn track(&self, snapshot: &Snapshot) {
+        let mut snapshots = self.snapshots.lock();
+        // Pruning only when the list would grow keeps the cost of a commit constant.
+        if snapshots.len() == snapshots.capacity() {
+            snapshots.retain(|snapshot| snapshot.is_alive());
+        }
+        snapshots.push(snapshot.downgrade());
+    }
+
+    /// Tells whether it removed the file.
+    fn remove_unless_needed(&self, id: BlobId, form: Form) -> Result<bool> {
+        if self.fetcher().is_some_and(|fetcher| fetcher.must_keep(id)) {
+            return Ok(false);
+        }
+        let pins = self.pins.lock();
+        if pins.contains_key(&id) {
+            return Ok(false);
+        }
+        let tracked = self.snapshots.lock();
+        let snapshots = Vec::from_iter(tracked.iter().filter_map(|it| it.upgrade()));
+        drop(tracked);
+        for snapshot in snapshots {
+            if snapshot.refers_to(&id)? {
+                return Ok(false);
+            }
+        }
+        remove_if_present(&self.path(&id, form))?;
+        self.not_yet_durable.lock().remove(&id);
+        Ok(true)
+    }
+}
+
+impl Store {
+    /// Removes the files of the blobs that nothing needs, and says how many there were. It takes
+    /// time in proportion to the number of blobs.
+    pub fn collect_blobs(&self) -> Result<usize> {
+        let blobs = self.blobs();
+        let mut removed = 0;
+        for directory in blobs.directories()? {
+            let newest = self.snapshot();
+            let mut unreferenced = Vec::new();
+            for entry in fs::read_dir(directory)? {
+                let entry = entry?;
+                let Some((id, form)) = identify(&entry) else {
+                    continue;
+                };
+                if form != Form::Whole && blobs.has(&id) {
+                    remove_if_present(&entry.path())?;
+                } else if !newest.refers_to(&id)? && (form != Form::Partial || is_stale(&entry)) {
+                    unreferenced.push((id, form));
+                }
+            }
+            drop(newest);
+            for (id, form) in unreferenced {
+                if !self.knows_all_references() {
+                    return Ok(removed);
+                }
+                removed += usize::from(blobs.remove_unless_needed(id, form)?);
+            }
+        }
+        Ok(removed)
+    }
+
+    /// False while rows may yet come back that no snapshot shows: those of a damaged database, and
+    /// those of a write that failed and may be in the WAL all the same.
+    fn knows_all_references(&self) -> bool {
+        let health = &self.shared.engine.health;
+        !health.is_damaged() && !health.has_write_failed() && !self.needs_salvage()
+    }
+}
+
+fn identify(entry: &DirEntry) -> Option<(BlobId, Form)> {
+    let name = entry.file_name().into_string().ok()?;
+    for form in Form::ALL {
+        if let Some(Ok(id)) = name.strip_suffix(form.suffix()).map(str::parse) {
+            return Some((id, form));
+        }
+    }
+    None
+}
+
+fn is_stale(entry: &DirEntry) -> bool {
+    let modified = entry.metadata().and_then(|file| file.modified());
+    modified.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > PARTIAL_LIFE))
+}
