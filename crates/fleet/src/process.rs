@@ -114,7 +114,8 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub(crate) fn of(process: u32) -> Result<Self> {
+    /// What the process with this id has used.
+    pub fn of(process: u32) -> Result<Self> {
         let status = fs::read_to_string(format!("/proc/{process}/status"))?;
         let bytes = |key: &str| -> Result<u64> {
             let line = status

@@ -13,6 +13,10 @@ use siding_lab::migrations;
 use siding_lab::plots;
 use siding_lab::regress;
 
+/// The node's allocator, so that `replay` measures what a node would do.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Siding's data set and benchmarks. A benchmark shows its progress on standard error, and prints its figures last.
 #[derive(Parser)]
 #[command(name = "siding-lab", version)]
@@ -52,6 +56,8 @@ enum Command {
     ShiftEnd(Scenario<GroupOptions>),
     /// A group of tablets brings a week each to one depot.
     WeekEnd(Scenario<GroupOptions>),
+    /// The merges of `week-end` are replayed from a recording, on one machine.
+    Replay(Scenario<bench::ReplayOptions>),
     /// Three depots are split from each other while their tablets bring a shift, and are healed.
     SplitDepots(Scenario<GroupOptions>),
     /// Tablets that have two depots bring a shift, and one depot is killed at the peak.
@@ -165,6 +171,7 @@ fn main() -> Result<()> {
         Command::WeekEnd(Scenario { options, own }) => {
             print!("{}", bench::week_end(&options, &own)?)
         }
+        Command::Replay(Scenario { options, own }) => print!("{}", bench::replay(&options, &own)?),
         Command::SplitDepots(Scenario { options, own }) => {
             print!("{}", bench::split_depots(&options, &own)?)
         }

@@ -165,11 +165,14 @@ impl<'a> Run<'a> {
             self.trouble
                 .make(hosts, depots, victim.as_mut(), backbone, &arrivals)
         };
+        let nodes = Vec::from_iter(watchers.iter().map(Watcher::node));
+        let cpu_at_start = cpu_when_quiet(&nodes)?;
         let (((outcomes, moment), visits), mut meanwhile) =
             steady_writer::during(writers, &mut report, || {
                 latecomer::during(visitor, || resync(hosts, tablets, &mut watchers, trouble))
             })?;
         meanwhile.add(visits.report(&mut report));
+        report_cpu_until_quiet(hosts, &nodes, &cpu_at_start, &mut report)?;
         outcome::report(&outcomes, self.plan.link, &mut report);
         self.trouble.report(moment, &outcomes, &mut report);
         eprintln!("{}", report.unchecked());
@@ -243,6 +246,36 @@ impl<'a> Run<'a> {
         let (digests, arrivals): (Vec<_>, Vec<_>) = hosts.gather(regions)?.into_iter().unzip();
         Ok((digests.into_iter().collect(), arrivals.concat()))
     }
+}
+
+fn cpu_when_quiet(nodes: &[&Node]) -> Result<Vec<Duration>> {
+    parallel::map(nodes, nodes.len(), |node| {
+        site::cpu_when_quiet(|| Ok(node.usage()?.cpu))
+    })
+}
+
+/// Counts the work that goes on after the clock has stopped too, such as compaction.
+fn report_cpu_until_quiet(
+    hosts: &Hosts,
+    nodes: &[&Node],
+    at_start: &[Duration],
+    report: &mut Report,
+) -> Result<()> {
+    eprintln!("waiting until every node is quiet ...");
+    let at_end = cpu_when_quiet(nodes)?;
+    let mut own = Vec::new();
+    for (number, node) in nodes.iter().enumerate() {
+        let is_depot = node.name().starts_with("depot");
+        own.push((is_depot, at_end[number] - at_start[number]));
+    }
+    let all = hosts.gather(own)?;
+    let most = |of_depots: bool| {
+        let nodes = all.iter().filter(|(is_depot, _)| *is_depot == of_depots);
+        nodes.map(|(_, cpu)| *cpu).max().unwrap_or_default()
+    };
+    report.seconds("depot cpu until quiet", most(true));
+    report.seconds("most tablet cpu until quiet", most(false));
+    Ok(())
 }
 
 /// Heals every tablet's links at once, and makes trouble meanwhile. Returns the outcomes on all hosts, and when the

@@ -331,6 +331,18 @@ pub(super) fn settle(node: &Node) -> Result<()> {
     })
 }
 
+/// Waits until a process has done the work that it had put off, and returns its `cpu` time by then.
+pub(super) fn cpu_when_quiet(cpu: impl Fn() -> Result<Duration>) -> Result<Duration> {
+    // Longer than a node waits after a merge before it compacts, or looks for conflicts.
+    const SAMPLE: Duration = Duration::from_secs(6);
+    wait_until("the node is quiet", PATIENCE, || {
+        let before = cpu()?;
+        std::thread::sleep(SAMPLE);
+        Ok(cpu()? - before < SAMPLE / 20)
+    })?;
+    cpu()
+}
+
 pub(super) fn depot_settings(fleet: &Fleet, number: usize) -> NodeBuilder {
     fleet
         .node(&depot_name(number))

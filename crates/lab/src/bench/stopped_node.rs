@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Result, anyhow};
@@ -47,17 +48,23 @@ pub(super) fn add_past_writers(data: &Path, count: u64) -> Result<()> {
     })
 }
 
-/// Runs `work` on a thread whose stack is large enough to read the schema.
-pub(crate) fn with_store(
+/// Runs `work` on the store in `data`.
+pub(crate) fn with_store<T: Send>(
     data: &Path,
-    work: impl FnOnce(&Store) -> Result<()> + Send,
-) -> Result<()> {
+    work: impl FnOnce(&Arc<Store>) -> Result<T> + Send,
+) -> Result<T> {
+    with_store_as(data, Options::default(), work)
+}
+
+/// The same with other `options`. The thread has a stack that is large enough to read the schema.
+pub(super) fn with_store_as<T: Send>(
+    data: &Path,
+    options: Options,
+    work: impl FnOnce(&Arc<Store>) -> Result<T> + Send,
+) -> Result<T> {
     let open_and_work = || {
-        work(&Store::open(
-            data,
-            Options::default(),
-            Database::empty_schema(),
-        )?)
+        let store = Store::open(data, options, Database::empty_schema())?;
+        work(&Arc::new(store))
     };
     thread::scope(|scope| {
         let builder = thread::Builder::new().stack_size(siding_store::STACK_BYTES);

@@ -120,6 +120,18 @@ fn every_tablet_of_a_group_gets_its_mates_work() {
     });
 }
 
+#[test]
+fn recorded_uploads_replay_to_the_right_rows() {
+    let replay = bench::ReplayOptions {
+        uploads: 12,
+        tablet: false,
+        together: 5,
+        by_region: true,
+    };
+    let report = bench::replay(&options(0.005, 0.0002), &replay).unwrap();
+    assert_eq!(report.figure("uploads"), Some(12.0));
+}
+
 fn small_group(hosts: HostOptions) -> GroupOptions {
     GroupOptions {
         tablets: 4,

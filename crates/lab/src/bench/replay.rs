@@ -1,0 +1,167 @@
+//! `replay`: the merges of `week-end`, from a recording, in one process on one machine.
+//!
+//! `week-end` needs eleven machines and half an hour, most of it to make the tablets' work. This
+//! scenario makes that work once, and records it as documents beside backups of the nodes. A
+//! recording says nothing of how the store lays out its keys, so the same one can be replayed
+//! into each layout that is to be compared.
+//!
+//! It measures the store that is linked into the lab, and leaves out the network and the transfer
+//! format. The node binary restores the backups beforehand, and checks every row afterwards.
+
+mod recording;
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use siding_fleet::{Fleet, Usage};
+use siding_store::{Publication, Store};
+use siding_tables::Database;
+
+use super::{Options, Report, site, stopped_node};
+use crate::harrowgate::{Region, UNSCOPED};
+use crate::parallel;
+use recording::Recording;
+
+/// What is replayed, and into which node.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReplayOptions {
+    /// How many weeks of work. They are dealt out over the ten regions.
+    #[arg(long, default_value_t = 75, value_parser = clap::value_parser!(u16).range(1..900))]
+    pub uploads: u16,
+    /// Replay the first region's uploads into a tablet, rather than all into the depot.
+    #[arg(long)]
+    pub tablet: bool,
+    /// How many uploads are merged in one step.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub together: u16,
+    /// Take the uploads one region after another, rather than a region each in turn.
+    #[arg(long)]
+    pub by_region: bool,
+}
+
+/// Runs `replay`.
+pub fn replay(options: &Options, replay: &ReplayOptions) -> Result<Report> {
+    let parent = options.keep.clone().unwrap_or_else(std::env::temp_dir);
+    std::fs::create_dir_all(&parent)?;
+    let fleet = Fleet::temporary_in(&options.binary, &parent)?;
+    let shelf = options.keep.as_deref().unwrap_or(fleet.folder());
+    let recording = Recording::provide(shelf, options, replay.uploads.into())?;
+
+    let dataset = options.dataset();
+    let (name, settings, mut regions) = if replay.tablet {
+        ("tablet", site::tablet_settings(&fleet, 0), vec![1])
+    } else {
+        ("depot", site::depot_settings(&fleet, 0), dataset.regions())
+    };
+    let mut node = settings.stopped()?;
+    let store_options = siding_store::Options {
+        cache_bytes: if replay.tablet { 256 << 20 } else { 8192 << 20 },
+        threads: if replay.tablet { 2 } else { 8 },
+        ..Default::default()
+    };
+    let mut report = Report::new(format!("replay into a {name}, seed {}", options.seed));
+    report.count("rows beforehand", dataset.size(&regions));
+
+    let started = Instant::now();
+    let backup = recording.backup(name);
+    restore(options, &backup, node.data(), store_options.cache_bytes)?;
+    report.seconds("restoring", started.elapsed());
+
+    let mut uploads = recording.uploads_of(&regions);
+    if replay.by_region {
+        uploads.sort_by_key(|(region, _)| *region);
+    }
+    stopped_node::with_store_as(node.data(), store_options, |store| {
+        let together = replay.together.into();
+        merge_all(store, node.data(), &uploads, together, &mut report)
+    })?;
+    eprintln!("{}", report.unchecked());
+
+    eprintln!("checking every row ...");
+    node.restart()?;
+    regions.push(UNSCOPED);
+    dataset.verify_digest(&recording.digest()?, &mut node.connect()?, &regions)?;
+    site::verify_conflicts(&node)?;
+    Ok(report)
+}
+
+fn restore(options: &Options, backup: &Path, data: &Path, cache_bytes: usize) -> Result<()> {
+    let status = Command::new(&options.binary)
+        .args(["restore", "--cache-mb", &(cache_bytes >> 20).to_string()])
+        .arg("--data")
+        .args([data, backup])
+        .stdout(std::io::stderr())
+        .status()?;
+    ensure!(status.success(), "could not restore {}", backup.display());
+    Ok(())
+}
+
+/// Merges `uploads`, checks them for conflicts, and lets compaction finish.
+fn merge_all(
+    store: &Arc<Store>,
+    data: &Path,
+    uploads: &[(Region, std::path::PathBuf)],
+    together: usize,
+    report: &mut Report,
+) -> Result<()> {
+    let cpu = || Ok(Usage::of(std::process::id())?.cpu);
+    let database = Database::new(Arc::clone(store))?;
+    database.settle()?;
+    let at_start = site::cpu_when_quiet(cpu)?;
+    report.megabytes("disk beforehand", bytes_in(data)?);
+
+    eprintln!("merging {} uploads ...", uploads.len());
+    let started = Instant::now();
+    // A node reads its peers' uploads side by side as they arrive, before it merges the first.
+    let threads = store.options().threads;
+    let read = parallel::map(uploads, threads, |(_, path)| recording::read(path, store))?;
+    let after_reading = cpu()?;
+
+    let mut items = 0;
+    let mut read = read.into_iter().peekable();
+    while read.peek().is_some() {
+        let mut publication = Publication::default();
+        for (batch, heads) in read.by_ref().take(together) {
+            items += batch.len();
+            publication.batches.push(batch);
+            publication.heads.extend(heads);
+        }
+        store.publish(publication)?;
+    }
+    let time = started.elapsed();
+    let after_merging = cpu()?;
+    database.settle()?;
+    let at_end = site::cpu_when_quiet(cpu)?;
+
+    report.count("uploads", uploads.len() as u64);
+    report.count("items", items as u64);
+    report.megabytes("disk afterwards", bytes_in(data)?);
+    report.megabytes(
+        "peak resident",
+        Usage::of(std::process::id())?.peak_resident,
+    );
+    report.seconds("cpu to read and sort", after_reading - at_start);
+    report.seconds("cpu to merge", after_merging - after_reading);
+    report.seconds("cpu afterwards", at_end - after_merging);
+    report.seconds("cpu until quiet", at_end - at_start);
+    let micros = (at_end - at_start).as_secs_f64() * 1e6;
+    report.add("that for each item", micros / items as f64, "µs");
+    report.seconds("time", time);
+    Ok(())
+}
+
+fn bytes_in(folder: &Path) -> Result<u64> {
+    let mut bytes = 0;
+    for entry in std::fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            bytes += bytes_in(&entry.path())?;
+        } else {
+            bytes += entry.metadata()?.len();
+        }
+    }
+    Ok(bytes)
+}

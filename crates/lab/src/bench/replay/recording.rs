@@ -1,0 +1,193 @@
+//! A recording of `week-end`: backups of the depot and of a tablet, and each upload as a file.
+//!
+//! One tablet of each region does all of that region's weeks, and is restarted after each, so every
+//! upload has its own writers and row ids.
+//!
+//! ```text
+//! an upload:   | length: u32 | its heads | length: u32 | row's key, document | ... |
+//! ```
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use siding_fleet::{Node, Profile};
+use siding_store::{Batch, Document, Dot, RowKey, Snapshot, Store, VersionVector, WriterId};
+
+use crate::bench::site::{self, Site, Tablet};
+use crate::bench::{Options, REGIONS, WEEK, stopped_node};
+use crate::harrowgate::{Dataset, Digest, Record, Region};
+use crate::parallel;
+
+/// The checksums that the uploads lead to. It is written last, so it shows that all else is there.
+const DIGEST: &str = "digest";
+
+pub(super) struct Recording {
+    folder: PathBuf,
+    uploads: usize,
+}
+
+impl Recording {
+    /// The recording under `shelf` for this seed and size, which is made if it is not there.
+    pub(super) fn provide(shelf: &Path, options: &Options, uploads: usize) -> Result<Self> {
+        let dataset = options.dataset();
+        let name = format!(
+            "recording-seed-{}-rows-{}-uploads-{uploads}-of-{}",
+            options.seed,
+            dataset.size(&dataset.regions()),
+            options.scaled(WEEK)
+        );
+        let recording = Self {
+            folder: shelf.join(name),
+            uploads,
+        };
+        if !recording.folder.join(DIGEST).exists() {
+            fs::create_dir_all(&recording.folder)?;
+            recording.make(options)?;
+        }
+        Ok(recording)
+    }
+
+    /// The backup of the `depot` or of the `tablet`, from before any of the work.
+    pub(super) fn backup(&self, node: &str) -> PathBuf {
+        self.folder.join(format!("{node}.backup"))
+    }
+
+    /// The uploads of these regions, a region each in turn.
+    pub(super) fn uploads_of(&self, regions: &[Region]) -> Vec<(Region, PathBuf)> {
+        let mut uploads = Vec::new();
+        for number in 0..self.uploads {
+            let region = number as Region % REGIONS + 1;
+            if regions.contains(&region) {
+                uploads.push((region, self.upload(number)));
+            }
+        }
+        uploads
+    }
+
+    pub(super) fn digest(&self) -> Result<Digest> {
+        Ok(postcard::from_bytes(&fs::read(self.folder.join(DIGEST))?)?)
+    }
+
+    fn upload(&self, number: usize) -> PathBuf {
+        self.folder.join(format!("upload-{number}"))
+    }
+
+    fn make(&self, options: &Options) -> Result<()> {
+        let options = Options {
+            keep: None,
+            ..options.clone()
+        };
+        // The last tablet is a second one in the first region, and does no work.
+        let mut site = Site::start(&options, REGIONS as usize + 1, Profile::PERFECT)?;
+        site.go_offline()?;
+        let bystander = site.tablets.pop().expect("there are tablets");
+        back_up(&options, &bystander.node, &self.backup("tablet"))?;
+        back_up(&options, &site.depot, &self.backup("depot"))?;
+        site.depot.stop()?;
+        let at_depot =
+            stopped_node::with_store(site.depot.data(), |store| version_vector(&store.snapshot()))?;
+
+        let rows = options.scaled(WEEK);
+        let digests = parallel::map(&mut site.tablets, parallel::connections() / 2, |tablet| {
+            self.record_region(&site.dataset, tablet, rows, at_depot.clone())
+        })?;
+        let digest: Digest = digests.into_iter().collect();
+        fs::write(self.folder.join(DIGEST), postcard::to_stdvec(&digest)?)?;
+        Ok(())
+    }
+
+    /// Has `tablet` do its region's weeks. `sent` says what the depot has.
+    fn record_region(
+        &self,
+        dataset: &Dataset,
+        tablet: &mut Tablet,
+        rows: u64,
+        mut sent: VersionVector,
+    ) -> Result<Digest> {
+        let mut record = Record::default();
+        for number in (tablet.number..self.uploads).step_by(REGIONS as usize) {
+            let week = site::work(dataset, &tablet.node, number as u64, tablet.region, rows)?;
+            record.add(week);
+            tablet.node.stop()?;
+            stopped_node::with_store(tablet.node.data(), |store| {
+                write(&self.upload(number), &store.snapshot(), &mut sent)
+            })?;
+            tablet.node.restart()?;
+        }
+        Ok(dataset.digest(&record))
+    }
+}
+
+fn back_up(options: &Options, node: &Node, file: &Path) -> Result<()> {
+    let status = Command::new(&options.binary)
+        .args(["backup", "--data"])
+        .args([node.data(), file])
+        .stdout(std::io::stderr())
+        .status()?;
+    ensure!(status.success(), "could not back up {}", node.name());
+    Ok(())
+}
+
+fn version_vector(snapshot: &Snapshot) -> Result<VersionVector> {
+    let mut heads = VersionVector::new();
+    for scope in snapshot.scopes()? {
+        for found in snapshot.heads(scope, WriterId::MIN..=WriterId::MAX) {
+            let (writer, head) = found?;
+            heads.insert((scope, writer), head);
+        }
+    }
+    Ok(heads)
+}
+
+/// Writes all that `snapshot` has beyond `sent`, and adds it to `sent`.
+fn write(path: &Path, snapshot: &Snapshot, sent: &mut VersionVector) -> Result<()> {
+    let sent_up_to = |lane: &_| sent.get(lane).map_or(0, |head| head.position);
+    let mut heads = version_vector(snapshot)?;
+    heads.retain(|lane, head| head.position > sent_up_to(lane));
+
+    let mut out = BufWriter::new(File::create(path)?);
+    write_record(&mut out, &postcard::to_stdvec(&heads)?)?;
+    for (&(scope, writer), head) in &heads {
+        let first = Dot::new(writer, sent_up_to(&(scope, writer)) + 1);
+        for item in snapshot.items(scope, first..=Dot::new(writer, head.position)) {
+            let item = item?;
+            let mut record = postcard::to_stdvec(&item.key)?;
+            Document::from_cells(item.cells).encode(&mut record);
+            write_record(&mut out, &record)?;
+        }
+    }
+    out.flush()?;
+    sent.extend(heads);
+    Ok(())
+}
+
+/// Reads an upload into a batch of `store`.
+pub(super) fn read(path: &Path, store: &Store) -> Result<(Batch, VersionVector)> {
+    let file = File::open(path).with_context(|| path.display().to_string())?;
+    let mut input = BufReader::with_capacity(1 << 20, file);
+    let mut record = Vec::new();
+    read_record(&mut input, &mut record)?;
+    let heads = postcard::from_bytes(&record)?;
+    let mut batch = store.batch();
+    while !input.fill_buf()?.is_empty() {
+        read_record(&mut input, &mut record)?;
+        let (key, document) = postcard::take_from_bytes::<RowKey>(&record)?;
+        batch.add_row(key, Document::decode(document)?)?;
+    }
+    Ok((batch, heads))
+}
+
+fn write_record(out: &mut impl Write, record: &[u8]) -> Result<()> {
+    out.write_all(&u32::try_from(record.len())?.to_be_bytes())?;
+    Ok(out.write_all(record)?)
+}
+
+fn read_record(input: &mut impl Read, record: &mut Vec<u8>) -> Result<()> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length)?;
+    record.resize(u32::from_be_bytes(length) as usize, 0);
+    Ok(input.read_exact(record)?)
+}
