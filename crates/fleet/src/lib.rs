@@ -32,7 +32,7 @@ mod process;
 mod small_disk;
 mod virtual_machine;
 
-pub use link::{Direction, Link, Profile, Traffic};
+pub use link::{Direction, Link, Outages, Profile, Traffic};
 pub use namespace::{Family, Hop, Host, RoutedPath};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use model::Model;
 pub use model::{Direction, Traffic};
-pub use profile::Profile;
+pub use profile::{Outages, Profile};
 
 /// A dialler's socket is closed once it has been silent for this long and another dialler turns up.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
@@ -52,6 +52,12 @@ pub struct Link {
 struct Shared {
     started: Instant,
     model: Mutex<Model>,
+}
+
+impl Shared {
+    fn rebindings(&self) -> u32 {
+        self.model.lock().rebindings(self.started.elapsed())
+    }
 }
 
 impl Link {
@@ -93,6 +99,12 @@ impl Link {
     /// Undoes any cut.
     pub fn heal(&self) {
         self.shared.model.lock().heal(self.shared.started.elapsed());
+    }
+
+    /// Gives every dialler a new source address, as a NAT that has forgotten it does. What the
+    /// target sends to the old one is lost.
+    pub fn rebind(&self) {
+        self.shared.model.lock().rebind();
     }
 
     /// Changes how the link treats packets from now on.
@@ -202,6 +214,8 @@ async fn deliver(
 struct Dialler {
     back: Arc<UdpSocket>,
     last_heard: Instant,
+    /// The link's count when `back` was opened.
+    rebindings: u32,
     relay: AbortHandle,
 }
 
@@ -210,31 +224,33 @@ async fn relay_up(shared: Arc<Shared>, front: Arc<UdpSocket>, target: SocketAddr
     let mut tasks = JoinSet::new();
     let up = Lane::open(&shared, Direction::Up, &mut tasks);
     let down = Lane::open(&shared, Direction::Down, &mut tasks);
-    let towards_target = if target.ip().is_loopback() {
-        Ipv4Addr::LOCALHOST
-    } else {
-        Ipv4Addr::UNSPECIFIED
-    };
     let mut diallers = HashMap::<SocketAddr, Dialler>::new();
     let mut buffer = [0; PACKET_BUFFER];
     loop {
         let Ok((size, from)) = front.recv_from(&mut buffer).await else {
             continue;
         };
-        if !diallers.contains_key(&from) {
-            let silent =
-                diallers.extract_if(|_, dialler| dialler.last_heard.elapsed() > FORGET_AFTER);
-            silent.for_each(|(_, dialler)| dialler.relay.abort());
-            while tasks.try_join_next().is_some() {}
-            let Ok(back) = open_socket(towards_target) else {
+        let rebindings = shared.rebindings();
+        let is_bound = |dialler: &Dialler| dialler.rebindings == rebindings;
+        if !diallers.get(&from).is_some_and(is_bound) {
+            let Ok(back) = open_socket(source_address(target, rebindings)) else {
                 continue;
             };
-            let relay = tasks.spawn(relay_down(down.clone(), back.clone(), front.clone(), from));
+            let is_stale = |dialler: &Dialler| {
+                !is_bound(dialler) || dialler.last_heard.elapsed() > FORGET_AFTER
+            };
+            for (_, dialler) in diallers.extract_if(|_, dialler| is_stale(dialler)) {
+                dialler.relay.abort();
+            }
+            while tasks.try_join_next().is_some() {}
+            let answers = relay_down(down.clone(), back.clone(), front.clone(), from, rebindings);
+            let relay = tasks.spawn(answers);
             diallers.insert(
                 from,
                 Dialler {
                     back,
                     last_heard: Instant::now(),
+                    rebindings,
                     relay,
                 },
             );
@@ -246,10 +262,27 @@ async fn relay_up(shared: Arc<Shared>, front: Arc<UdpSocket>, target: SocketAddr
     }
 }
 
-async fn relay_down(down: Lane, back: Arc<UdpSocket>, front: Arc<UdpSocket>, dialler: SocketAddr) {
+/// All of 127.0.0.0/8 is loopback, so there a rebinding changes the address as well as the port.
+fn source_address(target: SocketAddr, rebindings: u32) -> Ipv4Addr {
+    if target.ip().is_loopback() {
+        Ipv4Addr::new(127, 0, 0, 1 + (rebindings % 250) as u8)
+    } else {
+        Ipv4Addr::UNSPECIFIED
+    }
+}
+
+async fn relay_down(
+    down: Lane,
+    back: Arc<UdpSocket>,
+    front: Arc<UdpSocket>,
+    dialler: SocketAddr,
+    rebindings: u32,
+) {
     let mut buffer = [0; PACKET_BUFFER];
     loop {
-        if let Ok(size) = back.recv(&mut buffer).await {
+        if let Ok(size) = back.recv(&mut buffer).await
+            && down.shared.rebindings() == rebindings
+        {
             down.send(&buffer[..size], &front, dialler);
         }
     }

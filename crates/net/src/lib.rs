@@ -35,5 +35,6 @@ pub use fleet::last_seen::LastSeen;
 pub use network::Network;
 pub use peer::pace::Transfer;
 pub use peer::report::PeerReport;
+pub use peer::schedule::SyncMode;
 pub use siding_sync::strict::Strict;
 pub use strict::InDoubt;

@@ -5,6 +5,7 @@
 //! net/joining              whether the first copy is still to come       bool
 //! net/dismissal            a peer's word that this node is shut out      Option<standing::Dismissal>
 //! net/scrubbed             when the store was last checked and mended    SystemTime
+//! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run
 //! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
 //! ```
@@ -20,6 +21,7 @@ pub(crate) const SELF: &[u8] = b"net/self";
 pub(crate) const JOINING: &[u8] = b"net/joining";
 pub(crate) const DISMISSAL: &[u8] = b"net/dismissal";
 pub(crate) const SCRUBBED: &[u8] = b"net/scrubbed";
+pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
     [b"net/run/", &node.0[..]].concat()

@@ -19,7 +19,9 @@ use crate::peer::calls::{self, Diallers};
 use crate::peer::connection::Connection;
 use crate::strict::StrictGate;
 use crate::transport::Listener;
-use crate::{Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, housekeeping};
+use crate::{
+    Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, housekeeping,
+};
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
 const LONGEST_SHUTDOWN: Duration = Duration::from_secs(3);
@@ -161,6 +163,21 @@ impl Network {
         self.node.wait_for_sync(timeout, &|| {
             self.node.is_stopping.load(Ordering::Relaxed) || cancelled()
         })
+    }
+
+    /// Dials every absent peer at once, whatever the back-off. It does nothing while sync is paused.
+    pub fn sync_now(&self) {
+        self.node.dialling.hurry();
+    }
+
+    /// How much this node syncs.
+    pub fn sync_mode(&self) -> SyncMode {
+        self.node.dialling.mode()
+    }
+
+    /// Changes how much this node syncs, also after a restart.
+    pub fn set_sync_mode(&self, mode: SyncMode) -> Result<()> {
+        self.node.set_sync_mode(mode)
     }
 
     /// Whether the store is damaged, and a new copy could be had now.

@@ -18,6 +18,7 @@ use crate::fleet::catching_up::CatchUp;
 use crate::fleet::last_seen;
 use crate::fleet::standing::Standing;
 use crate::peer::connection::Connection;
+use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::signal::Signal;
 use crate::transport::Line;
@@ -63,6 +64,7 @@ pub(crate) struct Node {
     pub peers: Mutex<Peers>,
     pub catch_up: CatchUp,
     pub standing: Standing,
+    pub dialling: Schedule,
     pub listens: bool,
     pub strict: Option<Strict>,
     pub clerk: Arc<Coordinator>,
@@ -132,6 +134,7 @@ impl Node {
             clerk: Coordinator::new(replica.clone()),
             replica,
             peers: Mutex::new(peers),
+            dialling: Schedule::load(&store, catch_up.is_joining())?,
             catch_up,
             standing,
             listens: config.listen.is_some(),

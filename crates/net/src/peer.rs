@@ -6,4 +6,5 @@ pub(crate) mod connection;
 pub(crate) mod pace;
 pub(crate) mod partners;
 pub(crate) mod report;
+pub(crate) mod schedule;
 pub(crate) mod table;

@@ -53,6 +53,11 @@ pub fn declare(library: &mut Library) {
         Body::Scalar(|call| set_scopes(call, || Ok(Scopes::Everything))),
     );
     command("siding.release(node text) -> bool", Body::Scalar(release));
+    command("siding.sync_now() -> void", Body::Scalar(sync_now));
+    command(
+        "siding.set_sync_mode(mode text) -> void",
+        Body::Scalar(set_sync_mode),
+    );
     command(
         "siding.settle(id text, commit bool) -> bool",
         Body::Scalar(settle),
@@ -76,6 +81,9 @@ pub fn declare(library: &mut Library) {
             "siding.wait_for_sync(timeout interval = 1 minute) -> bool",
             wait_for_sync,
         )
+        .volatile();
+    library
+        .scalar("siding.sync_mode() -> text", sync_mode)
         .volatile();
     library
         .scalar("siding.last_commit() -> int8", last_commit)
@@ -309,6 +317,21 @@ fn wait_for_sync(call: &Call) -> Result<Value> {
             runner.check_interrupt().is_err()
         });
     runner.check_interrupt().map(|()| synced.into())
+}
+
+fn sync_now(call: &Call) -> Result<Value> {
+    runner(call)?.engine().network.sync_now();
+    void(Ok(()))
+}
+
+fn sync_mode(call: &Call) -> Result<Value> {
+    Ok(runner(call)?.engine().network.sync_mode().name().into())
+}
+
+fn set_sync_mode(call: &Call) -> Result<Value> {
+    let network = &administrator(call)?.engine().network;
+    let mode = call.text(0).parse().map_err(from_network)?;
+    void(network.set_sync_mode(mode).map_err(from_network))
 }
 
 fn last_commit(call: &Call) -> Result<Value> {

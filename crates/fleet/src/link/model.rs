@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::Profile;
+use super::{Outages, Profile};
 
 /// Ethernet's. Loopback would pass far larger packets.
 const DEFAULT_MTU: u16 = 1500;
@@ -34,6 +34,16 @@ pub struct Traffic {
     pub packets: u64,
     /// Bytes that were refused by a full queue, a cut link or the MTU.
     pub refused_bytes: u64,
+    /// The packets that those bytes were in.
+    pub refused_packets: u64,
+}
+
+impl Traffic {
+    /// All that the sender sent, with the headers of IPv4 and UDP: what a data plan would charge.
+    pub fn offered_ip_bytes(&self) -> u64 {
+        let packets = self.packets + self.refused_packets;
+        self.bytes + self.refused_bytes + packets * HEADER_BYTES as u64
+    }
 }
 
 struct Lane {
@@ -50,6 +60,8 @@ pub(super) struct Model {
     /// The present or next outage of a flapping link.
     outage: Range<Duration>,
     outages: StdRng,
+    /// How often the diallers' source addresses have changed.
+    rebindings: u32,
 }
 
 impl Model {
@@ -67,6 +79,7 @@ impl Model {
             lanes,
             outage: Range::default(),
             outages: seeds,
+            rebindings: 0,
         };
         model.plan_outage(Duration::ZERO);
         model
@@ -103,10 +116,26 @@ impl Model {
     }
 
     pub(super) fn is_up(&mut self, now: Duration, direction: Direction) -> bool {
-        while self.profile.flaps && now >= self.outage.end {
+        self.pass_outages(now);
+        !(self.lanes[direction as usize].cut || self.outage.contains(&now))
+    }
+
+    pub(super) fn rebind(&mut self) {
+        self.rebindings += 1;
+    }
+
+    pub(super) fn rebindings(&mut self, now: Duration) -> u32 {
+        self.pass_outages(now);
+        self.rebindings
+    }
+
+    fn pass_outages(&mut self, now: Duration) {
+        while now >= self.outage.end {
+            if let Outages::Regular { .. } = self.profile.outages {
+                self.rebind();
+            }
             self.plan_outage(self.outage.end);
         }
-        !(self.lanes[direction as usize].cut || self.profile.flaps && self.outage.contains(&now))
     }
 
     /// Takes a packet, and says when it arrives, if ever.
@@ -119,10 +148,11 @@ impl Model {
         let up = self.is_up(now, direction);
         let lane = &mut self.lanes[direction as usize];
         let start = lane.busy_until.max(now);
-        let queue_is_full =
-            self.profile.bits_per_second.is_some() && start - now > self.profile.round_trip;
+        let queue = self.profile.queue.unwrap_or(self.profile.round_trip);
+        let queue_is_full = self.profile.bits_per_second.is_some() && start - now > queue;
         if !up || queue_is_full || size + HEADER_BYTES > usize::from(lane.mtu) {
             lane.traffic.refused_bytes += size as u64;
+            lane.traffic.refused_packets += 1;
             return None;
         }
         lane.traffic.bytes += size as u64;
@@ -133,8 +163,14 @@ impl Model {
     }
 
     fn plan_outage(&mut self, up_since: Duration) {
-        let start = up_since + Duration::from_millis(self.outages.random_range(2000..=5000));
-        self.outage = start..start + Duration::from_millis(self.outages.random_range(1000..=2000));
+        // These are drawn for every profile, so that a seed's outages do not depend on which came before.
+        let brief_start = up_since + Duration::from_millis(self.outages.random_range(2000..=5000));
+        let brief_length = Duration::from_millis(self.outages.random_range(1000..=2000));
+        self.outage = match self.profile.outages {
+            Outages::Never => Duration::MAX..Duration::MAX,
+            Outages::Brief => brief_start..brief_start + brief_length,
+            Outages::Regular { up, down } => up_since + up..up_since + up + down,
+        };
     }
 }
 
@@ -194,5 +230,29 @@ mod tests {
         for spell in &spells[..spells.len() - 1] {
             assert!(if spell[0] { 2000..=5000 } else { 1000..=2000 }.contains(&spell.len()));
         }
+    }
+
+    #[test]
+    fn a_patchy_link_comes_back_with_a_new_address() {
+        let mut model = Model::new(Profile::PATCHY, 1);
+        for (second, is_up, rebindings) in
+            [(14, true, 0), (15, false, 0), (25, true, 1), (74, false, 2)]
+        {
+            let now = Duration::from_secs(second);
+            assert_eq!(model.is_up(now, Direction::Up), is_up);
+            assert_eq!(model.rebindings(now), rebindings);
+        }
+        let time_up = Profile::PATCHY.time_up(Duration::from_secs(74));
+        assert_eq!(time_up, Duration::from_secs(45));
+    }
+
+    #[test]
+    fn a_dire_link_queues_for_ten_seconds() {
+        let mut model = Model::new(Profile::DIRE, 1);
+        for _ in 0..100 {
+            model.send(Duration::ZERO, Direction::Up, 1000);
+        }
+        let traffic = model.traffic(Direction::Up);
+        assert_eq!((traffic.packets, traffic.refused_packets), (21, 79));
     }
 }

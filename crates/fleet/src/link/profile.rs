@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-/// How a link behaves. Rate and loss apply each way, and the queue holds one round trip.
+/// How a link behaves. Rate, loss and the queue apply each way.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Profile {
     /// What the command line calls it.
@@ -14,8 +14,26 @@ pub struct Profile {
     pub round_trip: Duration,
     /// The share of packets that are lost, from 0 to 1.
     pub loss: f64,
-    /// Whether the link goes down for 1-2 s after every 2-5 s.
-    pub flaps: bool,
+    /// How long a packet may wait in the queue, or `None` for one round trip.
+    pub queue: Option<Duration>,
+    /// When the link goes down by itself.
+    pub outages: Outages,
+}
+
+/// When a link goes down by itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Outages {
+    /// It stays up.
+    Never,
+    /// For 1-2 s after every 2-5 s.
+    Brief,
+    /// At fixed times. After each outage the dialler's packets come from a new address.
+    Regular {
+        /// How long the link is up.
+        up: Duration,
+        /// How long it is then down.
+        down: Duration,
+    },
 }
 
 impl Profile {
@@ -25,7 +43,8 @@ impl Profile {
         bits_per_second: None,
         round_trip: Duration::ZERO,
         loss: 0.0,
-        flaps: false,
+        queue: None,
+        outages: Outages::Never,
     };
     /// A mobile link by the track.
     pub const POOR: Self = Self::new("poor", 5, 200, 0.01);
@@ -34,19 +53,36 @@ impl Profile {
     /// `poor`, from a moving van.
     pub const FLAPPING: Self = Self {
         name: "flapping",
-        flaps: true,
+        outages: Outages::Brief,
         ..Self::POOR
+    };
+    /// The edge of a mobile network's coverage.
+    pub const PATCHY: Self = Self {
+        bits_per_second: Some(250_000),
+        outages: Outages::Regular {
+            up: Duration::from_secs(15),
+            down: Duration::from_secs(10),
+        },
+        ..Self::new("patchy", 0, 400, 0.02)
+    };
+    /// An overloaded cell, or a satellite phone.
+    pub const DIRE: Self = Self {
+        bits_per_second: Some(16_000),
+        queue: Some(Duration::from_secs(10)),
+        ..Self::new("dire", 0, 4000, 0.05)
     };
     /// A depot's wireless network.
     pub const YARD: Self = Self::new("yard", 50, 20, 0.001);
     /// Between depots.
     pub const BACKBONE: Self = Self::new("backbone", 200, 20, 0.0);
 
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 8] = [
         Self::PERFECT,
         Self::POOR,
         Self::AWFUL,
         Self::FLAPPING,
+        Self::PATCHY,
+        Self::DIRE,
         Self::YARD,
         Self::BACKBONE,
     ];
@@ -58,8 +94,19 @@ impl Profile {
             bits_per_second: Some(megabits * 1_000_000),
             round_trip,
             loss,
-            flaps: false,
+            queue: None,
+            outages: Outages::Never,
         }
+    }
+
+    /// For how much of the first `elapsed` after healing a link with regular outages was up.
+    pub fn time_up(&self, elapsed: Duration) -> Duration {
+        let Outages::Regular { up, down } = self.outages else {
+            return elapsed;
+        };
+        let cycles = elapsed.div_duration_f64(up + down) as u32;
+        let rest = elapsed.saturating_sub(cycles * (up + down));
+        cycles * up + rest.min(up)
     }
 
     /// How long `bytes` occupy the link. For the busier direction of a transfer, this is its *link floor*.

@@ -358,6 +358,10 @@ impl Node {
 
     /// Who may still tell this node that its folder is old, if anyone.
     fn unanswered(&self, was_old: bool) -> Option<String> {
+        // Nobody will, and even a strict node must take the login that ends the pause.
+        if self.dialling.is_paused() {
+            return None;
+        }
         let elapsed = self.catch_up.started.elapsed();
         let peers = self.peers.lock();
         let has_answered = |connection: &Connection| {

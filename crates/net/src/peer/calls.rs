@@ -83,6 +83,18 @@ impl Diallers {
 
 /// Keeps a connection to the configured peer numbered `index`, for ever.
 pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, index: usize) {
+    loop {
+        node.dialling.until_paused(false).await;
+        tokio::select! {
+            biased;
+            () = node.dialling.until_paused(true) => node.note_call(index, None),
+            () = stay_connected(node.clone(), diallers.clone(), index) => return,
+        }
+    }
+}
+
+/// Returns only if the address turns out to be this node's own.
+async fn stay_connected(node: Arc<Node>, diallers: Arc<Diallers>, index: usize) {
     let current = || {
         let peers = node.peers.lock();
         peers.connection_for(&peers.dials[index]).cloned()
@@ -143,7 +155,7 @@ async fn pause_after(node: &Arc<Node>, trouble: &Trouble) {
         _ if trouble.is_duplicate() => {
             sleep(ATTEMPT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await
         }
-        _ => sleep(PAUSE_AFTER_TROUBLE).await,
+        _ => _ = timeout(PAUSE_AFTER_TROUBLE, node.dialling.hurried().changed()).await,
     }
 }
 
@@ -195,7 +207,7 @@ pub(crate) async fn keep_listening(node: Arc<Node>, mut listener: Listener) {
     let mut greetings = VecDeque::<(Line, JoinHandle<()>)>::new();
     while let Some(link) = listener.accept().await {
         let (node, line) = (node.clone(), link.line.clone());
-        if node.is_stopping.load(Ordering::Relaxed) {
+        if node.is_stopping.load(Ordering::Relaxed) || node.dialling.is_paused() {
             line.close();
             continue;
         }

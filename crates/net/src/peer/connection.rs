@@ -348,6 +348,7 @@ impl Driver<'_> {
             // A farewell says more than the errors that follow it.
             biased;
             reason = reason_in(&self.connection.ending) => Err(reason),
+            () = self.node.dialling.until_paused(true) => Err(Trouble::Link("sync was paused".to_owned())),
             ending = self.hear_notices(&mut theirs.greeting) => ending,
             silence = self.connection.line.watch() => Err(silence.into()),
             ending = self.report_silence() => ending,

@@ -15,6 +15,7 @@ use crate::greeting::Rejection;
 use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::pace::Transfer;
+use crate::peer::schedule::PAUSED;
 use crate::peer::table::{Peer, Totals};
 
 /// How sync with one peer stands. Counts are since this node started.
@@ -219,6 +220,7 @@ impl Node {
             Some(error) => Some(format!("{NO_ROOM}: {error}")),
             None => status.peer_out_of_room.then(|| PEER_HAS_NO_ROOM.to_owned()),
         };
+        let pause = self.dialling.is_paused().then(|| PAUSED.to_owned());
         let [sending, receiving] = live
             .map(|connection| connection.paces.transfers())
             .unwrap_or_default();
@@ -238,7 +240,8 @@ impl Node {
             control_bytes_received: totals.control_bytes_received,
             rows_sent: totals.rows_sent,
             rows_received: totals.rows_received,
-            last_error: shortage
+            last_error: pause
+                .or(shortage)
                 .or(waiting)
                 .or(trouble.map(|trouble| trouble.to_string()))
                 .or(shares_name.then(|| SHARED_NAME.to_owned())),

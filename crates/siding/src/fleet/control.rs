@@ -22,7 +22,7 @@ pub struct Request {
     dir: PathBuf,
     /// The node whose links to change, such as tablet-1.
     node: String,
-    /// cut, heal, or a profile: perfect, poor, awful, flapping, yard or backbone.
+    /// cut, heal, or a profile: perfect, poor, awful, flapping, patchy, dire, yard or backbone.
     action: String,
 }
 

@@ -30,6 +30,7 @@ mod panics;
 mod planning;
 mod protocol;
 mod publishing;
+mod quiet;
 mod random_sql;
 mod raw_client;
 mod restored_depot;

@@ -1,0 +1,118 @@
+//! What the operator and the system have said about when to sync: the sync mode, and "now".
+
+use std::str::FromStr;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use siding_store::Store;
+use tokio::sync::watch;
+
+use crate::node::Node;
+use crate::{Error, Result, local};
+
+/// What `last_error` says of every peer while sync is paused.
+pub(crate) const PAUSED: &str =
+    "sync is paused on this node; to go on, run SELECT siding.set_sync_mode('all')";
+
+/// How much a node syncs. It is the node's own, and is kept across restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SyncMode {
+    /// Rows and attachments.
+    #[default]
+    All,
+    /// No attachment moves unless a query asks for it.
+    Rows,
+    /// Nothing is sent: the node neither dials nor answers.
+    Paused,
+}
+
+impl SyncMode {
+    /// What SQL calls it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::All => "all",
+            Self::Rows => "rows",
+            Self::Paused => "paused",
+        }
+    }
+}
+
+impl FromStr for SyncMode {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        for mode in [Self::All, Self::Rows, Self::Paused] {
+            if mode.name().eq_ignore_ascii_case(name) {
+                return Ok(mode);
+            }
+        }
+        Err(Error::Options(format!(
+            "there is no sync mode \"{name}\"; use 'all', 'rows' or 'paused'"
+        )))
+    }
+}
+
+/// The sync mode, and the signal to dial at once.
+pub(crate) struct Schedule {
+    mode: watch::Sender<SyncMode>,
+    hurry: watch::Sender<()>,
+    /// Held while the mode changes, so that the disk and memory agree on the last change.
+    changing: Mutex<()>,
+}
+
+impl Schedule {
+    /// A node without its first copy takes no logins, so nobody could end a pause. It syncs.
+    pub fn load(store: &Store, is_joining: bool) -> Result<Self> {
+        let mut mode = local::read(store, local::SYNC_MODE)?.unwrap_or_default();
+        if is_joining && mode == SyncMode::Paused {
+            mode = SyncMode::Rows;
+        }
+        Ok(Self {
+            mode: watch::Sender::new(mode),
+            hurry: watch::Sender::new(()),
+            changing: Mutex::new(()),
+        })
+    }
+
+    pub fn mode(&self) -> SyncMode {
+        *self.mode.borrow()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.mode() == SyncMode::Paused
+    }
+
+    /// For following the mode.
+    pub fn modes(&self) -> watch::Receiver<SyncMode> {
+        self.mode.subscribe()
+    }
+
+    /// Waits until sync is paused, or until it is not.
+    pub async fn until_paused(&self, is_paused: bool) {
+        let is_awaited = |mode: &SyncMode| (*mode == SyncMode::Paused) == is_paused;
+        _ = self.modes().wait_for(is_awaited).await;
+    }
+
+    /// Has every absent peer dialled at once, whatever the back-off.
+    pub fn hurry(&self) {
+        self.hurry.send_replace(());
+    }
+
+    /// Changes at each later call of [`Schedule::hurry`].
+    pub fn hurried(&self) -> watch::Receiver<()> {
+        self.hurry.subscribe()
+    }
+}
+
+impl Node {
+    /// Returns once the mode is on disk.
+    pub fn set_sync_mode(&self, mode: SyncMode) -> Result<()> {
+        let _changing = self.dialling.changing.lock();
+        local::write(&self.store, local::SYNC_MODE, &mode)?;
+        if self.dialling.mode.send_replace(mode) != mode {
+            tracing::info!(mode = mode.name(), "the sync mode has changed");
+        }
+        self.wakers.wake_all();
+        Ok(())
+    }
+}
