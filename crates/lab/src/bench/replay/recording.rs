@@ -1,7 +1,6 @@
 //! A recording of `week-end`: backups of the depot and of a tablet, and each upload as a file.
 //!
-//! One tablet of each region does all of that region's weeks, and is restarted after each, so every
-//! upload has its own writers and row ids.
+//! Each tablet is deleted once its week is recorded, so that one machine has room for them.
 //!
 //! ```text
 //! an upload:   | length: u32 | its heads | length: u32 | row's key, document | ... |
@@ -16,9 +15,9 @@ use anyhow::{Context, Result, ensure};
 use siding_fleet::{Node, Profile};
 use siding_store::{Batch, Document, Dot, RowKey, Snapshot, Store, VersionVector, WriterId};
 
-use crate::bench::site::{self, Site, Tablet};
+use crate::bench::site::{self, Site};
 use crate::bench::{Options, REGIONS, WEEK, stopped_node};
-use crate::harrowgate::{Dataset, Digest, Record, Region};
+use crate::harrowgate::{Digest, Record, Region};
 use crate::parallel;
 
 /// The checksums that the uploads lead to. It is written last, so it shows that all else is there.
@@ -76,48 +75,49 @@ impl Recording {
     }
 
     fn make(&self, options: &Options) -> Result<()> {
-        let options = Options {
+        let options = &Options {
             keep: None,
             ..options.clone()
         };
-        // The last tablet is a second one in the first region, and does no work.
-        let mut site = Site::start(&options, REGIONS as usize + 1, Profile::PERFECT)?;
-        site.go_offline()?;
-        let bystander = site.tablets.pop().expect("there are tablets");
-        back_up(&options, &bystander.node, &self.backup("tablet"))?;
-        back_up(&options, &site.depot, &self.backup("depot"))?;
-        site.depot.stop()?;
-        let at_depot =
-            stopped_node::with_store(site.depot.data(), |store| version_vector(&store.snapshot()))?;
-
-        let rows = options.scaled(WEEK);
-        let digests = parallel::map(&mut site.tablets, parallel::connections() / 2, |tablet| {
-            self.record_region(&site.dataset, tablet, rows, at_depot.clone())
+        // This tablet is in the first region, and does no work.
+        let site = Site::start(options, 1, Profile::PERFECT)?;
+        let regions = site.dataset.regions();
+        let digests = parallel::map(regions, parallel::connections(), |region| {
+            let mut record = Record::default();
+            for number in (region as usize - 1..self.uploads).step_by(REGIONS as usize) {
+                record.add(self.record_week(&site, number, region, options.scaled(WEEK))?);
+            }
+            Ok(site.dataset.digest(&record))
         })?;
+
+        let bystander = &site.tablets[0].node;
+        bystander.wait_for_sync()?;
+        back_up(options, bystander, &self.backup("tablet"))?;
+        back_up(options, &site.depot, &self.backup("depot"))?;
         let digest: Digest = digests.into_iter().collect();
         fs::write(self.folder.join(DIGEST), postcard::to_stdvec(&digest)?)?;
         Ok(())
     }
 
-    /// Has `tablet` do its region's weeks. `sent` says what the depot has.
-    fn record_region(
-        &self,
-        dataset: &Dataset,
-        tablet: &mut Tablet,
-        rows: u64,
-        mut sent: VersionVector,
-    ) -> Result<Digest> {
-        let mut record = Record::default();
-        for number in (tablet.number..self.uploads).step_by(REGIONS as usize) {
-            let week = site::work(dataset, &tablet.node, number as u64, tablet.region, rows)?;
-            record.add(week);
-            tablet.node.stop()?;
-            stopped_node::with_store(tablet.node.data(), |store| {
-                write(&self.upload(number), &store.snapshot(), &mut sent)
-            })?;
-            tablet.node.restart()?;
-        }
-        Ok(dataset.digest(&record))
+    /// Enrols a tablet, has it change `rows` rows offline, and records those as upload `number`.
+    fn record_week(&self, site: &Site, number: usize, region: Region, rows: u64) -> Result<Record> {
+        let invite = site.depot.invite(&[&region.to_string()])?;
+        let tablet = site::tablet_settings(&site.fleet, number + 1).join(invite);
+        let mut tablet = tablet.peer(site.depot.sync_address()).start()?;
+        tablet.wait_for_sync()?;
+        tablet.stop()?;
+        let data = &tablet.data().to_owned();
+        let synced = stopped_node::with_store(data, |store| version_vector(&store.snapshot()))?;
+
+        tablet.set_peers(&[]);
+        tablet.restart()?;
+        let record = site::work(&site.dataset, &tablet, number as u64, region, rows)?;
+        tablet.stop()?;
+        stopped_node::with_store(data, |store| {
+            write(&self.upload(number), &store.snapshot(), &synced)
+        })?;
+        fs::remove_dir_all(data)?;
+        Ok(record)
     }
 }
 
@@ -142,8 +142,8 @@ fn version_vector(snapshot: &Snapshot) -> Result<VersionVector> {
     Ok(heads)
 }
 
-/// Writes all that `snapshot` has beyond `sent`, and adds it to `sent`.
-fn write(path: &Path, snapshot: &Snapshot, sent: &mut VersionVector) -> Result<()> {
+/// Writes all that `snapshot` has beyond `sent`.
+fn write(path: &Path, snapshot: &Snapshot, sent: &VersionVector) -> Result<()> {
     let sent_up_to = |lane: &_| sent.get(lane).map_or(0, |head| head.position);
     let mut heads = version_vector(snapshot)?;
     heads.retain(|lane, head| head.position > sent_up_to(lane));
@@ -160,7 +160,6 @@ fn write(path: &Path, snapshot: &Snapshot, sent: &mut VersionVector) -> Result<(
         }
     }
     out.flush()?;
-    sent.extend(heads);
     Ok(())
 }
 
