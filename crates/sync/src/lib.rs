@@ -18,6 +18,7 @@
 
 mod apply;
 mod authority;
+mod config;
 mod error;
 mod fanout;
 mod gc;
@@ -29,12 +30,13 @@ mod session;
 mod staging;
 pub mod strict;
 
-pub use apply::publication::Publication;
 pub use authority::{Authority, Review, Rights};
+pub use config::Config;
 pub use error::{Error, Result};
 pub use gc::collector::Collection;
 pub use proto::codec::MAX_FRAME_BYTES;
-pub use replica::{Config, Replica};
+pub use replica::Replica;
+pub use replica::task::Publication;
 pub use session::job::{Demand, Job};
 pub use session::questions::Ticket;
 pub use session::{Progress, Role, Session, Status};

@@ -29,11 +29,15 @@ use crate::session::job::Job;
 use crate::session::questions::Ticket;
 use crate::session::round::{Round, Setting, View};
 use crate::session::sender::Sender;
-use crate::staging::piece::{Fate, Piece};
+use crate::staging::payload::Checker;
 use crate::staging::shortage::Unfitting;
+use crate::staging::transfer::{self, Handle};
 
 /// A peer that does not read what it is sent must not make replies pile up.
 const MAX_UNSENT: usize = 256;
+
+/// A batch with a frame of this size is staged on disk, however few its rows.
+const LEAST_BYTES_ON_DISK: usize = 64 << 10;
 
 /// Links that share a radio come back together, give or take this much, and should not challenge each other meanwhile.
 const REGAINING: Duration = Duration::from_secs(1);
@@ -145,71 +149,92 @@ impl Session {
 
     /// Decodes and stages a frame: the heavy work of receiving. Not reading on meanwhile is the back-pressure.
     pub fn receive_bulk(&self, bytes: &[u8], now: Instant) -> Result<()> {
-        let staged = Frame::decode(bytes).and_then(|mut frame| {
-            let Some(piece) = self.state.lock().piece_for(&mut frame, now)? else {
-                return Ok(());
-            };
-            // It is the trimmed manifest that the later frames of a staging file fit.
-            let trimmed = frame.is_offer.then(|| Frame::offer(0, &piece.manifest));
-            self.stage(&piece, frame, trimmed.as_deref().unwrap_or(bytes), now)
+        let routed = Frame::decode(bytes).and_then(|mut frame| {
+            let transfer = self.state.lock().transfer_for(&mut frame, now)?;
+            Ok(transfer.map(|transfer| (transfer, frame)))
         });
-        let Err(error) = staged else {
-            return Ok(());
-        };
+        match routed {
+            Ok(None) => Ok(()),
+            Ok(Some((transfer, frame))) => self
+                .stage(&transfer, frame, bytes, now)
+                .or_else(|error| self.give_up(Some(transfer), error, bytes.len(), now)),
+            Err(error) => self.give_up(None, error, bytes.len(), now),
+        }
+    }
+
+    fn stage(&self, transfer: &Handle, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
+        let replica = &*self.replica;
+        // A batch of few rows can still be long on the link. A repair is never resumed.
+        let has_more_to_come = frame.reach.is_some() && !frame.is_heading();
+        let to_disk = (has_more_to_come || bytes.len() >= LEAST_BYTES_ON_DISK)
+            && !transfer.manifest.is_repair();
+
+        let (mut is_over, mut items) = (true, 0);
+        if let Some(mut loan) = replica.inbox.lend(transfer, to_disk) {
+            let checker = Checker::new(&replica.store, &*replica.authority, transfer);
+            let received = loan
+                .make_file(&replica.config().staging_folder, transfer)
+                .and_then(|()| loan.payload().receive(&checker, frame, bytes, now));
+            let addition = match received {
+                Ok(addition) => addition,
+                Err(error) => {
+                    loan.delete_payload();
+                    return Err(error);
+                }
+            };
+            is_over = addition.is_last;
+            items = addition.items;
+            // A first copy of a scope is as large as it is, and this node asked for it.
+            let is_first_copy = transfer.manifest.whole_in.is_some();
+            let charge = if is_first_copy { 0 } else { addition.bytes };
+            replica.quotas.charge(transfer.peer, charge, now);
+            loan.finish(addition, now);
+            let limit = replica.config().staging_bytes_per_peer;
+            replica.inbox.lock().limit_bytes(transfer.peer, limit)?;
+        }
+
         let mut state = self.state.lock();
-        let piece = state
+        state.status.rows_received += items;
+        if let Some(round) = &mut state.round {
+            let receiver = &mut round.inflow;
+            receiver
+                .current
+                .take_if(|it| is_over && it.id == transfer.id);
+            receiver.give_way(now);
+        }
+        Ok(())
+    }
+
+    /// Throws away the transfer of a frame that could not be staged, or else the running one. The
+    /// session ends with `error`, unless that is only this node's disk.
+    fn give_up(
+        &self,
+        transfer: Option<Handle>,
+        error: Error,
+        frame_bytes: usize,
+        now: Instant,
+    ) -> Result<()> {
+        let mut state = self.state.lock();
+        let running = state
             .round
-            .as_mut()
-            .and_then(|round| round.inflow.current.take());
-        let number = piece.map(|piece| piece.number);
+            .as_ref()
+            .and_then(|it| it.inflow.current.clone());
+        let id = transfer.or(running).map(|transfer| transfer.id);
         if let Some(error) = error.of_bad_disk() {
             let batch = Unfitting {
                 peer: state.peer,
-                number,
-                frame_bytes: bytes.len() as u64,
+                id,
+                lost_bytes: frame_bytes as u64,
             };
             self.replica.wait_for_room(&[batch], error);
             // At once, or the next batch could be taken in without this one.
             return state.reopen(now);
         }
-        if let Some(number) = number {
-            let mut inbox = self.replica.inbox.lock();
-            inbox.resolve(number, Fate::Failed(error.clone()));
+        if let Some(id) = id {
+            let failed = transfer::State::Failed(error.clone());
+            self.replica.inbox.lock().finish(id, failed);
         }
         Err(error)
-    }
-
-    fn stage(&self, piece: &Arc<Piece>, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
-        let arrival = piece.arrival.lock();
-        let addition = piece.add(&self.replica.store, &*self.replica.authority, frame, bytes)?;
-        let is_over = addition.as_ref().is_none_or(|addition| addition.is_last);
-        let items = addition.as_ref().map_or(0, |addition| addition.items);
-        if let Some(addition) = addition {
-            // A first copy of a scope is as large as it is, and this node asked for it.
-            self.replica.quotas.charge(
-                piece.peer,
-                if piece.manifest.whole_in.is_none() {
-                    addition.bytes
-                } else {
-                    0
-                },
-                now,
-            );
-            let mut inbox = self.replica.inbox.lock();
-            inbox.record(piece.number, addition, now);
-            inbox.limit_bytes(piece.peer, self.replica.config().staging_bytes_per_peer)?;
-        }
-        drop(arrival);
-        let mut state = self.state.lock();
-        state.status.rows_received += items;
-        if let Some(round) = &mut state.round {
-            round
-                .inflow
-                .current
-                .take_if(|current| is_over && Arc::ptr_eq(current, piece));
-            round.inflow.give_way(now);
-        }
-        Ok(())
     }
 
     /// The next frame of the bulk stream, yet to be encoded. Take a few ahead of the link and run them in parallel;
@@ -240,7 +265,7 @@ impl Session {
     /// When [`Session::next_control`] will have something to do although nothing has happened.
     pub fn deadline(&self) -> Option<Instant> {
         let state = self.state.lock();
-        let next_look = self.replica.next_look_for_room(&state.peer);
+        let next_look = self.replica.shortages.next_look_for_room(&state.peer);
         let round = state.round.as_ref()?;
         [
             round.audit.due,
@@ -362,7 +387,7 @@ impl State {
         tracing::debug!(peer = %self.peer, number, "a round begins");
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         let (peer, follows, is_alone) = (self.peer, self.follows, replica.is_alone());
-        let has_room = replica.has_room_for(&peer, now);
+        let has_room = replica.shortages.has_room_for(&peer, &replica.store, now);
         let setting = Setting {
             has_room,
             replica,
@@ -536,15 +561,19 @@ impl State {
             || has_company
             || (has_new_question && !round.is_live());
         let challenges = may_challenge && round.inflow.challenge(now);
-        let has_room_changed = round.setting.has_room != self.replica.has_room_for(&self.peer, now);
+        let Replica {
+            shortages, store, ..
+        } = &*self.replica;
+        let has_room = shortages.has_room_for(&self.peer, store, now);
+        let has_room_changed = round.setting.has_room != has_room;
         if is_broken || challenges || has_room_changed || (is_outdated && round.is_idle()) {
             self.reopen(now)?;
         }
         Ok(())
     }
 
-    /// The piece that `frame` belongs to, unless its batch is of an earlier round or no longer wanted.
-    fn piece_for(&mut self, frame: &mut Frame, now: Instant) -> Result<Option<Arc<Piece>>> {
+    /// The transfer that `frame` belongs to, unless its batch is of an earlier round or no longer wanted.
+    fn transfer_for(&mut self, frame: &mut Frame, now: Instant) -> Result<Option<Handle>> {
         if let Some((number, mut manifest)) = frame.beginning.take() {
             self.check_view(now)?;
             let Some(round) = self.round.as_mut().filter(|round| round.number == number) else {
@@ -559,11 +588,11 @@ impl State {
             self.replica
                 .quotas
                 .check(self.peer, &round.setting.view.peer_reads, now)?;
-            manifest.compared = manifest.mends.as_ref().and(round.audit.compared());
+            manifest.compared = manifest.repairs.as_ref().and(round.audit.compared());
             round.inflow.begin(manifest, frame.is_offer, now)?;
             let taken = round.inflow.current.as_ref().filter(|_| frame.is_offer);
-            let take = taken.map(|piece| Body::Take {
-                lengths: piece.manifest.spans.iter().map(Span::len).collect(),
+            let take = taken.map(|transfer| Body::Take {
+                lengths: transfer.manifest.spans.iter().map(Span::len).collect(),
             });
             self.send(take);
         }

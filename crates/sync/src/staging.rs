@@ -1,7 +1,16 @@
 //! Where batches wait between their first frame and the moment that they are applied.
+//!
+//! A [`transfer`] is the state of one batch, as plain data. Its [`payload`] is the rows, and the
+//! [`files`] that let them survive a restart. The [`inbox`] owns both under one lock, which guards
+//! memory only: it lends a payload to whoever must do I/O, and gives a [`view`] of the transfers to
+//! whoever must compare them with the store.
 
 pub(crate) mod files;
 pub(crate) mod inbox;
-pub(crate) mod piece;
+pub(crate) mod moves;
+pub(crate) mod payload;
 pub(crate) mod quota;
+pub(crate) mod recovery;
 pub(crate) mod shortage;
+pub(crate) mod transfer;
+pub(crate) mod view;

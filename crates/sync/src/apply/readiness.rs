@@ -1,279 +1,349 @@
-//! Which pieces can be published together without tearing a transaction.
+//! Which transfers can be applied together without tearing a transaction.
 //!
-//! The one safe state is the join of consistent snapshots. A lane's *reach* is how far it is covered without a gap, by
-//! the published head and then by what has arrived of the pieces of a group. The group may be published if
+//! The one safe state is the join of consistent snapshots. A lane's *reach* is how far it is
+//! covered without a gap, by the applied head and then by what has arrived of the transfers of a
+//! group. The group may be applied if
 //!
-//! 1. every head of every piece's snapshot is within reach, so that the result holds each of those snapshots whole; and
-//! 2. every need of those heads is within reach, unless it is in a scope that this node does not hold, or was released.
+//! 1. every head of every transfer's snapshot is within reach, so that the result holds each of
+//!    those snapshots whole; and
+//! 2. every dependency of those heads is within reach, unless it is in a scope that this node does
+//!    not hold, or was released.
 //!
-//! A complete batch meets the first by itself. A broken one meets it once another has brought the rest from a snapshot
-//! that covers its own. Two batches that each hold what the other needs meet the second together. A piece's conditions
-//! are fixed when it arrives, so later traffic cannot move them.
+//! A complete transfer meets the first by itself. An interrupted one meets it once another has
+//! brought the rest from a snapshot that covers its own. Two that each hold what the other depends
+//! on meet the second together. A transfer's conditions are fixed when it arrives, so later traffic
+//! cannot move them.
 //!
-//! The largest such group is found by starting with all pieces and leaving out those that fail, until none does.
+//! The largest such group is found by starting with all transfers and leaving out those that fail,
+//! until none does. All of this is a pure function of an [`InboxView`] and the membership: it takes
+//! no lock of the inbox's, reads no clock and changes nothing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Item, NodeId, ScopeSet, Seq, Snapshot};
+use siding_store::{Dependency, Item, NodeId, ScopeSet, Seq};
 
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::proto::manifest::Lane;
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
-use crate::replica::Replica;
-use crate::staging::inbox::{Entry, Inbox, Stage};
+use crate::staging::transfer::{Blocker, Transfer, TransferId};
+use crate::staging::view::InboxView;
 
-pub(crate) struct Judge<'a> {
-    inbox: &'a Inbox,
-    snapshot: &'a Snapshot,
-    authority: &'a dyn Authority,
-    heeds_needs: bool,
-}
-
-/// Pieces in the order of their arrival, and the scopes that the node holds with them.
+/// Transfers that can be applied as one.
 pub(crate) struct Group<'a> {
-    pub entries: Vec<&'a Entry>,
-    pub holdings: ScopeSet,
+    /// In the order of their arrival.
+    pub transfers: Vec<&'a Transfer>,
+    /// The scopes that the node holds with them.
+    pub scopes: ScopeSet,
+    /// The candidates that had to be left out, and why.
+    pub left_out: BTreeMap<TransferId, Blocker>,
 }
 
 impl Group<'_> {
-    pub fn contains(&self, entry: &Entry) -> bool {
-        self.entries
-            .binary_search_by_key(&entry.piece.number, |entry| entry.piece.number)
-            .is_ok()
+    pub fn contains(&self, id: TransferId) -> bool {
+        contains(&self.transfers, id)
     }
 }
 
+/// Answers what is ready in one view.
+#[derive(Clone, Copy)]
+pub(crate) struct Judge<'a> {
+    view: &'a InboxView,
+    authority: &'a dyn Authority,
+    heeds_dependencies: bool,
+}
+
 impl<'a> Judge<'a> {
-    pub fn new(inbox: &'a Inbox, snapshot: &'a Snapshot, replica: &'a Replica) -> Self {
+    pub fn new(view: &'a InboxView, authority: &'a dyn Authority) -> Self {
         Self {
-            inbox,
-            snapshot,
-            authority: &*replica.authority,
-            heeds_needs: true,
+            view,
+            authority,
+            heeds_dependencies: true,
         }
     }
 
-    /// Whether all that the piece's batch has is published already.
-    pub fn is_redundant(&mut self, entry: &Entry) -> Result<bool> {
-        let piece = &entry.piece;
-        let brings_scopes = !is_within(&entry.scopes, self.snapshot.holdings());
-        if piece.manifest.mends.is_some() {
-            return Ok(entry.stage == Stage::Complete && entry.positions == 0);
+    /// The scopes that the node holds now.
+    pub fn held_scopes(&self) -> &'a ScopeSet {
+        self.view.snapshot.holdings()
+    }
+
+    /// The transfers whose batches have nothing that is not applied already.
+    pub fn redundant(&self) -> Result<Vec<TransferId>> {
+        let mut redundant = Vec::new();
+        for transfer in self.view.transfers.iter() {
+            let is_next = transfer.after.is_none_or(|earlier| {
+                redundant.binary_search(&earlier).is_ok()
+                    || self.view.transfers.get(earlier).is_none()
+            });
+            if is_next && !transfer.is_applying() && self.is_redundant(transfer)? {
+                redundant.push(transfer.id);
+            }
         }
-        Ok(!brings_scopes
-            && self
-                .first_unmet(piece.basis(), &[], &mut HashMap::new())?
-                .is_none())
+        Ok(redundant)
     }
 
-    /// The largest part of `candidates` that can be published as one in the scopes that the node holds.
-    pub fn largest_group(&mut self, candidates: Vec<&'a Entry>) -> Result<Group<'a>> {
-        let held = self.snapshot.holdings();
-        self.whittle(candidates, |_| held.clone())
+    fn is_redundant(&self, transfer: &Transfer) -> Result<bool> {
+        if transfer.manifest.is_repair() {
+            return Ok(transfer.has_last_frame && transfer.positions == 0);
+        }
+        if !is_within(&transfer.scopes, self.held_scopes()) {
+            return Ok(false);
+        }
+        let mut store_alone = Join::new(self, &[]);
+        Ok(store_alone.first_uncovered(transfer.basis())?.is_none())
     }
 
-    /// The same for all pieces, but with new scopes if that is safe: all that are on offer, or else those of one offer.
-    /// More scopes make more needs count, so one peer's stale offer must not be allowed to block another's.
-    pub fn largest_gaining_group(&mut self) -> Result<Group<'a>> {
-        let (held, all) = (
-            self.snapshot.holdings(),
-            Vec::from_iter(self.inbox.entries.values()),
-        );
-        let mut offers = Vec::from_iter(
-            all.iter()
-                .map(|entry| holdings_with(held, &[entry]))
-                .filter(|offer| offer != held),
-        );
-        offers.dedup();
+    /// The largest part of `candidates` that can be applied in the scopes that the node holds.
+    pub fn largest_group(&self, candidates: Vec<&'a Transfer>) -> Result<Group<'a>> {
+        self.shrink(candidates, |_| self.held_scopes().clone())
+    }
+
+    /// The same for all transfers, but with new scopes if that is safe: all that are on offer, or
+    /// else those of one offer. More scopes make more dependencies count, so one peer's stale offer
+    /// must not be allowed to block another's.
+    pub fn largest_gaining_group(&self) -> Result<Group<'a>> {
+        let held = self.held_scopes();
+        let all = Vec::from_iter(self.view.transfers.iter());
+        let mut offers = Vec::new();
+        for transfer in all.iter().filter(|it| it.manifest.whole_in.is_some()) {
+            let offer = scopes_with(held, &[transfer]);
+            if offer != *held && offers.last() != Some(&offer) {
+                offers.push(offer);
+            }
+        }
         if offers.len() > 1 {
-            offers.insert(0, holdings_with(held, &all));
+            offers.insert(0, scopes_with(held, &all));
         }
         for offer in offers {
-            let group = self.whittle(all.clone(), |entries| {
-                holdings_with(held, entries).intersection(&offer)
+            let group = self.shrink(all.clone(), |transfers| {
+                scopes_with(held, transfers).intersection(&offer)
             })?;
-            if group.holdings != *held && self.unmet_by_gaining(&group)?.is_empty() {
+            let gains = group.scopes != *held;
+            if gains
+                && self
+                    .unmet_by_gaining(&group.transfers, &group.scopes)?
+                    .is_empty()
+            {
                 return Ok(group);
             }
         }
         self.largest_group(all)
     }
 
-    /// The needs that no piece meets, among those of the pieces of `peer` and of the pieces that they count on.
-    pub fn awaited(mut self, peer: NodeId) -> Result<Vec<Dependency>> {
-        // A broken piece that nothing completes will never meet a need.
-        self.heeds_needs = false;
-        let held = self.snapshot.holdings();
-        let whole = self.whittle(self.inbox.entries.values().collect(), |entries| {
-            holdings_with(held, entries)
-        })?;
-        let (mut waiting, mut others): (Vec<_>, Vec<_>) = whole
-            .entries
-            .iter()
-            .partition(|entry| entry.piece.peer == peer);
-        let holdings = holdings_with(held, &waiting);
-        let mut group = Group {
-            entries: Vec::new(),
-            holdings,
+    /// The dependencies that no transfer meets, among those of the transfers of `peer` and of the
+    /// transfers that they count on.
+    pub fn awaited(&self, peer: NodeId) -> Result<Vec<Dependency>> {
+        // An interrupted transfer that nothing completes will never meet a dependency.
+        let lenient = Self {
+            heeds_dependencies: false,
+            ..*self
         };
-        let mut awaited = Vec::new();
+        let held = self.held_scopes();
+        let all = Vec::from_iter(self.view.transfers.iter());
+        let whole = lenient.shrink(all, |transfers| scopes_with(held, transfers))?;
+        let (mut waiting, mut others): (Vec<&Transfer>, Vec<&Transfer>) =
+            whole.transfers.iter().partition(|it| it.peer == peer);
+        let scopes = scopes_with(held, &waiting);
+
+        let (mut group, mut awaited) = (Vec::new(), Vec::new());
         while !waiting.is_empty() {
-            group.entries.append(&mut waiting);
-            awaited = self.unmet_by_gaining(&group)?;
-            let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
-            let mut conditions =
-                Vec::from_iter(group.entries.iter().flat_map(|entry| entry.piece.basis()));
-            for entry in &group.entries {
-                conditions.extend(&entry.needs);
+            group.append(&mut waiting);
+            awaited = self.unmet_by_gaining(&group, &scopes)?;
+            let mut join = Join::new(self, &group);
+            for transfer in &group {
+                let dependencies = transfer.requirements.dependencies.iter().copied();
+                for dependency in transfer.basis().chain(dependencies) {
+                    if scopes.contains(dependency.scope) && !join.meets(&dependency)? {
+                        awaited.push(dependency);
+                    }
+                }
             }
-            for need in conditions
-                .into_iter()
-                .filter(|need| group.holdings.contains(need.scope) && !review.is_released(need))
-            {
-                awaited.extend(self.first_unmet(
-                    [need].into_iter(),
-                    &group.entries,
-                    &mut reaches,
-                )?);
-            }
-            let helps = |entry: &mut &Entry| {
-                awaited
-                    .iter()
-                    .any(|need| entry.received((need.scope, need.writer)).is_some())
+            let helps = |transfer: &mut &Transfer| {
+                let mut lanes = awaited.iter().map(|it| (it.scope, it.writer));
+                lanes.any(|lane| transfer.received(lane).is_some())
             };
             waiting.extend(others.extract_if(.., helps));
         }
         // The furthest of each lane stands for the rest.
         awaited.sort_unstable_by(|one, other| other.cmp(one));
-        awaited.dedup_by_key(|need| (need.scope, need.writer));
+        awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
         Ok(awaited)
     }
 
-    fn whittle(
-        &mut self,
-        mut entries: Vec<&'a Entry>,
-        holdings: impl Fn(&[&Entry]) -> ScopeSet,
+    /// Leaves out the transfers that are blocked, until none is.
+    fn shrink(
+        &self,
+        mut transfers: Vec<&'a Transfer>,
+        scopes_of: impl Fn(&[&Transfer]) -> ScopeSet,
     ) -> Result<Group<'a>> {
+        let mut left_out = BTreeMap::new();
         loop {
-            let (holdings, mut reaches, mut review) = (holdings(&entries), HashMap::new(), None);
-            let mut kept = Vec::<&Entry>::new();
-            for entry in &entries {
-                let piece = &entry.piece;
-                let is_waiting = |earlier: u64| {
-                    kept.binary_search_by_key(&earlier, |kept| kept.piece.number)
-                        .is_err()
-                };
-                if piece.after.is_some_and(|earlier| {
-                    self.inbox.entries.contains_key(&earlier) && is_waiting(earlier)
-                }) || (piece.manifest.mends.is_some() && entry.stage != Stage::Complete)
-                    || self
-                        .first_unmet(piece.basis(), &entries, &mut reaches)?
-                        .is_some()
-                    || !is_within(&entry.scopes, &holdings)
-                {
-                    continue;
+            let scopes = scopes_of(&transfers);
+            let mut join = Join::new(self, &transfers);
+            let mut kept = Vec::new();
+            for &transfer in &transfers {
+                match self.first_blocker(transfer, &kept, &scopes, &mut join)? {
+                    Some(blocker) => _ = left_out.insert(transfer.id, blocker),
+                    None => kept.push(transfer),
                 }
-                let (heeds_needs, mut is_ready) = (self.heeds_needs, true);
-                let needs = entry.needs.iter().copied();
-                for need in needs.filter(|need| heeds_needs && holdings.contains(need.scope)) {
-                    if self
-                        .first_unmet([need].into_iter(), &entries, &mut reaches)?
-                        .is_none()
-                    {
-                        continue;
-                    }
-                    let review = &**review.get_or_insert_with(|| self.review(&entries));
-                    is_ready = review.is_released(&need);
-                    if !is_ready {
-                        break;
-                    }
-                }
-                kept.extend(is_ready.then_some(entry));
             }
-            if kept.len() == entries.len() {
-                return Ok(Group { entries, holdings });
+            if kept.len() == transfers.len() {
+                return Ok(Group {
+                    transfers: kept,
+                    scopes,
+                    left_out,
+                });
             }
-            entries = kept;
+            transfers = kept;
         }
     }
 
-    /// What is published was judged without the new scopes. These are its needs there that the group does not meet.
-    fn unmet_by_gaining(&mut self, group: &Group) -> Result<Vec<Dependency>> {
-        let (snapshot, mut unmet) = (self.snapshot, Vec::new());
-        if group.holdings == *snapshot.holdings() {
-            return Ok(unmet);
-        }
-        let (review, mut reaches) = (self.review(&group.entries), HashMap::new());
-        let is_new = |need: &Dependency| {
-            group.holdings.contains(need.scope) && !snapshot.holdings().contains(need.scope)
-        };
-        for head in snapshot
-            .scopes()?
-            .into_iter()
-            .flat_map(|scope| snapshot.heads(scope, ALL_WRITERS))
+    /// The rule for one transfer: why it cannot be applied as part of `join` by a node that then
+    /// holds `scopes`. `earlier` are the members before it that have passed.
+    fn first_blocker(
+        &self,
+        transfer: &Transfer,
+        earlier: &[&Transfer],
+        scopes: &ScopeSet,
+        join: &mut Join,
+    ) -> Result<Option<Blocker>> {
+        if let Some(after) = transfer.after
+            && self.view.transfers.get(after).is_some()
+            && !contains(earlier, after)
         {
-            for need in head?
-                .1
-                .needs
-                .into_iter()
-                .filter(|need| is_new(need) && !review.is_released(need))
-            {
-                unmet.extend(self.first_unmet([need].into_iter(), &group.entries, &mut reaches)?);
-            }
+            return Ok(Some(Blocker::Earlier(after)));
         }
-        Ok(unmet)
-    }
-
-    /// A release counts only if it is published or in the group, so that it is never shown later than what it lets
-    /// through.
-    fn review(&self, entries: &[&Entry]) -> Arc<dyn Review> {
-        let catalog: Vec<&Item> = entries
-            .iter()
-            .flat_map(|entry| &entry.catalog)
-            .map(Arc::as_ref)
-            .collect();
-        self.authority.review(&catalog)
-    }
-
-    fn first_unmet(
-        &mut self,
-        needs: impl Iterator<Item = Dependency>,
-        entries: &[&Entry],
-        reaches: &mut HashMap<Lane, Seq>,
-    ) -> Result<Option<Dependency>> {
-        for need in needs {
-            let lane = (need.scope, need.writer);
-            let published = self.inbox.published.get(self.snapshot, lane)?;
-            if published < need.position
-                && *reaches
-                    .entry(lane)
-                    .or_insert_with(|| reach(lane, published, entries))
-                    < need.position
-            {
-                return Ok(Some(need));
+        if transfer.manifest.is_repair() && !transfer.has_last_frame {
+            return Ok(Some(Blocker::Frames));
+        }
+        if let Some(head) = join.first_uncovered(transfer.basis())? {
+            return Ok(Some(Blocker::Dependency(head)));
+        }
+        if !is_within(&transfer.scopes, scopes) {
+            return Ok(Some(Blocker::Scope));
+        }
+        if self.heeds_dependencies {
+            for dependency in &transfer.requirements.dependencies {
+                if scopes.contains(dependency.scope) && !join.meets(dependency)? {
+                    return Ok(Some(Blocker::Dependency(*dependency)));
+                }
             }
         }
         Ok(None)
     }
-}
 
-fn reach(lane: Lane, published: Seq, entries: &[&Entry]) -> Seq {
-    let mut parts = Vec::from_iter(entries.iter().filter_map(|entry| entry.received(lane)));
-    parts.sort_unstable();
-    parts.into_iter().fold(published, |reach, part| {
-        if part.from <= reach {
-            reach.max(part.to)
-        } else {
-            reach
+    /// What is applied was judged without the scopes that the node would gain. These are its
+    /// dependencies there that `group` does not meet.
+    fn unmet_by_gaining(&self, group: &[&Transfer], scopes: &ScopeSet) -> Result<Vec<Dependency>> {
+        let (snapshot, held) = (&self.view.snapshot, self.held_scopes());
+        let mut unmet = Vec::new();
+        if scopes == held {
+            return Ok(unmet);
         }
-    })
+        let mut join = Join::new(self, group);
+        for scope in snapshot.scopes()? {
+            for found in snapshot.heads(scope, ALL_WRITERS) {
+                let (_, head) = found?;
+                for dependency in head.needs {
+                    let is_new =
+                        scopes.contains(dependency.scope) && !held.contains(dependency.scope);
+                    if is_new && !join.meets(&dependency)? {
+                        unmet.push(dependency);
+                    }
+                }
+            }
+        }
+        Ok(unmet)
+    }
 }
 
-fn holdings_with(held: &ScopeSet, entries: &[&Entry]) -> ScopeSet {
-    let offered = entries
-        .iter()
-        .filter_map(|entry| entry.piece.manifest.whole_in.as_ref());
-    offered.fold(held.clone(), |holdings, scopes| holdings.union(scopes))
+/// The store as it would be with some transfers applied.
+struct Join<'a> {
+    view: &'a InboxView,
+    authority: &'a dyn Authority,
+    transfers: &'a [&'a Transfer],
+    /// These two are worked out when they are first needed.
+    reaches: HashMap<Lane, Seq>,
+    membership: Option<Arc<dyn Review>>,
+}
+
+impl<'a> Join<'a> {
+    fn new(judge: &Judge<'a>, transfers: &'a [&'a Transfer]) -> Self {
+        Self {
+            view: judge.view,
+            authority: judge.authority,
+            transfers,
+            reaches: HashMap::new(),
+            membership: None,
+        }
+    }
+
+    fn covers(&mut self, head: &Dependency) -> Result<bool> {
+        let lane = (head.scope, head.writer);
+        let applied = self.view.applied(lane)?;
+        if applied >= head.position {
+            return Ok(true);
+        }
+        let entry = self.reaches.entry(lane);
+        let reach = entry.or_insert_with(|| reach(lane, applied, self.transfers));
+        Ok(*reach >= head.position)
+    }
+
+    fn first_uncovered(
+        &mut self,
+        heads: impl Iterator<Item = Dependency>,
+    ) -> Result<Option<Dependency>> {
+        for head in heads {
+            if !self.covers(&head)? {
+                return Ok(Some(head));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether `dependency` is covered or released. A release counts only if it is applied or in
+    /// the group, so that it is never visible later than what it lets through.
+    fn meets(&mut self, dependency: &Dependency) -> Result<bool> {
+        if self.covers(dependency)? {
+            return Ok(true);
+        }
+        let membership = self
+            .membership
+            .get_or_insert_with(|| self.authority.review(&catalog_of(self.transfers)));
+        Ok(membership.is_released(dependency))
+    }
+}
+
+/// The rows of the schema and the membership that `transfers` bring.
+pub(crate) fn catalog_of<'a>(transfers: &[&'a Transfer]) -> Vec<&'a Item> {
+    let items = transfers.iter().flat_map(|it| &it.requirements.catalog);
+    items.map(Arc::as_ref).collect()
+}
+
+/// How far `lane` is covered without a gap, from `applied` on, by what `transfers` have received.
+pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
+    let mut parts = Vec::from_iter(transfers.iter().filter_map(|it| it.received(lane)));
+    parts.sort_unstable();
+    let mut reach = applied;
+    for part in parts {
+        if part.from <= reach {
+            reach = reach.max(part.to);
+        }
+    }
+    reach
+}
+
+fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {
+    let mut scopes = held.clone();
+    for transfer in transfers {
+        if let Some(offered) = &transfer.manifest.whole_in {
+            scopes = scopes.union(offered);
+        }
+    }
+    scopes
+}
+
+fn contains(transfers: &[&Transfer], id: TransferId) -> bool {
+    transfers.binary_search_by_key(&id, |it| it.id).is_ok()
 }

@@ -11,21 +11,23 @@
 //! only the *crowd* is relayed to: the tablets that brought a large batch to this backlog, and are waiting in any case.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use siding_store::{Error as StoreError, NodeId, ScopeSet, Snapshot};
 
+use crate::apply::merge::check_rights;
 use crate::apply::readiness::Judge;
 use crate::authority::{Authority, is_depot};
 use crate::error::Result;
 use crate::proto::frame::Frame;
 use crate::proto::manifest::Manifest;
 use crate::reconcile::sets::is_within;
-use crate::replica::Replica;
 use crate::staging::files::OpenFile;
-use crate::staging::inbox::{Entry, Inbox, Stage};
+use crate::staging::transfer::{Transfer, TransferId};
+use crate::staging::view::InboxView;
 
 /// Each keeps a file open, and its room on the disk taken, until it has been sent to all that want it.
 pub(crate) const MAX_RELAYS: usize = 256;
@@ -46,69 +48,52 @@ pub(crate) struct Relay {
 /// What a node has to pass on, and to whom.
 #[derive(Default)]
 pub(crate) struct Relays {
-    /// With the numbers of their pieces, which are still in the inbox.
-    ready: Vec<(u64, Arc<Relay>)>,
+    /// With the ids of their transfers, which are still in the inbox.
+    ready: Vec<(TransferId, Arc<Relay>)>,
     made: u64,
     crowd: BTreeSet<NodeId>,
 }
 
-impl Inbox {
-    /// Brings the relays up to date with the pieces, and says whether a session may have something new to send.
-    pub fn review_relays(&mut self, snapshot: &Snapshot, replica: &Replica) -> Result<bool> {
-        let mut relays = std::mem::take(&mut self.relays);
-        let before = (relays.made, relays.crowd.len());
-        let outcome = relays.review(self, snapshot, replica);
-        self.relays = relays;
-        outcome.map(|()| self.relays.made > before.0 || self.relays.crowd.len() > before.1)
-    }
-}
-
 impl Relays {
-    fn review(&mut self, inbox: &Inbox, snapshot: &Snapshot, replica: &Replica) -> Result<()> {
-        let authority = &*replica.authority;
+    /// Brings the relays up to date with the transfers, whose files are in `directory`. Says
+    /// whether a session may have something new to send.
+    pub fn review(
+        &mut self,
+        view: &InboxView,
+        authority: &dyn Authority,
+        directory: &Path,
+    ) -> Result<bool> {
+        let (made_before, crowd_before) = (self.made, self.crowd.len());
         self.ready
-            .retain(|(piece, _)| inbox.entries.contains_key(piece));
-        let is_pending = |entry: &&Entry| {
-            entry.stage != Stage::Broken && !entry.piece.is_held.load(Ordering::Relaxed)
-        };
-        let backlog = inbox
-            .entries
-            .values()
-            .filter(|entry| entry.piece.is_on_disk)
-            .filter(is_pending);
-        let backlog = Vec::from_iter(backlog);
+            .retain(|(id, _)| view.transfers.get(*id).is_some());
+        let mut backlog = Vec::from_iter(view.transfers.iter());
+        backlog.retain(|it| it.is_large && !it.is_interrupted() && !it.is_held_back());
         if backlog.is_empty() {
             self.crowd.clear();
         }
-        let from_tablets = Vec::from_iter(
-            backlog
-                .into_iter()
-                .filter(|it| !is_depot(authority, &it.piece.peer)),
-        );
+        backlog.retain(|transfer| !is_depot(authority, &transfer.peer));
         self.crowd
-            .extend(from_tablets.iter().map(|entry| entry.piece.peer));
-        let mut judge = Judge::new(inbox, snapshot, replica);
-        for entry in from_tablets
-            .into_iter()
-            .filter(|entry| self.crowd.len() > 1 && entry.is_plain())
-        {
-            if self.ready.len() >= MAX_RELAYS
-                || self
-                    .ready
-                    .iter()
-                    .any(|(piece, _)| *piece == entry.piece.number)
-            {
+            .extend(backlog.iter().map(|transfer| transfer.peer));
+
+        let judge = Judge::new(view, authority);
+        for transfer in backlog {
+            let is_wanted = self.crowd.len() > 1 && self.ready.len() < MAX_RELAYS;
+            let is_known = self.ready.iter().any(|(id, _)| *id == transfer.id);
+            if !is_wanted || is_known || !transfer.is_plain() {
                 continue;
             }
-            let alone = judge.largest_group(vec![entry])?;
-            if alone.contains(entry)
-                && let Some(relay) = Relay::new(self.made + 1, entry, snapshot, authority)
+            let is_ready_alone = judge.largest_group(vec![transfer])?.contains(transfer.id);
+            // Its file is gone if it has been applied since the view was taken.
+            if is_ready_alone
+                && is_senders_own(transfer, authority)
+                && let Ok(file) = OpenFile::open(directory, transfer.id)
             {
                 self.made += 1;
-                self.ready.push((entry.piece.number, Arc::new(relay)));
+                let relay = Relay::new(self.made, transfer, view.snapshot.clone(), file);
+                self.ready.push((transfer.id, Arc::new(relay)));
             }
         }
-        Ok(())
+        Ok(self.made > made_before || self.crowd.len() > crowd_before)
     }
 
     /// Those after the one numbered `seen` that are for `peer`, which is sent `scopes`.
@@ -130,38 +115,30 @@ impl Relays {
     }
 }
 
+/// Whether all of `transfer` is the work of the peer that sent it, and will not be refused.
+fn is_senders_own(transfer: &Transfer, authority: &dyn Authority) -> bool {
+    let mut writers = transfer.requirements.writers.iter();
+    writers.all(|(node, _)| *node == transfer.peer)
+        && authority.rights(&transfer.peer).is_some()
+        && check_rights(authority, &*authority.review(&[]), transfer).is_ok()
+}
+
 impl Relay {
-    /// `None` if the piece is being published already, will be refused, or has work that is not its sender's own.
-    fn new(
-        number: u64,
-        entry: &Entry,
-        snapshot: &Snapshot,
-        authority: &dyn Authority,
-    ) -> Option<Self> {
-        let (contents, review) = (entry.piece.contents.lock(), authority.review(&[]));
-        let contents = contents.as_ref()?;
-        authority.rights(&entry.piece.peer)?;
-        for ((scope, _), head) in &contents.heads {
-            review
-                .check_writer(head.origin.node, *scope)
-                .ok()
-                .filter(|()| head.origin.node == entry.piece.peer)?;
-        }
-        contents.signers.check(&*review).ok()?;
-        let spans = Vec::clone(&entry.piece.manifest.spans);
-        Some(Self {
+    fn new(number: u64, transfer: &Transfer, snapshot: Snapshot, file: OpenFile) -> Self {
+        let spans = transfer.manifest.spans.clone();
+        Self {
             number,
-            peer: entry.piece.peer,
+            peer: transfer.peer,
             scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
             manifest: Manifest {
                 spans,
                 is_relayed: true,
                 ..Manifest::default()
             },
-            snapshot: snapshot.clone(),
-            items: entry.items,
-            file: contents.file.as_ref()?.open().ok()?,
-        })
+            snapshot,
+            items: transfer.items,
+            file,
+        }
     }
 }
 
@@ -186,9 +163,6 @@ impl Replay {
         let damaged = || StoreError::Damaged("a staging file has changed".into());
         let bytes = self.relay.file.read_frame(&mut self.offset)?;
         let frame = Frame::decode(&bytes).map_err(|_| damaged())?;
-        if frame.is_offer {
-            return self.next();
-        }
         let is_last = frame.reach.is_none();
         let stripped = frame
             .beginning

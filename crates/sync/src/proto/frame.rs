@@ -1,7 +1,7 @@
 //! What is said on the bulk stream. A batch is a run of frames; a live commit fits in one.
 //!
 //! ```text
-//! frame: | flags | round, manifest: if it begins | censuses: if any | cursor: unless it ends | count | head ... | chunk |
+//! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | count | head ... | chunk |
 //! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... |
 //!        | count | the time of an undecided transaction ... |
 //! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
@@ -21,14 +21,14 @@ use crate::proto::manifest::{Cursor, Manifest};
 const BEGINS: u8 = 1;
 const ENDS: u8 = 2;
 const OFFERS: u8 = 4;
-const HAS_CENSUSES: u8 = 8;
+const HAS_LIVE_SETS: u8 = 8;
 
 pub(crate) struct Frame<'a> {
     /// The round and the manifest, in the first frame of a batch.
     pub beginning: Option<(u64, Manifest)>,
     pub is_offer: bool,
     /// They come with the first rows, since even a part of the batch lacks the tombstones that they stand for.
-    pub censuses: Vec<LiveSet>,
+    pub live_sets: Vec<LiveSet>,
     /// How far this frame takes the batch, or `None` if to its end.
     pub reach: Option<Cursor>,
     /// Their positions are not filled in.
@@ -40,7 +40,7 @@ pub(crate) struct Frame<'a> {
 impl<'a> Frame<'a> {
     pub fn encode(
         beginning: Option<(u64, &Manifest)>,
-        censuses: &[LiveSet],
+        live_sets: &[LiveSet],
         reach: Option<Cursor>,
         heads: &[Head],
         chunk: &[u8],
@@ -52,12 +52,12 @@ impl<'a> Frame<'a> {
             bytes.put_varint(round);
             manifest.encode(&mut bytes);
         }
-        if !censuses.is_empty() {
-            bytes[0] |= HAS_CENSUSES;
-            bytes.put_varint(censuses.len() as u64);
-            censuses
+        if !live_sets.is_empty() {
+            bytes[0] |= HAS_LIVE_SETS;
+            bytes.put_varint(live_sets.len() as u64);
+            live_sets
                 .iter()
-                .for_each(|census| bytes.put_bytes(&census.encode()));
+                .for_each(|live_set| bytes.put_bytes(&live_set.encode()));
         }
         if let Some(cursor) = reach {
             bytes.put_varint(cursor.span as u64);
@@ -82,7 +82,7 @@ impl<'a> Frame<'a> {
         if flags == OFFERS {
             return Self::decode_offer(reader);
         }
-        if flags & !(BEGINS | ENDS | HAS_CENSUSES) != 0 {
+        if flags & !(BEGINS | ENDS | HAS_LIVE_SETS) != 0 {
             return Err(Error::Malformed("it has unknown flags"));
         }
         let beginning = if flags & BEGINS == 0 {
@@ -90,13 +90,13 @@ impl<'a> Frame<'a> {
         } else {
             Some((reader.varint()?, Manifest::decode(&mut reader)?))
         };
-        let census = |reader: &mut Reader| {
-            LiveSet::decode(reader.bytes()?).ok_or(Error::Malformed("its census is unreadable"))
+        let live_set = |reader: &mut Reader| {
+            LiveSet::decode(reader.bytes()?).ok_or(Error::Malformed("its live set is unreadable"))
         };
-        let censuses = if flags & HAS_CENSUSES == 0 {
+        let live_sets = if flags & HAS_LIVE_SETS == 0 {
             Vec::new()
         } else {
-            reader.list(census)?
+            reader.list(live_set)?
         };
         let reach = if flags & ENDS == 0 {
             Some(Cursor {
@@ -109,11 +109,19 @@ impl<'a> Frame<'a> {
         Ok(Self {
             beginning,
             is_offer: false,
-            censuses,
+            live_sets,
             reach,
             heads: reader.list(read_head)?,
             chunk: reader.rest(),
         })
+    }
+
+    /// Whether it has nothing but the manifest.
+    pub fn is_heading(&self) -> bool {
+        self.reach == Some(Cursor::default())
+            && self.live_sets.is_empty()
+            && self.heads.is_empty()
+            && self.chunk.is_empty()
     }
 
     fn decode_offer(mut reader: Reader<'a>) -> Result<Self> {
@@ -125,7 +133,7 @@ impl<'a> Frame<'a> {
         Ok(Self {
             beginning,
             is_offer: true,
-            censuses: Vec::new(),
+            live_sets: Vec::new(),
             reach,
             heads: Vec::new(),
             chunk: &[],

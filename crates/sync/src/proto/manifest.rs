@@ -30,7 +30,7 @@ impl Span {
     }
 
     /// That the lane be covered to the end of this span.
-    pub fn need(&self) -> Dependency {
+    pub fn dependency(&self) -> Dependency {
         Dependency {
             scope: self.lane.0,
             writer: self.lane.1,
@@ -53,7 +53,7 @@ pub(crate) struct Manifest {
     /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them with it.
     pub whole_in: Option<ScopeSet>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's heads.
-    pub mends: Option<ScopeSet>,
+    pub repairs: Option<ScopeSet>,
     /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once
     /// was.
     pub returns_writes: bool,
@@ -74,6 +74,15 @@ pub(crate) struct Manifest {
 const MAX_POSITION: Seq = 1 << 56;
 
 impl Manifest {
+    pub fn is_repair(&self) -> bool {
+        self.repairs.is_some()
+    }
+
+    /// Whether it is one of the batches that follow each other, and that the receiver counts.
+    pub fn is_numbered(&self) -> bool {
+        !self.is_repair() && !self.overtakes
+    }
+
     pub fn end(&self) -> Cursor {
         Cursor {
             span: self.spans.len(),
@@ -149,13 +158,13 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or mends, if flagged | early, if flagged | count | span ... |
+    /// | flags | whole_in or repairs, if flagged | early, if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
     pub fn encode(&self, bytes: &mut Vec<u8>) {
         let flags = [
             self.whole_in.is_some(),
-            self.mends.is_some(),
+            self.repairs.is_some(),
             self.returns_writes,
             self.is_relayed,
             self.overtakes,
@@ -167,7 +176,7 @@ impl Manifest {
                 .rev()
                 .fold(0, |byte, flag| byte << 1 | u8::from(flag)),
         );
-        for scopes in self.whole_in.iter().chain(&self.mends) {
+        for scopes in self.whole_in.iter().chain(&self.repairs) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
         }
         if let Some(early) = &self.early {
@@ -192,7 +201,7 @@ impl Manifest {
         let mut scopes = |flag: u8| {
             (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
         };
-        let (whole_in, mends) = (scopes(1).transpose()?, scopes(2).transpose()?);
+        let (whole_in, repairs) = (scopes(1).transpose()?, scopes(2).transpose()?);
         let mut early = None;
         if flags & 32 != 0 {
             early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
@@ -216,19 +225,19 @@ impl Manifest {
         })?;
         let overtakes = flags & 16 != 0;
         let is_sound_answer = if overtakes {
-            mends.is_none() && whole_in.is_none()
+            repairs.is_none() && whole_in.is_none()
         } else {
             early.is_none()
         };
         let is_sound = flags < 64
             && is_sound_answer
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
-            && (mends.is_none() || (spans.is_empty() && whole_in.is_none()));
+            && (repairs.is_none() || (spans.is_empty() && whole_in.is_none()));
         let (returns_writes, is_relayed) = (flags & 4 != 0, flags & 8 != 0);
         let manifest = Self {
             spans,
             whole_in,
-            mends,
+            repairs,
             returns_writes,
             is_relayed,
             overtakes,

@@ -34,14 +34,13 @@ use crate::replica::Replica;
 use crate::session::receiver::Receiver;
 use crate::session::reissue::{Reissue, Reissuer};
 use crate::session::upload::{Cut, Source};
+use crate::staging::inbox::RANGES_MAX;
 
 /// How long a batch is held before anything overtakes it. The rest of a transaction is usually on
 /// its way between two depots, and is then not worth sending rows twice for.
 const GRACE: Duration = Duration::from_secs(2);
 /// The least time between two requests, unless the answer to the first was one part of a backlog.
 const PAUSE: Duration = Duration::from_millis(200);
-/// The most ranges of places that are remembered for a peer, or for all early transactions.
-pub(crate) const RANGES_MAX: usize = 1 << 20;
 
 /// A request for what can pass the held batches.
 #[derive(Debug, Serialize, Deserialize)]
@@ -127,7 +126,7 @@ impl Requester {
         }
         (self.considered, self.not_before) = (Some(state), Some(now + PAUSE));
 
-        let heads = self.untold_heads(replica, inflow, &snapshot)?;
+        let heads = self.untold_heads(replica, inflow)?;
         let early = self.untold_early(replica, inflow);
         let is_first = self.requests == 0;
         let has_news = !heads.is_empty() || !early.is_empty() || self.batches < inflow.begun();
@@ -155,31 +154,27 @@ impl Requester {
         }))
     }
 
-    fn untold_heads(
-        &self,
-        replica: &Replica,
-        inflow: &Receiver,
-        snapshot: &Snapshot,
-    ) -> Result<Vec<Dependency>> {
-        let inbox = replica.inbox.lock();
+    fn untold_heads(&self, replica: &Replica, inflow: &Receiver) -> Result<Vec<Dependency>> {
+        let view = replica.view();
+        let snapshot = &view.snapshot;
         let mut heads = BTreeMap::new();
         for lane in inflow.unshown_lanes() {
-            heads.insert(lane, inbox.published.get(snapshot, lane)?);
+            heads.insert(lane, view.applied(lane)?);
         }
         // Of other scopes the peer learns only which of the needs that it has sent are met. A scope
         // that this node is about to gain is not among them, since the peer would later take the
         // answer for a head.
         let mut review = None;
-        let entries = inflow
+        let transfers = inflow
             .unshown()
-            .filter_map(|piece| inbox.entries.get(&piece.number));
-        for need in entries.flat_map(|entry| &entry.needs) {
+            .filter_map(|handle| view.transfers.get(handle.id));
+        for need in transfers.flat_map(|it| &it.requirements.dependencies) {
             let lane = (need.scope, need.writer);
             if inflow.scopes().contains(need.scope) || heads.get(&lane) >= Some(&need.position) {
                 continue;
             }
             let is_met = !snapshot.holdings().contains(need.scope)
-                || inbox.published.get(snapshot, lane)? >= need.position
+                || view.applied(lane)? >= need.position
                 || review
                     .get_or_insert_with(|| replica.authority.review(&[]))
                     .is_released(need);

@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Seq, Snapshot};
 
 use crate::Progress;
 use crate::error::{Error, Result};
-use crate::fanout::sharing::Setbacks;
+use crate::fanout::sharing::{self, Setbacks, Trimmer};
 use crate::proto::manifest::{Lane, Manifest};
 use crate::reconcile::sets::{is_within, position};
 use crate::replica::Replica;
-use crate::staging::piece::{Fate, Piece};
+use crate::staging::inbox::NewTransfer;
+use crate::staging::payload::Payload;
+use crate::staging::transfer::{Handle, State};
 
 /// What the peer's batches have shown of it, so that none of them is echoed.
 #[derive(Default)]
@@ -46,23 +47,23 @@ pub(crate) struct Receiver {
     /// The scopes that this node wants and the peer may write.
     scopes: ScopeSet,
     epoch: u64,
-    /// The piece that frames go to. With none, they are the rest of a batch that is no longer wanted.
-    pub current: Option<Arc<Piece>>,
-    unshown: VecDeque<Arc<Piece>>,
+    /// The transfer that frames go to. With none, they are the rest of a batch that is no longer wanted.
+    pub current: Option<Handle>,
+    unshown: VecDeque<Handle>,
     pub shown: u64,
-    pub repair: Option<Arc<Piece>>,
+    pub repair: Option<Handle>,
     /// Whether the peer has been asked for a batch that overtakes the others, and has yet to begin it.
     pub expects_answer: bool,
     /// That batch until it is shown, and how many have been.
-    answer: Option<Arc<Piece>>,
+    answer: Option<Handle>,
     pub answers_shown: u64,
     /// Whether the last of them said that there is more.
     pub has_more_to_ask_for: bool,
     /// Whether it also brought something. Only then is the peer asked again without a pause, so
     /// that empty answers cannot keep this node busy.
     pub is_amid_backlog: bool,
-    /// The staged pieces that the first batch may leave out.
-    pub counted_on: Vec<Arc<Piece>>,
+    /// The staged transfers that the first batch may leave out.
+    pub counted_on: Vec<Handle>,
     pub peer_has: PeerHas,
     pub setbacks: Setbacks,
     /// Whether `current` was offered. One that was not would only be sent whole again, so it never gives way.
@@ -102,7 +103,7 @@ impl Receiver {
         if self
             .current
             .take()
-            .is_some_and(|piece| piece.fate.get().is_none())
+            .is_some_and(|transfer| transfer.final_state().is_none())
         {
             return Err(Error::Malformed("a batch begins inside another"));
         }
@@ -113,7 +114,7 @@ impl Receiver {
             && manifest
                 .whole_in
                 .iter()
-                .chain(&manifest.mends)
+                .chain(&manifest.repairs)
                 .all(|scopes| is_within(scopes, &self.scopes));
         if !is_allowed {
             return Err(Error::Forbidden(
@@ -122,15 +123,13 @@ impl Receiver {
         }
         if manifest.overtakes {
             self.begin_answer(manifest, is_offer, now)?;
-        } else if manifest.mends.is_some() {
+        } else if manifest.is_repair() {
             if self.repair.is_some() {
                 return Err(Error::Malformed(
                     "a repair begins before the last has ended",
                 ));
             }
-            self.repair =
-                self.replica
-                    .admit((self.peer, self.epoch), (manifest, None), [].iter(), now)?;
+            self.repair = self.admit(manifest, false, now)?;
             self.current.clone_from(&self.repair);
         } else if self.has_gap {
             return Ok(());
@@ -140,13 +139,7 @@ impl Receiver {
             manifest
                 .whole_in
                 .take_if(|scopes| is_within(scopes, snapshot.holdings()));
-            let offer = is_offer.then_some(&self.setbacks);
-            self.current = self.replica.admit(
-                (self.peer, self.epoch),
-                (manifest, offer),
-                self.unshown.iter(),
-                now,
-            )?;
+            self.current = self.admit(manifest, is_offer, now)?;
             self.unshown.extend(self.current.clone());
         }
         self.is_offered = is_offer;
@@ -168,11 +161,54 @@ impl Receiver {
         self.is_amid_backlog = self.has_more_to_ask_for && manifest.positions() > 0;
         self.peer_has
             .note(&manifest, &self.replica.store.snapshot())?;
-        self.answer =
-            self.replica
-                .admit((self.peer, self.epoch), (manifest, None), [].iter(), now)?;
+        self.answer = self.admit(manifest, false, now)?;
         self.current.clone_from(&self.answer);
         Ok(())
+    }
+
+    /// Starts a transfer, trimmed if it is an offer. `None` if the batch leaves out what this node
+    /// no longer has, because scopes were dropped or a batch before it was lost.
+    fn admit(
+        &self,
+        mut manifest: Manifest,
+        is_offer: bool,
+        now: Instant,
+    ) -> Result<Option<Handle>> {
+        let replica = &self.replica;
+        let mut trimmer = None;
+        if is_offer {
+            let view = replica.view();
+            trimmer = Some(Trimmer::new(
+                &manifest,
+                &view,
+                self.peer,
+                &self.setbacks,
+                now,
+            )?);
+        }
+        let payload = Payload::new(&replica.store);
+
+        let mut inbox = replica.inbox.lock();
+        inbox.limit_count(self.peer);
+        if inbox.epoch != self.epoch || inbox.is_dropping {
+            return Ok(None);
+        }
+        let mut after = None;
+        if manifest.is_numbered() {
+            if self.unshown.iter().any(Handle::is_lost) {
+                return Ok(None);
+            }
+            after = self.unshown.iter().rfind(|it| !it.is_applied());
+        }
+        let sources = trimmer.map(|trimmer| trimmer.finish(&mut manifest, &inbox.transfers));
+        let new = NewTransfer {
+            peer: self.peer,
+            after: after.map(|transfer| transfer.id),
+            sources: sources.unwrap_or_default(),
+            is_large: replica.config().is_large(&manifest),
+            manifest,
+        };
+        Ok(Some(inbox.begin(new, payload, now)))
     }
 
     /// The scopes that this node wants and the peer may write.
@@ -185,112 +221,107 @@ impl Receiver {
         self.shown + self.unshown.len() as u64
     }
 
-    /// The pieces of those that are not shown.
-    pub fn unshown(&self) -> impl Iterator<Item = &Arc<Piece>> {
+    /// The transfers of those that are not shown.
+    pub fn unshown(&self) -> impl Iterator<Item = &Handle> {
         self.unshown.iter()
     }
 
     pub fn unshown_lanes(&self) -> BTreeSet<Lane> {
-        let spans = self.unshown().flat_map(|piece| &piece.manifest.spans);
+        let spans = self.unshown().flat_map(|transfer| &transfer.manifest.spans);
         spans.map(|span| span.lane).collect()
     }
 
-    /// Gives up the batch that is arriving if another peer is bringing the same sooner. A new round follows.
+    /// Gives up the batch that is arriving if another peer is bringing the same sooner. A new round
+    /// follows.
     pub fn give_way(&mut self, now: Instant) {
-        let Some(piece) = self
-            .current
-            .as_ref()
-            .filter(|piece| piece.is_on_disk && self.is_offered)
-        else {
+        let Some(current) = &self.current else {
             return;
         };
-        let mut inbox = self.replica.inbox.lock();
-        if self.setbacks.may_give_way()
-            && inbox.has_lost_race(piece.number, self.replica.config().chunk_positions, now)
+        let config = self.replica.config();
+        if !self.is_offered || !config.is_large(&current.manifest) || !self.setbacks.may_give_way()
         {
-            inbox.close(piece.number);
+            return;
+        }
+        let mut inbox = self.replica.inbox.lock();
+        if sharing::has_lost_race(&inbox.transfers, current.id, config.chunk_positions, now) {
+            inbox.interrupt(current.id);
             self.setbacks.note_lost_race();
-            (self.current, self.has_gap) = (None, true);
+            self.current = None;
+            self.has_gap = true;
         }
     }
 
-    /// Lets the sessions that lean on the running transfer know at once that it has stopped, or goes on.
+    /// Lets the sessions that wait for the running transfer know at once that it has stopped, or
+    /// goes on.
     pub fn set_silent(&self, is_silent: bool) {
-        if let Some(piece) = &self.current {
-            self.replica
-                .inbox
-                .lock()
-                .entries
-                .entry(piece.number)
-                .and_modify(|entry| entry.is_silent = is_silent);
-            (self.replica.wake)();
+        let Some(current) = &self.current else {
+            return;
+        };
+        if let Some(transfer) = self.replica.inbox.lock().transfers.get_mut(current.id) {
+            transfer.timing.is_silent = is_silent;
         }
+        (self.replica.wake)();
     }
 
     /// When another peer's transfer, which the oldest batch waits for, will have had its time.
     pub fn challenge_due(&self) -> Option<Instant> {
-        let number = self.unshown.front()?.number;
-        self.replica
-            .inbox
-            .lock()
-            .next_challenge(number)
-            .map(|(due, _)| due)
+        let oldest = self.unshown.front()?;
+        let inbox = self.replica.inbox.lock();
+        let (due, _) = sharing::next_challenge(&inbox.transfers, oldest.id)?;
+        Some(due)
     }
 
     /// Has the next round race that transfer, if the time has come, and says whether it has.
     pub fn challenge(&mut self, now: Instant) -> bool {
-        let mut inbox = self.replica.inbox.lock();
-        let next = self
-            .unshown
-            .front()
-            .and_then(|piece| inbox.next_challenge(piece.number));
-        let rival = next
-            .filter(|(due, _)| *due <= now)
-            .and_then(|(_, number)| inbox.note_challenge(number, now));
-        self.setbacks.doubted.extend(rival);
-        rival.is_some()
+        let transfers = &mut self.replica.inbox.lock().transfers;
+        if let Some(oldest) = self.unshown.front()
+            && let Some((due, rival)) = sharing::next_challenge(transfers, oldest.id)
+            && due <= now
+            && let Some(rival) = transfers.get_mut(rival)
+        {
+            sharing::note_challenge(rival, now);
+            self.setbacks.doubted.insert(rival.peer);
+            return true;
+        }
+        false
     }
 
     /// Counts the batches that have been shown since the last call. False if one was lost, which takes a new round.
     pub fn collect(&mut self) -> Result<bool> {
         while self
             .unshown
-            .pop_front_if(|piece| piece.is_shown())
+            .pop_front_if(|transfer| transfer.is_applied())
             .is_some()
         {
             self.shown += 1;
             self.counted_on.clear();
             self.setbacks = Setbacks::default();
         }
-        if self.answer.take_if(|piece| piece.is_shown()).is_some() {
+        if self
+            .answer
+            .take_if(|transfer| transfer.is_applied())
+            .is_some()
+        {
             self.answers_shown += 1;
         }
-        let is_lost = |piece: &Arc<Piece>| {
-            matches!(piece.fate.get(), Some(Fate::Discarded | Fate::Failed(_)))
-        };
-        for piece in self.unshown.iter().chain(&self.repair).chain(&self.answer) {
-            if let Some(Fate::Failed(error)) = piece.fate.get() {
+        let mut has_lost = self.counted_on.iter().any(Handle::is_lost);
+        for transfer in self.unshown.iter().chain(&self.repair).chain(&self.answer) {
+            if let Some(State::Failed(error)) = transfer.final_state() {
                 return Err(error.clone());
             }
+            has_lost |= transfer.is_lost();
         }
-        let has_lost = self
-            .unshown
-            .iter()
-            .chain(&self.repair)
-            .chain(&self.answer)
-            .chain(&self.counted_on)
-            .any(is_lost);
         let inbox = self.replica.inbox.lock();
-        let held = self
-            .unshown
-            .iter()
-            .filter(|piece| piece.is_held.load(Ordering::Relaxed));
-        let held = held.filter_map(|piece| inbox.entries.get(&piece.number));
-        let defaulters = Vec::from_iter(held.flat_map(|entry| inbox.let_down_by(entry)));
-        let is_let_down = !defaulters.is_empty();
-        self.setbacks.doubted.extend(defaulters);
-        Ok(inbox.is_dropping
-            || (inbox.epoch == self.epoch && !has_lost && !is_let_down && !self.has_gap))
+        let transfers = &inbox.transfers;
+        for waiting in self.unshown.iter().filter_map(|it| transfers.get(it.id)) {
+            if waiting.is_held_back() {
+                for source in transfers.stuck_sources(waiting) {
+                    self.setbacks.doubted.insert(source.peer);
+                    has_lost = true;
+                }
+            }
+        }
+        Ok(inbox.is_dropping || (inbox.epoch == self.epoch && !has_lost && !self.has_gap))
     }
 
     /// Whether the first batch has begun, which tells all that the peer was ahead in.
@@ -299,44 +330,62 @@ impl Receiver {
     }
 
     pub fn is_holding_back(&self) -> bool {
-        self.unshown
-            .front()
-            .is_some_and(|piece| piece.is_held.load(Ordering::Relaxed))
+        let Some(oldest) = self.unshown.front() else {
+            return false;
+        };
+        let inbox = self.replica.inbox.lock();
+        inbox
+            .transfers
+            .get(oldest.id)
+            .is_some_and(|it| it.is_held_back())
     }
 
     /// Whether the first batch is shown or held back.
     pub fn has_caught_up(&self) -> bool {
         self.shown > 0
             || self.is_holding_back()
-            || self.unshown.front().is_some_and(|piece| piece.is_shown())
+            || self
+                .unshown
+                .front()
+                .is_some_and(|transfer| transfer.is_applied())
     }
 
     /// Whether all that the peer has sent is shown.
     pub fn is_settled(&self) -> bool {
-        let is_all_shown = self.unshown.iter().all(|piece| piece.is_shown());
+        let is_all_shown = self.unshown.iter().all(|transfer| transfer.is_applied());
         self.has_caught_up() && is_all_shown && !self.has_gap
     }
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        self.current.as_ref().is_none_or(|piece| piece.is_shown()) && self.has_caught_up()
+        self.current
+            .as_ref()
+            .is_none_or(|transfer| transfer.is_applied())
+            && self.has_caught_up()
     }
 
     /// Of the oldest batch that is not shown, if it is large.
     pub fn progress(&self) -> Option<Progress> {
-        let number = self.unshown.iter().find(|piece| piece.is_on_disk)?.number;
+        if self.unshown.is_empty() {
+            return None;
+        }
         let inbox = self.replica.inbox.lock();
-        inbox.entries.get(&number).map(|entry| Progress {
-            done: entry.positions_done,
-            total: entry.positions,
+        let mut transfers = self
+            .unshown
+            .iter()
+            .filter_map(|it| inbox.transfers.get(it.id));
+        let transfer = transfers.find(|transfer| transfer.is_on_disk)?;
+        Some(Progress {
+            done: transfer.positions_done,
+            total: transfer.positions,
         })
     }
 }
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        if let Some(piece) = &self.current {
-            self.replica.inbox.lock().close(piece.number);
+        if let Some(transfer) = &self.current {
+            self.replica.inbox.lock().interrupt(transfer.id);
             (self.replica.wake)();
         }
     }

@@ -18,12 +18,12 @@ use crate::reconcile::audit::Audit;
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, Shown, head_point, is_within};
 use crate::replica::Replica;
+use crate::replica::task::ScopeDrop;
 use crate::session::hand_over::{self, HandOver};
 use crate::session::overtaking::Requester;
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
 use crate::session::sender::{Opening, Sender};
-use crate::staging::piece::Piece;
 
 /// How many of the heads that changed last are sent unasked. They are usually all that differ.
 const GUESSES: usize = 32;
@@ -121,21 +121,26 @@ impl Round {
             ..
         } = &setting;
         let reads = view.reads.intersection(&scopes);
-        replica.await_arrivals(*peer);
-        // Under the lock, so that a piece is either among the staged ones or in the snapshot, and the epoch is the
-        // snapshot's.
-        let inbox = replica.inbox.lock();
-        let (snapshot, epoch) = (replica.store.snapshot(), inbox.epoch);
-        // A depot's offer will be trimmed of what is on its way to being published, and such a list can be megabytes.
+        // An earlier connection may be half way through checking a frame, which is then not asked
+        // for again.
+        let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
+        let inbox_view = inbox.view(&replica.store);
+        drop(inbox);
+        // A depot's offer will be trimmed of what is on its way to being applied, and such a list
+        // can be megabytes.
         let will_trim =
             !is_alone && view.peer_reads == ScopeSet::Everything && setbacks.doubted.is_empty();
-        let is_worth_telling =
-            |piece: &Piece| !will_trim || piece.peer == *peer || inbox.has_failed(piece);
-        let (counted_on, staged) = inbox
-            .staged(&snapshot, &reads, is_worth_telling)?
-            .into_iter()
-            .unzip();
-        drop(inbox);
+        let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
+        for transfer in inbox_view.transfers.iter() {
+            let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
+            if (!will_trim || transfer.peer == *peer || is_stuck)
+                && let Some(description) = inbox_view.describe(transfer, &reads)?
+            {
+                counted_on.push(transfer.handle());
+                staged.push(description);
+            }
+        }
+        let (snapshot, epoch) = (inbox_view.snapshot, inbox_view.epoch);
         let mut inflow = Receiver::new(replica.clone(), *peer, reads.clone(), epoch);
         (inflow.counted_on, inflow.setbacks) = (counted_on, setbacks);
         Ok(Self {
@@ -373,7 +378,7 @@ impl Round {
         if self
             .inflow
             .repair
-            .take_if(|piece| piece.is_shown())
+            .take_if(|transfer| transfer.is_applied())
             .is_some()
         {
             self.audit.repairs_shown += 1;
@@ -401,7 +406,12 @@ impl Round {
         if !is_complete {
             return hand_over.next_inventory();
         }
-        replica.schedule.lock().hand_over = self.hand_over.take().map(Box::new);
+        replica.schedule.lock().scope_drop = Some(ScopeDrop {
+            peer: self.setting.peer,
+            keep: hand_over.keep.clone(),
+            delivered: hand_over.delivered.clone(),
+        });
+        self.hand_over = None;
         (replica.wake)();
         self.has_handed_over = true;
         Ok(None)

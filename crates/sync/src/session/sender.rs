@@ -192,15 +192,14 @@ impl Sender {
 
     /// Notes the batches that are to be passed on to this peer.
     pub fn collect_relays(&mut self) {
-        let inbox = self.replica.inbox.lock();
+        let relays = self.replica.relays.lock();
         let room = if self.is_live() {
             MAX_RELAYS - self.relays.len()
         } else {
             0
         };
         self.relays.extend(
-            inbox
-                .relays
+            relays
                 .after(self.relays_seen, self.peer, &self.scopes)
                 .take(room)
                 .cloned(),
@@ -524,7 +523,7 @@ impl Sender {
             }
         }
         let manifest = Manifest {
-            mends: Some(self.scopes.clone()),
+            repairs: Some(self.scopes.clone()),
             ..Manifest::default()
         };
         self.repair = Some(Upload::new(

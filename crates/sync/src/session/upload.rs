@@ -88,7 +88,7 @@ impl Upload {
 
     /// Whether it is one of the batches that the peer counts as it shows them.
     pub fn is_numbered(&self) -> bool {
-        self.source.manifest.mends.is_none() && !self.source.manifest.overtakes
+        self.source.manifest.is_numbered()
     }
 
     pub fn is_finished(&self) -> bool {
@@ -178,7 +178,7 @@ impl Cut {
 
     pub fn is_small(&self) -> bool {
         let manifest = &self.source.manifest;
-        manifest.mends.is_none()
+        manifest.repairs.is_none()
             && manifest.collected_in.is_empty()
             && manifest.positions() <= SMALL_JOB_POSITIONS
     }
@@ -199,7 +199,7 @@ impl Cut {
                 .take(2),
         );
         let encoded = match parts[..] {
-            _ if manifest.mends.is_some() => self.encode_points()?,
+            _ if manifest.is_repair() => self.encode_points()?,
             _ if source.reissue.is_some() => self.encode_spans()?,
             [part] if part.len() > replica.config().chunk_positions / LONG_STRETCH_SHARE => replica
                 .chunks

@@ -1,35 +1,47 @@
-//! Staging files: the frames of a large batch as they came, so that a transfer can go on after a crash.
+//! Staging files: the frames of a batch as they came, so that a transfer can go on after a crash.
 //!
 //! ```text
 //! file:   | record ... |                         the first holds the header, the rest a frame each
 //! record: | length: u32 | flag: u8 | frame |     the flag is a `Finding`
-//! header: | peer | conditions |                  in postcard's encoding, sealed like a frame
+//! header: | peer | conditions | manifest |       in postcard's encoding, sealed like a frame
 //! ```
 //!
-//! A frame is written as soon as it arrives, and its flag once it is checked. Checking takes far longer, and a crash
-//! meanwhile would lose the frame.
+//! A frame is written as soon as it arrives, and its flag once it is checked. Checking takes far
+//! longer, and a crash meanwhile would lose the frame.
 //!
-//! Nothing here is synced to disk. The peer still has the rows, and the checksums show where a torn file ends.
+//! A file is flushed to the disk every few seconds while it grows, which bounds what a power cut
+//! costs. No more is needed, since the peer still has the rows and the checksums show where a torn
+//! file ends. Files are opened for each use, because there can be many.
 
+use std::cell::Cell;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use siding_store::{Dependency, NodeId, check_scratch_room};
 
 use crate::error::Result;
-use crate::proto::codec::{MAX_FRAME_BYTES, seal, unseal};
+use crate::proto::codec::{MAX_FRAME_BYTES, Reader, seal, unseal};
+use crate::proto::manifest::Manifest;
+use crate::staging::transfer::{Handle, TransferId};
 
 const EXTENSION: &str = "staged";
 /// A record's length and flag.
-const PREFIX_BYTES: usize = 5;
+const PREFIX_BYTES: u64 = 5;
+/// A transfer that ends sooner than this never waits for the disk.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Outlives the process, unless it is removed.
-pub(crate) struct StagingFile {
-    path: PathBuf,
-    /// Open only while frames arrive, since files can be many.
-    appender: Option<File>,
+thread_local! {
+    /// Whether this thread holds the lock of the inbox, under which there may be no I/O.
+    pub(super) static HOLDS_INBOX_LOCK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Call it before any I/O on a transfer's behalf.
+#[track_caller]
+pub(super) fn assert_unlocked() {
+    assert!(!HOLDS_INBOX_LOCK.get(), "the inbox is locked");
 }
 
 /// What checking a frame showed.
@@ -41,160 +53,218 @@ pub(crate) enum Finding {
     Unchecked = 2,
 }
 
-/// A finished file that is open for reading at any place. It stays readable after it is removed.
-pub(crate) struct OpenFile {
-    file: File,
-    pub first_frame: u64,
+/// What a file says of its transfer.
+pub(crate) struct Header {
+    pub peer: NodeId,
+    pub conditions: Vec<Dependency>,
+    pub manifest: Manifest,
 }
 
-impl OpenFile {
-    /// Reads the frame of the record at `offset`, and moves that past it.
-    pub fn read_frame(&self, offset: &mut u64) -> Result<Vec<u8>> {
-        let mut length = [0; 4];
-        self.file.read_exact_at(&mut length, *offset)?;
-        let mut frame = vec![0; (u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES)];
-        self.file
-            .read_exact_at(&mut frame, *offset + PREFIX_BYTES as u64)?;
-        *offset += (PREFIX_BYTES + frame.len()) as u64;
-        Ok(frame)
-    }
-}
-
+/// One frame of a file.
 pub(crate) struct Record {
     pub finding: Finding,
     pub frame: Vec<u8>,
 }
 
+/// The file of one transfer. It outlives the process, unless it is removed.
+pub(crate) struct StagingFile {
+    path: PathBuf,
+    /// The end of the last record that has passed its checks, which is where the next goes.
+    length: u64,
+    /// When it was last flushed, or else when its first frame was written.
+    flushed_at: Option<Instant>,
+    is_name_flushed: bool,
+}
+
 impl StagingFile {
-    pub fn create(
-        folder: &Path,
-        number: u64,
-        peer: NodeId,
-        conditions: &[Dependency],
-    ) -> Result<Self> {
-        let path = folder.join(number.to_string()).with_extension(EXTENSION);
-        let mut file = Self {
-            appender: Some(File::create(&path)?),
-            path,
-        };
-        let header = seal(postcard::to_stdvec(&(peer, conditions)).expect("headers serialise"));
+    fn at(directory: &Path, id: TransferId) -> Self {
+        Self {
+            path: directory.join(id.to_string()).with_extension(EXTENSION),
+            length: 0,
+            flushed_at: None,
+            is_name_flushed: false,
+        }
+    }
+
+    pub fn create(directory: &Path, transfer: &Handle, conditions: &[Dependency]) -> Result<Self> {
+        assert_unlocked();
+        let mut header =
+            postcard::to_stdvec(&(transfer.peer, conditions)).expect("headers serialise");
+        transfer.manifest.encode(&mut header);
+        let header = seal(header);
+
+        let mut file = Self::at(directory, transfer.id);
+        File::create(&file.path)?;
         file.append(&header).inspect_err(|_| file.remove())?;
+        file.pass(&header);
         Ok(file)
     }
 
-    /// The files in `folder`, with their numbers, oldest first.
-    pub fn list(folder: &Path) -> Result<Vec<(u64, Self)>> {
+    /// The files in `directory`, oldest first.
+    pub fn list(directory: &Path) -> Result<Vec<(TransferId, Self)>> {
         let mut files = Vec::new();
-        for entry in fs::read_dir(folder)? {
-            let path = entry?.path();
-            let stem = path.file_stem().filter(|_| {
-                path.extension()
-                    .is_some_and(|extension| extension == EXTENSION)
-            });
-            if let Some(number) = stem.and_then(|stem| stem.to_str()?.parse().ok()) {
-                files.push((
-                    number,
-                    Self {
-                        path,
-                        appender: None,
-                    },
-                ));
+        for entry in fs::read_dir(directory)? {
+            let name = entry?.file_name();
+            let parts = name.to_str().and_then(|name| name.split_once('.'));
+            if let Some((stem, EXTENSION)) = parts
+                && let Ok(id) = stem.parse()
+            {
+                files.push((id, Self::at(directory, id)));
             }
         }
-        files.sort_by_key(|(number, _)| *number);
+        files.sort_by_key(|(id, _)| *id);
         Ok(files)
     }
 
+    fn open_at(&self, offset: u64) -> io::Result<File> {
+        assert_unlocked();
+        let mut file = File::options().read(true).write(true).open(&self.path)?;
+        file.seek(SeekFrom::Start(offset))?;
+        Ok(file)
+    }
+
+    /// Writes a frame that has not been checked yet.
     pub fn append(&mut self, frame: &[u8]) -> Result<()> {
-        let Some(file) = &mut self.appender else {
-            return Ok(());
-        };
-        check_scratch_room(&self.path, file.stream_position()?, frame.len())?;
-        file.write_all(
-            &[
-                &(frame.len() as u32).to_le_bytes()[..],
-                &[Finding::Unchecked as u8],
-            ]
-            .concat(),
-        )?;
-        Ok(file.write_all(frame)?)
+        check_scratch_room(&self.path, self.length, frame.len())?;
+        let mut file = self.open_at(self.length)?;
+        file.write_all(&record_prefix(frame.len()))?;
+        file.write_all(frame)?;
+        Ok(())
     }
 
     /// Records that `frame`, which was the last to be appended, has passed its checks.
-    pub fn approve(&mut self, frame: &[u8], has_signers: bool) -> Result<()> {
-        let Some(file) = &mut self.appender else {
+    pub fn approve(&mut self, frame: &[u8], finding: Finding) -> Result<()> {
+        let flag_offset = self.length + PREFIX_BYTES - 1;
+        self.open_at(flag_offset)?.write_all(&[finding as u8])?;
+        self.pass(frame);
+        Ok(())
+    }
+
+    /// Moves past the record of `frame`, which is in the file.
+    pub fn pass(&mut self, frame: &[u8]) {
+        self.length += PREFIX_BYTES + frame.len() as u64;
+    }
+
+    /// Makes what has been written safe from a power cut, if it is time to.
+    pub fn flush_if_due(&mut self, now: Instant) -> Result<()> {
+        let flushed_at = *self.flushed_at.get_or_insert(now);
+        if now < flushed_at + FLUSH_INTERVAL {
             return Ok(());
-        };
-        let finding = if has_signers {
-            Finding::HasSigners
-        } else {
-            Finding::Plain
-        };
-        let flag_offset = file.stream_position()? - frame.len() as u64 - 1;
-        Ok(file.write_all_at(&[finding as u8], flag_offset)?)
-    }
-
-    pub fn close(&mut self) {
-        self.appender = None;
-    }
-
-    pub fn open(&self) -> Result<OpenFile> {
-        let (mut open, mut offset) = (
-            OpenFile {
-                file: File::open(&self.path)?,
-                first_frame: 0,
-            },
-            0,
-        );
-        open.read_frame(&mut offset)?;
-        open.first_frame = offset;
-        Ok(open)
+        }
+        self.open_at(0)?.sync_data()?;
+        if !self.is_name_flushed {
+            flush_directory(self.path.parent().expect("it is in a directory"))?;
+            self.is_name_flushed = true;
+        }
+        self.flushed_at = Some(now);
+        Ok(())
     }
 
     /// The header, and the records for as far as they are whole. `None` if not even the header is.
-    pub fn read(
-        &self,
-    ) -> Option<(
-        NodeId,
-        Vec<Dependency>,
-        impl Iterator<Item = Record> + use<>,
-    )> {
-        let mut file = BufReader::new(File::open(&self.path).ok()?);
-        let mut records = std::iter::from_fn(move || read_record(&mut file).ok()).fuse();
-        let (peer, conditions) = postcard::from_bytes(unseal(&records.next()?.frame).ok()?).ok()?;
-        Some((peer, conditions, records))
+    pub fn read(&self) -> Option<(Header, Records)> {
+        let mut file = BufReader::new(self.open_at(0).ok()?);
+        let first = read_record(&mut file).ok()?.frame;
+        let ((peer, conditions), rest) = postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
+        let header = Header {
+            peer,
+            conditions,
+            manifest: Manifest::decode(&mut Reader::new(rest)).ok()?,
+        };
+        let start = PREFIX_BYTES + first.len() as u64;
+        Some((header, Records { file, start }))
+    }
+
+    /// Goes back to where `records` begin, to pass over them again.
+    pub fn rewind(&mut self, records: &Records) {
+        self.length = records.start;
     }
 
     /// A file that stays by mistake is found again at the next start, and removed then.
     pub fn remove(&self) {
-        if let Err(error) = fs::remove_file(&self.path) {
+        if let Err(error) = remove_if_present(&self.path) {
             tracing::warn!(path = %self.path.display(), %error, hint = "delete it while the node is stopped", "could not remove a staging file");
         }
     }
 
-    /// Removes every file in `folder` for certain, power cuts included.
-    pub fn remove_all(folder: &Path) -> Result<()> {
-        Self::list(folder)?
-            .into_iter()
-            .try_for_each(|(_, file)| fs::remove_file(file.path))?;
-        Ok(File::open(folder)?.sync_all()?)
+    /// Removes every file in `directory` for certain, power cuts included.
+    pub fn remove_all(directory: &Path) -> Result<()> {
+        for (_, file) in Self::list(directory)? {
+            remove_if_present(&file.path)?;
+        }
+        Ok(flush_directory(directory)?)
     }
 }
 
+/// The frames of a file, in order.
+pub(crate) struct Records {
+    file: BufReader<File>,
+    start: u64,
+}
+
+impl Records {
+    /// `None` at the end of the file, or where it is cut short.
+    pub fn next_record(&mut self) -> Option<Record> {
+        read_record(&mut self.file).ok()
+    }
+}
+
+/// A finished file that several threads can read. It stays readable after it is removed.
+pub(crate) struct OpenFile {
+    file: Mutex<File>,
+    pub first_frame: u64,
+}
+
+impl OpenFile {
+    pub fn open(directory: &Path, id: TransferId) -> Result<Self> {
+        let mut file = StagingFile::at(directory, id).open_at(0)?;
+        read_record(&mut file)?;
+        Ok(Self {
+            first_frame: file.stream_position()?,
+            file: Mutex::new(file),
+        })
+    }
+
+    /// Reads the frame of the record at `offset`, and moves that past it.
+    pub fn read_frame(&self, offset: &mut u64) -> Result<Vec<u8>> {
+        let mut file = self.file.lock();
+        file.seek(SeekFrom::Start(*offset))?;
+        let frame = read_record(&mut *file)?.frame;
+        *offset += PREFIX_BYTES + frame.len() as u64;
+        Ok(frame)
+    }
+}
+
+fn record_prefix(frame_length: usize) -> [u8; PREFIX_BYTES as usize] {
+    let mut prefix = [Finding::Unchecked as u8; PREFIX_BYTES as usize];
+    prefix[..4].copy_from_slice(&(frame_length as u32).to_le_bytes());
+    prefix
+}
+
 fn read_record(file: &mut impl Read) -> io::Result<Record> {
-    let mut prefix = [0; PREFIX_BYTES];
+    let mut prefix = [0; PREFIX_BYTES as usize];
     file.read_exact(&mut prefix)?;
     let [length @ .., flag] = prefix;
-    let (length, mut frame) = (
-        (u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES),
-        Vec::new(),
-    );
+    let length = (u32::from_le_bytes(length) as usize).min(MAX_FRAME_BYTES);
+    let mut frame = Vec::new();
     if file.take(length as u64).read_to_end(&mut frame)? < length {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    let finding = [Finding::Plain, Finding::HasSigners]
-        .get(usize::from(flag))
-        .copied()
-        .unwrap_or(Finding::Unchecked);
+    let finding = match flag {
+        0 => Finding::Plain,
+        1 => Finding::HasSigners,
+        _ => Finding::Unchecked,
+    };
     Ok(Record { finding, frame })
+}
+
+pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
+    assert_unlocked();
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+pub(crate) fn flush_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
 }

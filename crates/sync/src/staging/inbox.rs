@@ -1,367 +1,521 @@
-//! The pieces that have arrived from all peers and are not yet published, and the limits on what they may take up.
+//! The transfers from all peers that have not ended, and the limits on what they may take up.
+//!
+//! One lock guards them, and nothing touches the disk while it is held. A payload is lent out for
+//! as long as a frame is written or its rows are applied. What is thrown away under the lock is set
+//! aside, and freed just after the lock is released.
 
 use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use siding_store::{Dependency, DotSet, Item, NodeId, ScopeSet, Snapshot};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use siding_store::{Batch, Dependency, DotSet, NodeId, Store};
 
-use crate::apply::positions::Positions;
 use crate::error::{Error, Result};
-use crate::fanout::relay::Relays;
-use crate::proto::manifest::{Cursor, Lane, Span};
-use crate::proto::message::Staged;
-use crate::reconcile::sets::is_within;
-use crate::session::overtaking::RANGES_MAX;
-use crate::staging::piece::{Addition, Fate, Piece};
+use crate::proto::manifest::Manifest;
+use crate::staging::files::{HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
+use crate::staging::payload::Payload;
+use crate::staging::transfer::{Addition, Blocker, Handle, State, Transfer, TransferId, Transfers};
+use crate::staging::view::{InboxView, PositionCache};
 
-/// The rows of a piece that has waited this long are kept only in its file.
+/// The rows of a transfer that has waited this long are kept only in its file.
 const SHELVE_AFTER: Duration = Duration::from_secs(120);
-/// A broken transfer that nobody has gone on with for this long is given up. A held-back batch never is.
+/// An interrupted transfer that nobody has gone on with for this long is given up. A blocked one
+/// never is.
 const ABANDON_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// Well above a sender's window, so only batches that are held back for long come to this.
-const MAX_PIECES_PER_PEER: usize = 192;
-/// How many of them then stay. The oldest do, since theirs are the conditions that will be met first.
-const PIECES_KEPT: usize = 32;
-/// For one peer's manifests, heads and catalog rows. It is enough for a first copy with three million heads.
+const MAX_IN_MEMORY_PER_PEER: usize = 192;
+/// How many of them then stay. The oldest do, since their conditions will be met first.
+const KEPT_IN_MEMORY_PER_PEER: usize = 32;
+/// For one peer's manifests, heads and catalog rows. It is enough for a first copy with three
+/// million heads.
 const MAX_MEMORY_PER_PEER: usize = 1 << 30;
-/// A census has the whole scope looked through, so its piece counts as at least this many rows.
-const CENSUS_SIZE: u64 = 1 << 16;
+/// What a transfer counts as however little it holds, so that they cannot be without number.
+const LEAST_BYTES: u64 = 64 << 10;
+/// The most ranges of dots that are remembered for a peer, or for all early transactions.
+pub(crate) const RANGES_MAX: usize = 1 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Stage {
-    Arriving,
-    Broken,
-    Complete,
+/// The inbox and its lock, which is the last of sync's locks to be taken.
+#[derive(Default)]
+pub(crate) struct SharedInbox {
+    inbox: Mutex<Inbox>,
+    loan_returned: Condvar,
 }
 
-/// What is known of a piece without waiting for its lock.
-pub(crate) struct Entry {
-    pub piece: Arc<Piece>,
-    /// The node must hold these to publish it. That goes for a new scope without rows too, or its offer would be lost.
-    pub scopes: ScopeSet,
-    pub stage: Stage,
-    pub cursor: Cursor,
-    /// Of the heads so far.
-    pub needs: Vec<Dependency>,
-    pub catalog: Vec<Arc<Item>>,
-    /// Whether a publication has it.
-    pub is_claimed: bool,
-    has_census: bool,
-    pub positions_done: u64,
-    pub positions: u64,
-    pub items: u64,
-    bytes: u64,
-    memory: usize,
-    pub began: Instant,
-    pub last_touched: Instant,
-    /// The time between the last two frames.
-    pub pace: Duration,
-    /// Whether its connection has fallen silent.
-    pub is_silent: bool,
-    /// The pieces that bring what was trimmed from it, or from the batches before it, and those that they lean on.
-    pub leans_on: Vec<Arc<Piece>>,
-    /// How often it has been challenged, and when it may be again.
-    pub challenges: u32,
-    pub spared_until: Instant,
-}
+impl SharedInbox {
+    pub fn lock(&self) -> InboxGuard<'_> {
+        assert_unlocked();
+        let guard = self.inbox.lock();
+        HOLDS_INBOX_LOCK.set(true);
+        InboxGuard(Some(guard))
+    }
 
-impl Entry {
-    pub fn new(piece: Arc<Piece>, now: Instant) -> Self {
-        let spanned = ScopeSet::only(piece.manifest.spans.iter().map(|span| span.lane.0));
-        Self {
-            positions: piece.manifest.positions(),
-            scopes: piece
-                .manifest
-                .whole_in
-                .iter()
-                .fold(spanned, |scopes, offered| scopes.union(offered)),
-            memory: size_of_val(&piece.manifest.spans[..]) + size_of_val(&piece.conditions[..]),
-            piece,
-            stage: Stage::Arriving,
-            cursor: Cursor::default(),
-            needs: Vec::new(),
-            catalog: Vec::new(),
-            is_claimed: false,
-            has_census: false,
-            positions_done: 0,
-            items: 0,
-            bytes: 0,
-            began: now,
-            last_touched: now,
-            pace: Duration::ZERO,
-            is_silent: false,
-            leans_on: Vec::new(),
-            challenges: 0,
-            spared_until: now,
+    /// Takes the lock once no payload is lent for which `matters` is true.
+    pub fn lock_after_loans(&self, matters: impl Fn(TransferId, NodeId) -> bool) -> InboxGuard<'_> {
+        let mut guard = self.lock();
+        let inner = guard.0.as_mut().expect("it is held until it is dropped");
+        while inner.loans.iter().any(|(id, peer)| matters(*id, *peer)) {
+            self.loan_returned.wait(inner);
         }
+        guard
     }
 
-    pub fn add(&mut self, addition: Addition, now: Instant) {
-        self.cursor = addition.cursor;
-        self.has_census |= addition.has_census;
-        self.needs.extend(addition.needs);
-        self.catalog.extend(addition.catalog);
-        self.positions_done = self.positions_done.saturating_add(addition.positions);
-        if self.piece.manifest.mends.is_some() {
-            self.positions += addition.items;
+    /// Lends the payload of a transfer, to add to it. `None` if the transfer takes no more frames.
+    /// With `to_disk` the transfer is from now on one that must survive a restart.
+    pub fn lend(&self, handle: &Handle, to_disk: bool) -> Option<Loan<'_>> {
+        let id = handle.id;
+        let mut inbox = self.lock_after_loans(|lent, _| lent == id);
+        let transfer = inbox.transfers.get(id)?;
+        if !transfer.is_receiving() || transfer.is_lent {
+            return None;
         }
-        self.items += addition.items;
-        self.bytes += addition.bytes;
-        self.memory += addition.memory;
-        self.pace = now.saturating_duration_since(std::mem::replace(&mut self.last_touched, now));
-        if addition.is_last {
-            self.stage = Stage::Complete;
+        if to_disk {
+            inbox.move_to_disk(id);
         }
-    }
-
-    /// Whether it is a whole batch of nothing but ordinary rows.
-    pub fn is_plain(&self) -> bool {
-        self.stage == Stage::Complete
-            && self.catalog.is_empty()
-            && !self.has_census
-            && self.piece.manifest.mends.is_none()
-    }
-
-    /// What has arrived of a lane.
-    pub fn received(&self, lane: Lane) -> Option<Span> {
-        self.piece
-            .manifest
-            .find(lane)
-            .map(|index| self.piece.manifest.part_before(index, self.cursor))
-    }
-
-    /// About how many rows or heads publishing it writes.
-    pub fn size(&self) -> u64 {
-        self.positions
-            .max(self.piece.manifest.spans.len() as u64)
-            .max(if self.has_census { CENSUS_SIZE } else { 0 })
+        let transfer = inbox.transfers.get_mut(id)?;
+        transfer.is_lent = true;
+        let conditions = transfer.is_on_disk.then(|| transfer.conditions.clone());
+        inbox.loans.insert(id, handle.peer);
+        Some(Loan {
+            shared: self,
+            id,
+            payload: inbox.payloads.remove(&id),
+            conditions,
+            addition: None,
+        })
     }
 }
 
+/// Holds the inbox's lock.
+pub(crate) struct InboxGuard<'a>(Option<MutexGuard<'a, Inbox>>);
+
+impl Deref for InboxGuard<'_> {
+    type Target = Inbox;
+
+    fn deref(&self) -> &Inbox {
+        self.0.as_ref().expect("it is held until it is dropped")
+    }
+}
+
+impl DerefMut for InboxGuard<'_> {
+    fn deref_mut(&mut self) -> &mut Inbox {
+        self.0.as_mut().expect("it is held until it is dropped")
+    }
+}
+
+impl Drop for InboxGuard<'_> {
+    fn drop(&mut self) {
+        let dead_payloads = std::mem::take(&mut self.dead_payloads);
+        let shelved_items = std::mem::take(&mut self.shelved_items);
+        self.0 = None;
+        HOLDS_INBOX_LOCK.set(false);
+        drop(shelved_items);
+        for payload in dead_payloads {
+            payload.delete();
+        }
+    }
+}
+
+/// A payload that a session has taken out of the inbox. It goes back when this is dropped.
+pub(crate) struct Loan<'a> {
+    shared: &'a SharedInbox,
+    id: TransferId,
+    payload: Option<Payload>,
+    /// The transfer's, if it is to be on disk.
+    conditions: Option<Arc<[Dependency]>>,
+    addition: Option<(Addition, Instant)>,
+}
+
+impl Loan<'_> {
+    pub fn payload(&mut self) -> &mut Payload {
+        self.payload.as_mut().expect("it was in the inbox")
+    }
+
+    /// Gives the payload a file in `directory`, if its transfer is to be on disk and it has none.
+    pub fn make_file(&mut self, directory: &Path, transfer: &Handle) -> Result<()> {
+        let Some(conditions) = self.conditions.take() else {
+            return Ok(());
+        };
+        if !self.payload().has_file() {
+            let file = StagingFile::create(directory, transfer, &conditions)?;
+            self.payload().set_file(file);
+        }
+        Ok(())
+    }
+
+    /// Gives the payload back with what a frame has added.
+    pub fn finish(mut self, addition: Addition, now: Instant) {
+        self.addition = Some((addition, now));
+    }
+
+    /// Deletes a payload that may hold part of a frame. Its transfer stays lent, and so is never
+    /// applied. The caller must end it.
+    pub fn delete_payload(mut self) {
+        if let Some(payload) = self.payload.take() {
+            payload.delete();
+        }
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        let mut inbox = self.shared.lock();
+        inbox.loans.remove(&self.id);
+        inbox.has_changed = true;
+        self.shared.loan_returned.notify_all();
+        if std::thread::panicking() {
+            inbox.finish(self.id, State::Discarded);
+        }
+        let Some(payload) = self.payload.take() else {
+            return;
+        };
+        let Some(transfer) = inbox.transfers.get_mut(self.id) else {
+            inbox.dead_payloads.push(payload);
+            return;
+        };
+        transfer.is_lent = false;
+        if let Some((addition, now)) = self.addition.take() {
+            transfer.add(addition, now);
+        }
+        inbox.payloads.insert(self.id, payload);
+    }
+}
+
+/// What the lock guards.
 #[derive(Default)]
 pub(crate) struct Inbox {
-    /// In the order of their arrival.
-    pub entries: BTreeMap<u64, Entry>,
-    pub next_number: u64,
-    /// Whether anything has happened that could make a piece ready.
-    pub has_changed: bool,
-    /// Counts the times that scopes were dropped. What peers were told of this node before that no longer holds.
+    pub transfers: Transfers,
+    /// One for each transfer that is neither lent nor applying.
+    payloads: BTreeMap<TransferId, Payload>,
+    /// The payloads that sessions have, with their peers. Their transfers may have ended.
+    loans: BTreeMap<TransferId, NodeId>,
+    next_id: TransferId,
+    /// Whether anything has happened that could make a transfer ready.
+    has_changed: bool,
+    /// Counts the times that scopes were dropped. What peers were told of this node before that no
+    /// longer holds.
     pub epoch: u64,
     pub is_dropping: bool,
-    pub relays: Relays,
-    pub published: Positions,
-    /// The peers' places whose transactions were published early. To forget them only has them sent again.
+    /// The peers' dots whose transactions were applied early. To forget them only has them sent
+    /// again.
     pub early: DotSet,
+    /// For the snapshot of this sequence.
+    positions: (u64, PositionCache),
+    /// These are freed when the lock is released.
+    dead_payloads: Vec<Payload>,
+    shelved_items: Vec<Batch>,
 }
 
 impl Inbox {
-    pub fn record(&mut self, number: u64, addition: Addition, now: Instant) {
-        self.entries
-            .entry(number)
-            .and_modify(|entry| entry.add(addition, now));
+    /// The transfers and the store as they are now.
+    pub fn view(&mut self, store: &Store) -> InboxView {
+        let snapshot = store.snapshot();
+        if self.positions.0 != snapshot.sequence() {
+            self.positions = (snapshot.sequence(), PositionCache::default());
+        }
+        InboxView {
+            transfers: self.transfers.clone(),
+            snapshot,
+            epoch: self.epoch,
+            positions: self.positions.1.clone(),
+        }
+    }
+
+    /// Has the transfers judged again.
+    pub fn mark_changed(&mut self) {
         self.has_changed = true;
     }
 
-    /// Takes a piece out, and with it those that cannot be shown without it.
-    pub fn resolve(&mut self, number: u64, fate: Fate) {
-        let Some(Entry {
-            piece,
-            positions_done,
-            began,
-            last_touched,
-            ..
-        }) = self.entries.remove(&number)
-        else {
+    /// Whether there has been a reason to judge them again since the last call.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// Adds a transfer that an earlier run left on disk.
+    pub fn restore(&mut self, transfer: Transfer, payload: Payload) {
+        assert!(transfer.id >= self.next_id && transfer.is_on_disk);
+        self.next_id = transfer.id + 1;
+        self.payloads.insert(transfer.id, payload);
+        self.transfers.insert(transfer);
+        self.has_changed = true;
+    }
+
+    /// Starts a transfer. `after` is that of the batch before it, unless that one is applied.
+    pub fn begin(&mut self, new: NewTransfer, payload: Payload, now: Instant) -> Handle {
+        let id = self.next_id;
+        self.next_id += 1;
+        let mut transfer = Transfer::new(id, new.peer, new.manifest, now);
+        transfer.after = new.after;
+        transfer.is_large = new.is_large;
+        transfer.sources = new.sources;
+        if let Some(earlier) = new.after {
+            let earlier = self.transfers.get(earlier).expect("it has not ended");
+            transfer.sources.extend(earlier.sources.iter().cloned());
+        }
+        transfer.sources.retain(|source| !source.is_applied());
+        transfer.sources.sort_unstable_by_key(|source| source.id);
+        transfer.sources.dedup_by_key(|source| source.id);
+
+        let handle = transfer.handle();
+        self.transfers.insert(transfer);
+        self.payloads.insert(id, payload);
+        if new.is_large {
+            self.move_to_disk(id);
+        }
+        handle
+    }
+
+    /// Replaces a transfer's tie to the batches before it with their heads, which mean the same
+    /// after a restart. Whoever has its payload next makes the file.
+    fn move_to_disk(&mut self, id: TransferId) {
+        let Some(transfer) = self.transfers.get(id).filter(|it| !it.is_on_disk) else {
             return;
         };
-        if piece.is_on_disk {
-            let arrived_in = last_touched.saturating_duration_since(began);
-            tracing::debug!(peer = %piece.peer, positions_done, ?arrived_in, ?fate, "a large batch is done");
+        let mut conditions = Vec::new();
+        let mut after = transfer.after;
+        while let Some(earlier) = after.and_then(|id| self.transfers.get(id)) {
+            conditions.extend(earlier.basis());
+            after = earlier.after;
         }
-        let is_lost = !matches!(fate, Fate::Shown);
-        if let Some(early) = piece.manifest.early.as_ref().filter(|_| !is_lost) {
+        // The furthest of each lane stands for the rest. Each transfer has the conditions of those
+        // before it, so they would otherwise double with each that is held back.
+        conditions.sort_unstable_by(|one, other| other.cmp(one));
+        conditions.dedup_by_key(|head| (head.scope, head.writer));
+
+        let transfer = self.transfers.get_mut(id).expect("it was just found");
+        transfer.memory += size_of_val(&conditions[..]);
+        transfer.conditions = conditions.into();
+        transfer.after = None;
+        transfer.is_on_disk = true;
+    }
+
+    /// No more frames will come from its session. It stays if another could go on from it.
+    pub fn interrupt(&mut self, id: TransferId) {
+        let Some(transfer) = self.transfers.get_mut(id).filter(|it| it.is_receiving()) else {
+            return;
+        };
+        self.has_changed = true;
+        if transfer.is_on_disk && (transfer.positions_done > 0 || transfer.is_lent) {
+            transfer.set_state(State::Interrupted);
+        } else {
+            self.finish(id, State::Discarded);
+        }
+    }
+
+    /// Ends a transfer, unless it is applying. If it is lost, so are those that must follow it.
+    pub fn finish(&mut self, id: TransferId, state: State) {
+        assert!(state.is_final());
+        if self.transfers.get(id).is_none_or(Transfer::is_applying) {
+            return;
+        }
+        let is_lost = !matches!(state, State::Applied);
+        self.remove(id, state);
+        if is_lost {
+            self.discard_followers(id);
+        }
+    }
+
+    fn discard_followers(&mut self, lost: TransferId) {
+        self.discard_where(|transfer| transfer.after == Some(lost));
+    }
+
+    fn remove(&mut self, id: TransferId, state: State) {
+        let mut transfer = self.transfers.remove(id).expect("the caller has found it");
+        if transfer.is_large {
+            let timing = &transfer.timing;
+            let arrived_in = timing.last_arrival.saturating_duration_since(timing.began);
+            let positions_done = transfer.positions_done;
+            tracing::debug!(peer = %transfer.peer, positions_done, ?arrived_in, ?state, "a large batch is done");
+        }
+        if let (State::Applied, Some(early)) = (&state, &transfer.manifest.early) {
             if self.early.range_count() > RANGES_MAX {
                 self.early = DotSet::default();
             }
             self.early.insert_all(&early.places);
         }
-        piece.fate.get_or_init(|| fate);
-        if let Some(file) = piece
-            .contents
-            .lock()
-            .take()
-            .and_then(|contents| contents.file)
-        {
-            file.remove();
+        transfer.set_state(state);
+        self.dead_payloads.extend(self.payloads.remove(&id));
+        self.has_changed = true;
+    }
+
+    /// Discards the transfers that pass `test`, but for those that are applying.
+    pub fn discard_where(&mut self, test: impl Fn(&Transfer) -> bool) {
+        for id in self.transfers.select(test) {
+            self.finish(id, State::Discarded);
+        }
+    }
+
+    /// Records which of the complete transfers of `view` cannot be applied, and why. Says whether
+    /// that changes which are held back.
+    pub fn mark_blocked(
+        &mut self,
+        view: &InboxView,
+        blockers: &BTreeMap<TransferId, Blocker>,
+    ) -> bool {
+        let mut has_changed = false;
+        for judged in view.transfers.iter().filter(|it| it.has_last_frame) {
+            let Some(transfer) = self.transfers.get(judged.id) else {
+                continue;
+            };
+            let old = match transfer.state() {
+                State::Complete => None,
+                State::Blocked(blocker) => Some(*blocker),
+                _ => continue,
+            };
+            let mut new = blockers.get(&judged.id).copied();
+            if new.is_some()
+                && self.transfers.stuck_sources(judged).next().is_none()
+                && let Some(source) = view.transfers.running_sources(judged).next()
+            {
+                new = Some(Blocker::Source(source.id));
+            }
+            if new != old {
+                let transfer = self
+                    .transfers
+                    .get_mut(judged.id)
+                    .expect("it was just found");
+                let was_held_back = transfer.is_held_back();
+                transfer.set_state(new.map_or(State::Complete, State::Blocked));
+                has_changed |= transfer.is_held_back() != was_held_back;
+            }
+        }
+        has_changed
+    }
+
+    /// Makes `Applying` a group that was judged on a view, and hands out its payloads. `None` if
+    /// one of them has changed since, so that it must be judged again.
+    pub fn start_applying(&mut self, group: &[&Transfer]) -> Option<Vec<(Transfer, Payload)>> {
+        for judged in group {
+            let transfer = self.transfers.get(judged.id)?;
+            let is_same = transfer.cursor == judged.cursor && transfer.bytes == judged.bytes;
+            if transfer.is_lent || !is_same {
+                return None;
+            }
+        }
+        let mut claimed = Vec::new();
+        for judged in group {
+            let transfer = self.transfers.get_mut(judged.id).expect("checked above");
+            transfer.set_state(State::Applying);
+            let payload = self.payloads.remove(&judged.id).expect("it is not lent");
+            claimed.push((transfer.clone(), payload));
+        }
+        Some(claimed)
+    }
+
+    /// Takes back what [`Inbox::start_applying`] handed out. `outcome` gives the final state of
+    /// each transfer, or `None` for one that was left as it was.
+    pub fn stop_applying(
+        &mut self,
+        claimed: Vec<(Transfer, Payload)>,
+        outcome: impl Fn(TransferId) -> Option<State>,
+    ) {
+        let mut lost = Vec::new();
+        for (Transfer { id, .. }, payload) in claimed {
+            let transfer = self.transfers.get_mut(id).expect("nobody else may end it");
+            assert!(transfer.is_applying());
+            let state = match outcome(id) {
+                Some(state) => state,
+                None if transfer.has_last_frame && payload.is_intact() => State::Complete,
+                // It may have missed frames while its payload was away.
+                None => State::Discarded,
+            };
+            self.payloads.insert(id, payload);
+            if !state.is_final() {
+                transfer.set_state(state);
+                continue;
+            }
+            if !matches!(state, State::Applied) {
+                lost.push(id);
+            }
+            self.remove(id, state);
+        }
+        for id in lost {
+            self.discard_followers(id);
         }
         self.has_changed = true;
-        if is_lost
-            && let Some((next, _)) = self
-                .entries
-                .iter()
-                .find(|(_, entry)| entry.piece.after == Some(number))
-        {
-            self.resolve(*next, Fate::Discarded);
-        }
     }
 
-    /// No more of this piece will come. It stays if it is complete, or could be resumed.
-    pub fn close(&mut self, number: u64) {
-        let Some(entry) = self
-            .entries
-            .get_mut(&number)
-            .filter(|entry| entry.stage == Stage::Arriving)
-        else {
-            return;
+    /// Discards the transfer `failed`, which the disk did not take, and all that `peer` has sent
+    /// since or left unfinished. Its earlier whole batches stay, since they may be held back. Says
+    /// how many bytes went.
+    pub fn discard_unfitting(&mut self, peer: NodeId, failed: Option<TransferId>) -> u64 {
+        let is_in_vain = |transfer: &Transfer| {
+            let is_later = failed.is_some_and(|first| first <= transfer.id);
+            is_waiting_of(peer, transfer) && (is_later || !transfer.has_last_frame)
         };
-        (entry.stage, self.has_changed) = (Stage::Broken, true);
-        if !entry.is_claimed && (!entry.piece.is_on_disk || entry.positions_done == 0) {
-            self.resolve(number, Fate::Discarded);
+        let in_vain = self.transfers.iter().filter(|it| is_in_vain(it));
+        let bytes = in_vain.map(|transfer| transfer.bytes).sum();
+        self.discard_where(is_in_vain);
+        bytes
+    }
+
+    /// Makes room for one more transfer of `peer`. What goes will come again as one batch.
+    pub fn limit_count(&mut self, peer: NodeId) {
+        let in_memory = self
+            .transfers
+            .select(|transfer| is_waiting_of(peer, transfer) && !transfer.is_on_disk);
+        if in_memory.len() >= MAX_IN_MEMORY_PER_PEER {
+            for id in &in_memory[KEPT_IN_MEMORY_PER_PEER..] {
+                self.finish(*id, State::Discarded);
+            }
         }
     }
 
-    fn discard(&mut self, numbers: Vec<u64>) {
-        numbers
-            .into_iter()
-            .for_each(|number| self.resolve(number, Fate::Discarded));
-    }
-
-    pub fn discard_all(&mut self) {
-        self.discard(self.entries.keys().copied().collect());
-        self.early = DotSet::default();
-    }
-
-    /// Discards the pieces that were asked for under wider rights, and bring scopes outside `wanted`.
-    pub fn discard_unwanted(&mut self, wanted: &ScopeSet) {
-        let unwanted = self
-            .entries
-            .values()
-            .filter(|entry| !entry.is_claimed && !is_within(&entry.scopes, wanted));
-        self.discard(unwanted.map(|entry| entry.piece.number).collect());
-    }
-
-    /// Discards the piece `number`, which the disk did not take, and all that `peer` has sent since or left unfinished.
-    /// Its earlier whole batches stay, since they may be held back. Says how many bytes went.
-    pub fn discard_unfitting(&mut self, peer: NodeId, number: Option<u64>) -> u64 {
-        let is_in_vain = |entry: &&Entry| {
-            entry.stage != Stage::Complete || number.is_some_and(|first| first < entry.piece.number)
-        };
-        let failed = number.and_then(|number| self.entries.get(&number));
-        let mut bytes = BTreeMap::new();
-        for entry in self.unclaimed_of(peer).filter(is_in_vain).chain(failed) {
-            bytes.insert(entry.piece.number, entry.bytes);
-        }
-        self.discard(bytes.keys().copied().collect());
-        bytes.values().sum()
-    }
-
-    fn unclaimed_of(&self, peer: NodeId) -> impl Iterator<Item = &Entry> {
-        self.entries
-            .values()
-            .filter(move |entry| entry.piece.peer == peer && !entry.is_claimed)
-    }
-
-    /// Makes room for one more piece of `peer`. What goes will come again as one batch.
-    pub fn limit_pieces(&mut self, peer: NodeId) {
-        let small = |entry: &&Entry| !entry.piece.is_on_disk;
-        if self.unclaimed_of(peer).filter(small).count() >= MAX_PIECES_PER_PEER {
-            let newer = self.unclaimed_of(peer).filter(small).skip(PIECES_KEPT);
-            self.discard(newer.map(|entry| entry.piece.number).collect());
-        }
-    }
-
-    /// Keeps `peer` within `limit`, if giving up its broken transfers will do that.
+    /// Keeps `peer` within `limit`, if giving up its interrupted transfers will do that.
     pub fn limit_bytes(&mut self, peer: NodeId, limit: u64) -> Result<()> {
-        /// What a piece counts as however little it holds, so that they cannot be without number.
-        const LEAST_BYTES: u64 = 64 << 10;
-        let check = |inbox: &Self| {
-            if inbox
-                .unclaimed_of(peer)
-                .map(|entry| entry.memory)
-                .sum::<usize>()
-                > MAX_MEMORY_PER_PEER
-            {
-                return Err(Error::StagingFull(MAX_MEMORY_PER_PEER as u64));
-            }
-            let bytes: u64 = inbox
-                .unclaimed_of(peer)
-                .map(|entry| entry.bytes.max(LEAST_BYTES))
-                .sum();
-            if bytes > limit {
-                Err(Error::StagingFull(limit))
-            } else {
-                Ok(())
-            }
-        };
-        check(self).or_else(|_| {
-            let broken = self
-                .unclaimed_of(peer)
-                .filter(|entry| entry.stage == Stage::Broken);
-            self.discard(broken.map(|entry| entry.piece.number).collect());
-            check(self)
-        })
+        if self.check_bytes(peer, limit).is_ok() {
+            return Ok(());
+        }
+        self.discard_where(|transfer| transfer.peer == peer && transfer.is_interrupted());
+        self.check_bytes(peer, limit)
     }
 
+    fn check_bytes(&self, peer: NodeId, limit: u64) -> Result<()> {
+        let (mut memory, mut bytes) = (0, 0);
+        for transfer in self.transfers.iter().filter(|it| is_waiting_of(peer, it)) {
+            memory += transfer.memory;
+            bytes += transfer.bytes.max(LEAST_BYTES);
+        }
+        if memory > MAX_MEMORY_PER_PEER {
+            return Err(Error::StagingFull(MAX_MEMORY_PER_PEER as u64));
+        }
+        if bytes > limit {
+            return Err(Error::StagingFull(limit));
+        }
+        Ok(())
+    }
+
+    /// Frees the memory of transfers that have waited long, and gives up those that are abandoned.
     pub fn tidy(&mut self, now: Instant) {
-        if self.entries.is_empty() {
+        if self.transfers.is_empty() {
             self.early = DotSet::default();
         }
-        let has_rested = |entry: &Entry, time| {
-            entry.stage != Stage::Arriving
-                && !entry.is_claimed
-                && now.saturating_duration_since(entry.last_touched) > time
-        };
-        for entry in self
-            .entries
-            .values()
-            .filter(|entry| has_rested(entry, SHELVE_AFTER))
-        {
-            entry
-                .piece
-                .contents
-                .lock()
-                .iter_mut()
-                .for_each(|contents| contents.shelve());
-        }
-        let abandoned = self
-            .entries
-            .values()
-            .filter(|entry| entry.stage == Stage::Broken && has_rested(entry, ABANDON_AFTER));
-        self.discard(abandoned.map(|entry| entry.piece.number).collect());
-    }
-
-    /// The pieces that a peer which shares `scopes` could go on from, and what to tell it of them.
-    pub fn staged(
-        &self,
-        snapshot: &Snapshot,
-        scopes: &ScopeSet,
-        is_worth_telling: impl Fn(&Piece) -> bool,
-    ) -> Result<Vec<(Arc<Piece>, Staged)>> {
-        let mut staged = Vec::new();
-        let begun = self
-            .entries
-            .values()
-            .filter(|entry| entry.piece.is_on_disk && entry.positions_done > 0);
-        'pieces: for entry in begun.filter(|entry| is_worth_telling(&entry.piece)) {
-            let mut basis = Vec::new();
-            for need in entry.piece.basis() {
-                match self.published.get(snapshot, (need.scope, need.writer))? < need.position {
-                    true if scopes.contains(need.scope) => basis.push(need),
-                    true => continue 'pieces,
-                    false => {}
-                }
+        let idle_for =
+            |transfer: &Transfer| now.saturating_duration_since(transfer.timing.last_arrival);
+        for transfer in self.transfers.iter() {
+            if !transfer.is_receiving()
+                && idle_for(transfer) > SHELVE_AFTER
+                && let Some(payload) = self.payloads.get_mut(&transfer.id)
+            {
+                self.shelved_items.extend(payload.shelve());
             }
-            let parts = entry
-                .piece
-                .manifest
-                .between(Cursor::default(), entry.cursor);
-            let received = parts
-                .map(|(_, part)| part)
-                .filter(|part| scopes.contains(part.lane.0))
-                .collect();
-            staged.push((entry.piece.clone(), Staged { basis, received }));
         }
-        Ok(staged)
+        self.discard_where(|it| it.is_interrupted() && idle_for(it) > ABANDON_AFTER);
     }
+}
+
+/// What a session knows of a transfer that is about to begin.
+pub(crate) struct NewTransfer {
+    pub peer: NodeId,
+    pub manifest: Manifest,
+    pub after: Option<TransferId>,
+    pub sources: Vec<Handle>,
+    pub is_large: bool,
+}
+
+/// Whether `transfer` counts towards the limits of `peer`.
+fn is_waiting_of(peer: NodeId, transfer: &Transfer) -> bool {
+    transfer.peer == peer && !transfer.is_applying()
 }

@@ -12,9 +12,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::NodeId;
+use siding_store::{NodeId, Store};
 
-use crate::replica::Replica;
+use crate::staging::inbox::SharedInbox;
+use crate::staging::payload::Payload;
+use crate::staging::transfer::{State, Transfer, TransferId};
 
 /// How often a node that waits for room looks at its disk.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +33,7 @@ const SHORT_PAUSE: Duration = Duration::from_secs(2);
 const PAUSE_GROWTH: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
-/// The peers whose batches have not fitted since one of theirs was last published. The lock is
+/// The peers whose batches have not fitted since one of theirs was last applied. The lock is
 /// taken after a session's, and before the inbox's.
 #[derive(Default)]
 pub(crate) struct Shortages(Mutex<HashMap<NodeId, Shortage>>);
@@ -107,63 +109,100 @@ impl Shortage {
 /// A batch that the disk did not take.
 pub(crate) struct Unfitting {
     pub peer: NodeId,
-    /// Its piece, if it got as far as having one.
-    pub number: Option<u64>,
-    /// The size of the frame that could not be staged, if it was that.
-    pub frame_bytes: u64,
+    /// Its transfer, if it got as far as having one.
+    pub id: Option<TransferId>,
+    /// What it took besides what its transfer still counts.
+    pub lost_bytes: u64,
 }
 
-impl Replica {
+impl Shortages {
     /// Why nothing is being taken from `peer`, if that is because of this node's disk.
-    pub fn shortage(&self, peer: &NodeId) -> Option<siding_store::Error> {
-        let shortages = self.shortages.0.lock();
+    pub fn error(&self, peer: &NodeId) -> Option<siding_store::Error> {
+        let shortages = self.0.lock();
         Some(shortages.get(peer)?.wait.as_ref()?.error.clone())
     }
 
     /// Throws `batches` away, and takes nothing more from their peers until there is room.
-    pub(crate) fn wait_for_room(&self, batches: &[Unfitting], error: &siding_store::Error) {
+    pub fn wait_for_room(
+        &self,
+        inbox: &SharedInbox,
+        store: &Store,
+        batches: &[Unfitting],
+        error: &siding_store::Error,
+    ) {
         // Held throughout, so that no session asks for a batch again as soon as it is gone.
-        let mut shortages = self.shortages.0.lock();
-        let mut staged_bytes = BTreeMap::<NodeId, u64>::new();
-        let mut inbox = self.inbox.lock();
-        for batch in batches {
-            let discarded = inbox.discard_unfitting(batch.peer, batch.number);
-            *staged_bytes.entry(batch.peer).or_default() += discarded + batch.frame_bytes;
+        let mut shortages = self.0.lock();
+        note_unfitting(&mut shortages, inbox, store, batches, error);
+    }
+
+    /// The same for a group of transfers that could not be merged.
+    pub fn abandon_merge(
+        &self,
+        inbox: &SharedInbox,
+        store: &Store,
+        group: Vec<(Transfer, Payload)>,
+        error: &siding_store::Error,
+    ) {
+        let mut batches = Vec::new();
+        for (transfer, _) in &group {
+            batches.push(Unfitting {
+                peer: transfer.peer,
+                id: Some(transfer.id),
+                lost_bytes: transfer.bytes,
+            });
         }
-        drop(inbox);
-        let room = self.store.room();
-        for (peer, bytes) in staged_bytes {
-            tracing::warn!(%peer, %error, room, hint = "free some space; sync then goes on by itself", "could not store what a peer sent");
-            let shortage = shortages.entry(peer).or_default();
-            shortage.note_failure(error.clone(), bytes, room);
-        }
-        drop(shortages);
-        (self.wake)();
+        let mut shortages = self.0.lock();
+        let discard = |_| Some(State::Discarded);
+        inbox.lock().stop_applying(group, discard);
+        note_unfitting(&mut shortages, inbox, store, &batches, error);
     }
 
     /// Whether `peer` may send batches.
-    pub(crate) fn has_room_for(&self, peer: &NodeId, now: Instant) -> bool {
-        let mut shortages = self.shortages.0.lock();
+    pub fn has_room_for(&self, peer: &NodeId, store: &Store, now: Instant) -> bool {
+        let mut shortages = self.0.lock();
         shortages
             .get_mut(peer)
-            .is_none_or(|shortage| shortage.has_passed(now, || self.store.room()))
+            .is_none_or(|shortage| shortage.has_passed(now, || store.room()))
     }
 
-    /// When the answer of [`Replica::has_room_for`] may next change from no to yes.
-    pub(crate) fn next_look_for_room(&self, peer: &NodeId) -> Option<Instant> {
-        let shortages = self.shortages.0.lock();
+    /// When the answer of [`Shortages::has_room_for`] may next change from no to yes.
+    pub fn next_look_for_room(&self, peer: &NodeId) -> Option<Instant> {
+        let shortages = self.0.lock();
         let (_, next_look) = shortages.get(peer)?.wait.as_ref()?.looks?;
         Some(next_look)
     }
 
-    /// Forgets the failures of `peers`, since batches of theirs have been published.
-    pub(crate) fn note_fitted(&self, peers: impl Iterator<Item = NodeId>) {
-        let mut shortages = self.shortages.0.lock();
+    /// Forgets the failures of `peers`, since batches of theirs have been applied.
+    pub fn note_fitted(&self, peers: impl Iterator<Item = NodeId>) {
+        let mut shortages = self.0.lock();
         for peer in peers {
             if shortages.get(&peer).is_some_and(|it| it.wait.is_none()) {
                 shortages.remove(&peer);
             }
         }
+    }
+}
+
+fn note_unfitting(
+    shortages: &mut HashMap<NodeId, Shortage>,
+    inbox: &SharedInbox,
+    store: &Store,
+    batches: &[Unfitting],
+    error: &siding_store::Error,
+) {
+    let mut staged_bytes = BTreeMap::<NodeId, u64>::new();
+    let mut inbox = inbox.lock();
+    for batch in batches {
+        let discarded = inbox.discard_unfitting(batch.peer, batch.id);
+        *staged_bytes.entry(batch.peer).or_default() += discarded + batch.lost_bytes;
+    }
+    // This removes their files.
+    drop(inbox);
+    let room = store.room();
+    for (peer, bytes) in staged_bytes {
+        tracing::warn!(%peer, %error, room, hint = "free some space; sync then goes on by itself", "could not store what a peer sent");
+        let shortage = shortages.entry(peer).or_default();
+        shortage.note_failure(error.clone(), bytes, room);
     }
 }
 

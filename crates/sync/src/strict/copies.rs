@@ -16,10 +16,10 @@ use siding_store::{
 use siding_store::{HybridTimestamp, Version, WriterId};
 
 use super::{Coordinator, Rows, malformed};
-use crate::apply::moves::{self, Signers};
 use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::error::Result;
 use crate::replica::Replica;
+use crate::staging::moves::{self, Signers};
 
 const DOUBT: &[u8] = b"doubt/";
 

@@ -1,7 +1,7 @@
 //! Checking the signed moves that a peer sends. The store believes every link that it is given.
 //!
 //! A link's signatures are checked as its frame arrives. Its signers' rights are checked when the
-//! piece is published, because the same batch may be what introduces them. A depot has done both
+//! transfer is applied, because the same batch may be what introduces them. A depot has done both
 //! for all that it sends from its own store, so that is not checked again.
 
 use std::collections::BTreeSet;
@@ -12,30 +12,30 @@ use crate::authority::{Authority, Review};
 use crate::error::{Error, Result};
 
 /// The rights that some links rest on: each signer, with a scope that it must be allowed to write in.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Signers(BTreeSet<(NodeId, ScopeId)>);
 
 impl Signers {
     /// About what one entry takes in memory.
     const ENTRY_BYTES: usize = 64;
 
-    /// Adds the signers of the links in `item`, and tells whether it has any.
-    pub fn add(&mut self, item: &Item) -> bool {
-        let mut has_moves = false;
+    /// Adds the signers of the links in `item`.
+    pub fn add(&mut self, item: &Item) {
         for step in item.cells.iter().filter_map(Link::of).flat_map(Link::moves) {
             self.0.insert((step.signer, step.from));
             self.0.insert((step.signer, step.to));
-            has_moves = true;
         }
-        has_moves
+    }
+
+    /// Adds `others`, and says about how much more memory that takes.
+    pub fn merge(&mut self, others: Self) -> usize {
+        let count_before = self.0.len();
+        self.0.extend(others.0);
+        (self.0.len() - count_before) * Self::ENTRY_BYTES
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    pub fn memory(&self) -> usize {
-        self.0.len() * Self::ENTRY_BYTES
     }
 
     /// Fails unless each signer is, or was, a member that may write in its scopes.

@@ -1,0 +1,85 @@
+//! Writing a group of transfers to the store, once the membership has approved their signers.
+
+use siding_store::{Publication, ScopeSet, Store, VersionVector};
+
+use crate::apply::readiness::catalog_of;
+use crate::authority::{Authority, Review};
+use crate::error::{Error, Result};
+use crate::staging::payload::Payload;
+use crate::staging::transfer::{Transfer, TransferId};
+
+/// The first transfer of `group` with something that its signer had no right to, and why.
+pub(crate) fn find_forbidden(
+    authority: &dyn Authority,
+    group: &[&Transfer],
+) -> Option<(TransferId, Error)> {
+    // A newcomer may be introduced by the very group that has its writes.
+    let membership = authority.review(&catalog_of(group));
+    for transfer in group {
+        if let Err(why) = check_rights(authority, &*membership, transfer) {
+            return Some((transfer.id, Error::Forbidden(why)));
+        }
+    }
+    None
+}
+
+/// Fails unless all who signed some of `transfer` had the right, by `membership`.
+pub(crate) fn check_rights(
+    authority: &dyn Authority,
+    membership: &dyn Review,
+    transfer: &Transfer,
+) -> Result<(), String> {
+    let requirements = &transfer.requirements;
+    for item in &requirements.catalog {
+        membership.check_item(item)?;
+        authority.check_sender(&transfer.peer, item)?;
+    }
+    for (node, scope) in &requirements.writers {
+        membership.check_writer(*node, *scope)?;
+    }
+    requirements.signers.check(membership)
+}
+
+/// Applies `group` in one step, and then each repair among it by itself. The node holds the scopes
+/// `gained` from then on. `history_changed` is called after each step that changes rows behind the
+/// heads, so that the new snapshot does not follow from earlier ones.
+pub(crate) fn merge(
+    store: &Store,
+    group: &mut [(Transfer, Payload)],
+    gained: Option<ScopeSet>,
+    history_changed: impl Fn(),
+) -> Result<()> {
+    let mut joined = Publication::new(Vec::new(), VersionVector::new());
+    joined.gained = gained;
+    // Each repair has been compared with a snapshot of its own, and no batch counts on one.
+    let mut steps = Vec::new();
+    for (transfer, payload) in group {
+        assert!(transfer.is_applying());
+        let mut rows = payload.take_rows(store, &transfer.manifest)?;
+        if transfer.manifest.is_repair() {
+            let mut repair = Publication::new(vec![rows.items], VersionVector::new());
+            repair.mends = transfer.manifest.compared;
+            steps.push(repair);
+            continue;
+        }
+        joined.batches.push(rows.items);
+        joined.censuses.append(&mut rows.live_sets);
+        for (lane, head) in rows.heads {
+            match joined.heads.get_mut(&lane) {
+                Some(known) => _ = known.join(&head),
+                None => _ = joined.heads.insert(lane, head),
+            }
+        }
+    }
+    if !joined.batches.is_empty() {
+        steps.insert(0, joined);
+    }
+    for step in steps {
+        let is_behind_heads = step.heads.is_empty() || !step.censuses.is_empty();
+        store.publish(step)?;
+        if is_behind_heads {
+            history_changed();
+        }
+    }
+    Ok(())
+}

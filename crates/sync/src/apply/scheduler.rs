@@ -1,0 +1,148 @@
+//! Which of the transfers that are ready to apply next.
+//!
+//! A small group joins a group commit, so it runs beside a large one. Only one of each kind runs at
+//! a time, and the transfers that arrive meanwhile go together as the next.
+//!
+//! When a shift's tablets return together, each is owed the others' work, and can be sent only what
+//! the depot has applied. One huge group would leave every link idle until it ended. So a backlog
+//! goes in portions, and the scopes take turns, so that all links have something to carry while the
+//! rest is merged.
+
+use std::collections::BTreeMap;
+
+use siding_store::ScopeId;
+
+use crate::apply::readiness::{Group, Judge};
+use crate::config::Config;
+use crate::error::Result;
+use crate::staging::transfer::Transfer;
+
+/// Which of the two turns a task takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Turn {
+    Small,
+    Large,
+    /// For a change of scopes, since every other task is judged by the scopes.
+    Both,
+}
+
+/// Knows which turns are taken.
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    is_small_running: bool,
+    is_large_running: bool,
+    /// The rows that each scope has had applied since the backlog was last empty.
+    served: BTreeMap<ScopeId, u64>,
+}
+
+impl Scheduler {
+    pub fn is_idle(&self) -> bool {
+        !self.is_small_running && !self.is_large_running
+    }
+
+    /// Notes that a task starts, or that it has ended.
+    pub fn set_running(&mut self, turn: Turn, is_running: bool) {
+        if turn != Turn::Large {
+            assert_ne!(self.is_small_running, is_running);
+            self.is_small_running = is_running;
+        }
+        if turn != Turn::Small {
+            assert_ne!(self.is_large_running, is_running);
+            self.is_large_running = is_running;
+        }
+    }
+
+    /// The part of `ready` to apply now. `ready` counts on the transfers that are applying. A small
+    /// group has at most `small_rows` rows.
+    pub fn choose<'a>(
+        &mut self,
+        judge: &Judge<'a>,
+        ready: Group<'a>,
+        config: &Config,
+        small_rows: u64,
+    ) -> Result<Option<(Group<'a>, Turn)>> {
+        if ready.scopes != *judge.held_scopes() {
+            return Ok(self.is_idle().then_some((ready, Turn::Both)));
+        }
+        let mut waiting = ready.transfers;
+        waiting.retain(|transfer| !transfer.is_applying() && !transfer.is_lent);
+
+        // A stream that small turns cannot keep up with would fill its sender's window, and wait
+        // for seconds.
+        let is_stream = waiting
+            .iter()
+            .all(|it| it.size() <= config.chunk_positions / 4);
+        if is_stream && total_size(&waiting) > 2 * small_rows && !self.is_large_running {
+            let group = judge.largest_group(waiting.clone())?;
+            if !group.transfers.is_empty() {
+                return Ok(Some((group, Turn::Large)));
+            }
+        }
+
+        let small = judge.largest_group(those_that_fit(&waiting, small_rows))?;
+        if !self.is_small_running && !small.transfers.is_empty() {
+            return Ok(Some((small, Turn::Small)));
+        }
+        // What can go with the next small turn is not kept waiting by a large one.
+        waiting.retain(|transfer| !small.contains(transfer.id));
+        let fits_small_turn = self.is_small_running && total_size(&waiting) <= small_rows;
+        if self.is_large_running || fits_small_turn {
+            return Ok(None);
+        }
+
+        let mut group = judge.largest_group(self.portion(&waiting, config.portion_rows()))?;
+        // Transfers that depend on each other go together, however large they are.
+        if group.transfers.is_empty() {
+            group = judge.largest_group(waiting)?;
+        }
+        Ok((!group.transfers.is_empty()).then_some((group, Turn::Large)))
+    }
+
+    /// About `rows` rows' worth of `transfers`, and all small ones, in the order of arrival.
+    fn portion<'a>(&mut self, transfers: &[&'a Transfer], rows: u64) -> Vec<&'a Transfer> {
+        let (mut portion, mut large) = (Vec::new(), Vec::new());
+        for &transfer in transfers {
+            if transfer.is_large {
+                large.push((main_scope(transfer), transfer));
+            } else {
+                portion.push(transfer);
+            }
+        }
+        let mut taken = 0u64;
+        while taken < rows
+            && let Some(index) = (0..large.len()).min_by_key(|it| self.served.get(&large[*it].0))
+        {
+            let (scope, transfer) = large.remove(index);
+            let served = self.served.entry(scope).or_default();
+            *served = served.saturating_add(transfer.size());
+            taken = taken.saturating_add(transfer.size());
+            portion.push(transfer);
+        }
+        if large.is_empty() {
+            self.served.clear();
+        }
+        portion.sort_unstable_by_key(|transfer| transfer.id);
+        portion
+    }
+}
+
+fn total_size(transfers: &[&Transfer]) -> u64 {
+    let sizes = transfers.iter().map(|transfer| transfer.size());
+    sizes.fold(0, u64::saturating_add)
+}
+
+fn those_that_fit<'a>(transfers: &[&'a Transfer], mut room: u64) -> Vec<&'a Transfer> {
+    let mut fitting = Vec::new();
+    for &transfer in transfers {
+        if transfer.size() <= room {
+            room -= transfer.size();
+            fitting.push(transfer);
+        }
+    }
+    fitting
+}
+
+fn main_scope(transfer: &Transfer) -> ScopeId {
+    let longest = transfer.manifest.spans.iter().max_by_key(|span| span.len());
+    longest.map_or(ScopeId::GLOBAL, |span| span.lane.0)
+}

@@ -1,0 +1,57 @@
+//! The settings of a node's sync, and the sizes that follow from them.
+
+use std::path::PathBuf;
+
+use crate::proto::manifest::Manifest;
+
+/// What a [`Replica`](crate::Replica) is opened with.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where large batches wait. It is made if it is missing, and must be copied or restored with the store.
+    pub staging_folder: PathBuf,
+    /// What one peer's unpublished changes may take up. It must allow for a whole first copy.
+    pub staging_bytes_per_peer: u64,
+    /// What a peer that is not a depot may send in a day, for each scope that it holds.
+    pub daily_bytes_per_scope: u64,
+    /// Of use only on a node that many peers fetch the same rows from.
+    pub chunk_cache_bytes: usize,
+    /// The rows in a large chunk, which the other sizes follow from. More compress better; fewer lose less when a link breaks.
+    pub chunk_positions: u64,
+}
+
+impl Config {
+    pub fn new(staging_folder: PathBuf) -> Self {
+        Self {
+            staging_folder,
+            staging_bytes_per_peer: 32 << 30,
+            daily_bytes_per_scope: 4 << 30,
+            chunk_cache_bytes: 0,
+            chunk_positions: 1 << 15,
+        }
+    }
+
+    /// For transfers so long that losing one to a break is a small share of them.
+    pub(crate) fn longest_chunk_positions(&self) -> u64 {
+        self.chunk_positions * 2
+    }
+
+    /// The first chunk is small, so that the link does not wait for it.
+    pub(crate) fn first_chunk_positions(&self) -> u64 {
+        self.chunk_positions.div_ceil(16)
+    }
+
+    /// Whether a batch has so many rows that it is staged on disk, and applied in a large turn.
+    pub(crate) fn is_large(&self, manifest: &Manifest) -> bool {
+        manifest.positions() > self.first_chunk_positions()
+    }
+
+    /// A part of a strict transaction is closed once it has this much, usually 256 KiB. It can be larger by one row.
+    pub(crate) fn part_bytes(&self) -> usize {
+        self.chunk_positions as usize * 8
+    }
+
+    /// The rows of a backlog that are published at a time: about a million, or a few seconds' work.
+    pub(crate) fn portion_rows(&self) -> u64 {
+        self.chunk_positions * 32
+    }
+}

@@ -1,0 +1,149 @@
+//! The work that the replica hands out: applying a group of transfers, or dropping scopes.
+
+use std::sync::Arc;
+
+use siding_store::{DotSet, NodeId, ScopeSet, Snapshot};
+
+use crate::apply::merge::{find_forbidden, merge};
+use crate::apply::scheduler::Turn;
+use crate::error::{Error, Result};
+use crate::replica::Replica;
+use crate::staging::files::StagingFile;
+use crate::staging::payload::Payload;
+use crate::staging::shortage::Unfitting;
+use crate::staging::transfer::{State, Transfer};
+
+/// Scopes that a peer has all of, so that this node can give them up.
+pub(crate) struct ScopeDrop {
+    pub peer: NodeId,
+    /// The scopes that the node goes on holding.
+    pub keep: ScopeSet,
+    /// The peer has all of this in the other scopes.
+    pub delivered: Snapshot,
+}
+
+pub(super) enum Work {
+    Merge {
+        /// Empty once the inbox has them back.
+        claimed: Vec<(Transfer, Payload)>,
+        gained: Option<ScopeSet>,
+    },
+    DropScopes(Box<ScopeDrop>),
+}
+
+/// Work that [`Replica::next_publication`] hands out. To drop it without running it calls it off.
+pub struct Publication {
+    replica: Arc<Replica>,
+    work: Work,
+    turn: Turn,
+}
+
+impl Publication {
+    pub(super) fn new(replica: Arc<Replica>, work: Work, turn: Turn) -> Self {
+        Self {
+            replica,
+            work,
+            turn,
+        }
+    }
+
+    /// Whether it takes about as long as a commit, rather than seconds.
+    pub fn is_small(&self) -> bool {
+        self.turn == Turn::Small
+    }
+
+    /// A failure also ends the sessions concerned, so the caller only has to log it. A full or
+    /// failing disk is no failure: those sessions wait for room.
+    pub fn run(mut self) -> Result<()> {
+        match &mut self.work {
+            Work::Merge { claimed, gained } => apply(&self.replica, claimed, gained.take()),
+            Work::DropScopes(scopes) => drop_scopes(&self.replica, scopes),
+        }
+    }
+}
+
+impl Drop for Publication {
+    fn drop(&mut self) {
+        let mut schedule = self.replica.schedule.lock();
+        let mut inbox = self.replica.inbox.lock();
+        if let Work::Merge { claimed, .. } = &mut self.work {
+            inbox.stop_applying(std::mem::take(claimed), |_| None);
+        }
+        inbox.mark_changed();
+        schedule.scheduler.set_running(self.turn, false);
+        drop(schedule);
+        drop(inbox);
+        (self.replica.wake)();
+    }
+}
+
+/// Applies `claimed`, and gives it back to the inbox with the outcome.
+fn apply(
+    replica: &Replica,
+    claimed: &mut Vec<(Transfer, Payload)>,
+    gained: Option<ScopeSet>,
+) -> Result<()> {
+    let Replica { store, inbox, .. } = replica;
+    let transfers = Vec::from_iter(claimed.iter().map(|(transfer, _)| transfer));
+    if let Some((culprit, error)) = find_forbidden(&*replica.authority, &transfers) {
+        // The others may have counted on it, so they are judged again.
+        let outcome = |id| (id == culprit).then(|| State::Failed(error.clone()));
+        inbox.lock().stop_applying(std::mem::take(claimed), outcome);
+        return Err(error);
+    }
+
+    let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
+    let merged = merge(store, claimed, gained, clear_cache);
+    if let Some(error) = merged.as_ref().err().and_then(Error::of_bad_disk) {
+        let group = std::mem::take(claimed);
+        replica.shortages.abandon_merge(inbox, store, group, error);
+        return Ok(());
+    }
+    let state = match &merged {
+        Ok(()) => {
+            let peers = claimed.iter().map(|(transfer, _)| transfer.peer);
+            replica.shortages.note_fitted(peers);
+            State::Applied
+        }
+        Err(error) => State::Failed(error.clone()),
+    };
+    let outcome = |_| Some(state.clone());
+    inbox.lock().stop_applying(std::mem::take(claimed), outcome);
+    merged
+}
+
+/// Every transfer and every round leaves out what this node had, so all of them go before it has
+/// less.
+fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
+    let mut inbox = replica.inbox.lock();
+    inbox.is_dropping = true;
+    inbox.discard_where(|_| true);
+    inbox.early = DotSet::default();
+    assert!(inbox.transfers.is_empty(), "a merge runs beside a drop");
+    drop(inbox);
+    // A session that has a payload could still make a file for it.
+    drop(replica.inbox.lock_after_loans(|_, _| true));
+
+    let dropped = StagingFile::remove_all(&replica.config().staging_folder)
+        .and_then(|()| Ok(replica.store.drop_scopes(&scopes.keep, &scopes.delivered)?));
+    replica.chunks.clear(replica.store.snapshot().sequence());
+    // Dropping scopes takes room too. Without a wait, each new round would hand them over and fail
+    // again.
+    if let Some(error) = dropped.as_ref().err().and_then(Error::of_bad_disk) {
+        let nothing = Unfitting {
+            peer: scopes.peer,
+            id: None,
+            lost_bytes: 0,
+        };
+        replica.wait_for_room(&[nothing], error);
+    }
+
+    let mut inbox = replica.inbox.lock();
+    inbox.is_dropping = false;
+    inbox.epoch += 1;
+    match dropped {
+        // The new rounds deliver the rest, and then it is tried again.
+        Err(Error::Store(siding_store::Error::ScopeChanged)) => Ok(()),
+        other => other,
+    }
+}

@@ -1,0 +1,371 @@
+//! The rows of a transfer. This is where a peer's frames are checked against their manifest.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use siding_store::{Batch, Head, Item, LiveSet, NodeId, Store, VersionVector};
+
+use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
+use crate::error::{Error, Result};
+use crate::proto::chunk;
+use crate::proto::frame::Frame;
+use crate::proto::manifest::{Cursor, Manifest, Span};
+use crate::reconcile::sets::position;
+use crate::staging::files::{Finding, StagingFile, assert_unlocked};
+use crate::staging::moves;
+use crate::staging::transfer::{Addition, Handle};
+
+/// About what a head, or a cell of the catalog, takes in memory while it waits.
+const KEPT_BYTES: usize = 256;
+
+/// How much of a frame has to be checked.
+#[derive(Clone, Copy)]
+enum Trust<'a> {
+    /// All of it. With the sender, and who is to say what it may bring.
+    None(&'a dyn Authority, NodeId),
+    /// The frame is from a depot's own store, so its moves have been checked there.
+    Depot,
+    /// The frame is from a staging file, and so has been checked before.
+    Staged,
+}
+
+/// What the frames of one transfer are checked against.
+#[derive(Clone, Copy)]
+pub(crate) struct Checker<'a> {
+    store: &'a Store,
+    manifest: &'a Manifest,
+    trust: Trust<'a>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(store: &'a Store, authority: &'a dyn Authority, transfer: &'a Handle) -> Self {
+        let trust = if !transfer.manifest.is_relayed && is_depot(authority, &transfer.peer) {
+            Trust::Depot
+        } else {
+            Trust::None(authority, transfer.peer)
+        };
+        Self {
+            store,
+            manifest: &transfer.manifest,
+            trust,
+        }
+    }
+
+    fn is_checked_already(&self) -> bool {
+        matches!(self.trust, Trust::Staged)
+    }
+}
+
+/// What a transfer gives to the store when it is applied.
+pub(crate) struct Rows {
+    pub items: Batch,
+    pub heads: VersionVector,
+    pub live_sets: Vec<LiveSet>,
+}
+
+/// What has arrived of a transfer. It is in the inbox, unless somebody is doing I/O with it.
+#[derive(Default)]
+pub(crate) struct Payload {
+    cursor: Cursor,
+    heads: VersionVector,
+    live_sets: Vec<LiveSet>,
+    /// `None` while the items are only in the file.
+    items: Option<Batch>,
+    file: Option<StagingFile>,
+    is_taken: bool,
+}
+
+impl Payload {
+    pub fn new(store: &Store) -> Self {
+        Self {
+            items: Some(store.batch()),
+            ..Self::default()
+        }
+    }
+
+    pub fn has_file(&self) -> bool {
+        self.file.is_some()
+    }
+
+    /// `file` must have every frame with rows that this has had.
+    pub fn set_file(&mut self, file: StagingFile) {
+        assert!(self.file.is_none());
+        self.file = Some(file);
+    }
+
+    /// Checks a frame, whose encoding is `bytes`, and stages it. After an error the payload may
+    /// hold part of the frame, and must be thrown away.
+    pub fn receive(
+        &mut self,
+        checker: &Checker,
+        frame: Frame,
+        bytes: &[u8],
+        now: Instant,
+    ) -> Result<Addition> {
+        assert_unlocked();
+        // The file's header has the manifest, as it is after trimming.
+        let is_written = !frame.is_heading();
+        if let Some(file) = self.file.as_mut().filter(|_| is_written) {
+            file.append(bytes)?;
+        }
+        let mut addition = self.add(checker, frame)?;
+        addition.bytes += bytes.len() as u64;
+        if let Some(file) = self.file.as_mut().filter(|_| is_written) {
+            let added = &addition.requirements;
+            let finding = if added.signers.is_empty() && added.catalog.is_empty() {
+                Finding::Plain
+            } else {
+                Finding::HasSigners
+            };
+            file.approve(bytes, finding)?;
+            if !addition.is_last {
+                file.flush_if_due(now)?;
+            }
+        }
+        Ok(addition)
+    }
+
+    /// Takes in a frame from a staging file at the start. Its rows are left there, and are read
+    /// only if they have signers or were never checked.
+    pub fn recover(
+        &mut self,
+        checker: &Checker,
+        mut frame: Frame,
+        finding: Finding,
+    ) -> Result<Addition> {
+        assert!(self.items.is_none());
+        let mut checker = *checker;
+        if finding != Finding::Unchecked {
+            checker.trust = Trust::Staged;
+        }
+        if finding == Finding::Plain {
+            frame.chunk = &[];
+        }
+        self.add(&checker, frame)
+    }
+
+    /// Gives up the items, with their memory and scratch space, if the file has them too.
+    pub fn shelve(&mut self) -> Option<Batch> {
+        self.items.take_if(|_| self.file.is_some())
+    }
+
+    /// False once its rows have been taken.
+    pub fn is_intact(&self) -> bool {
+        !self.is_taken
+    }
+
+    /// All that has arrived, from the file if need be.
+    pub fn take_rows(&mut self, store: &Store, manifest: &Manifest) -> Result<Rows> {
+        assert_unlocked();
+        assert!(self.is_intact());
+        self.is_taken = true;
+        let items = match self.items.take() {
+            Some(items) => items,
+            None => self.read_items(store, manifest)?,
+        };
+        Ok(Rows {
+            items,
+            heads: std::mem::take(&mut self.heads),
+            live_sets: std::mem::take(&mut self.live_sets),
+        })
+    }
+
+    fn read_items(&self, store: &Store, manifest: &Manifest) -> Result<Batch> {
+        let cut_short = || siding_store::Error::Damaged("a staging file is cut short".into());
+        let checker = Checker {
+            store,
+            manifest,
+            trust: Trust::Staged,
+        };
+        let file = self.file.as_ref().expect("its items were shelved there");
+        let (_, mut records) = file.read().ok_or_else(cut_short)?;
+        let mut again = Self::new(store);
+        while again.cursor < self.cursor {
+            let record = records.next_record().ok_or_else(cut_short)?;
+            again.add(&checker, Frame::decode(&record.frame)?)?;
+        }
+        if again.cursor != self.cursor {
+            return Err(cut_short().into());
+        }
+        Ok(again.items.expect("a new payload has items"))
+    }
+
+    /// Frees all that it holds, its file included.
+    pub fn delete(self) {
+        if let Some(file) = self.file {
+            file.remove();
+        }
+    }
+
+    fn add(&mut self, checker: &Checker, frame: Frame) -> Result<Addition> {
+        let manifest = checker.manifest;
+        let start = self.cursor;
+        let end = frame.reach.unwrap_or(manifest.end());
+        if end < start
+            || !manifest.is_valid(end)
+            || manifest.begun_between(start, end).count() != frame.heads.len()
+        {
+            return Err(Error::Malformed("it does not fit its batch"));
+        }
+        let mut addition = Addition {
+            cursor: end,
+            is_last: frame.reach.is_none(),
+            ..Addition::default()
+        };
+        for (_, part) in manifest.between(start, end) {
+            addition.positions = addition.positions.saturating_add(part.len());
+        }
+        for live_set in frame.live_sets {
+            self.add_live_set(manifest, live_set, &mut addition)?;
+        }
+        for (span, head) in manifest.begun_between(start, end).zip(frame.heads) {
+            self.add_head(checker, span, head, &mut addition)?;
+        }
+        if !frame.chunk.is_empty() {
+            let mut bounds = Bounds {
+                store: checker.store,
+                manifest,
+                start,
+                end,
+                current: None,
+            };
+            chunk::decode(frame.chunk, |item| {
+                bounds.check(&item)?;
+                self.add_item(checker, item, &mut addition)
+            })?;
+        }
+        self.cursor = end;
+        Ok(addition)
+    }
+
+    fn add_live_set(
+        &mut self,
+        manifest: &Manifest,
+        live_set: LiveSet,
+        addition: &mut Addition,
+    ) -> Result<()> {
+        let scope = live_set.scope();
+        let is_next = self
+            .live_sets
+            .last()
+            .is_none_or(|last| last.scope() < scope);
+        let span = manifest.spans.binary_search_by_key(&scope, |it| it.lane.0);
+        if !is_next || span.is_err() {
+            return Err(Error::Malformed(
+                "it has a live set that is no part of its batch",
+            ));
+        }
+        addition.has_live_set = true;
+        addition.memory += live_set.bytes();
+        self.live_sets.push(live_set);
+        Ok(())
+    }
+
+    fn add_head(
+        &mut self,
+        checker: &Checker,
+        span: Span,
+        mut head: Head,
+        addition: &mut Addition,
+    ) -> Result<()> {
+        let (scope, writer) = span.lane;
+        head.position = span.to;
+        if !checker.is_checked_already() && !head.is_authentic(checker.store.fleet(), scope, writer)
+        {
+            return Err(Error::Forbidden(
+                "a head is not signed by its writer".into(),
+            ));
+        }
+        addition.requirements.dependencies.extend(&head.needs);
+        addition
+            .requirements
+            .writers
+            .insert((head.origin.node, scope));
+        addition.memory +=
+            KEPT_BYTES + size_of_val(&head.undecided[..]) + 2 * size_of_val(&head.needs[..]);
+        self.heads.insert(span.lane, head);
+        Ok(())
+    }
+
+    fn add_item(&mut self, checker: &Checker, item: Item, addition: &mut Addition) -> Result<()> {
+        let Checker { store, trust, .. } = *checker;
+        let ceiling = ceiling_for(matches!(trust, Trust::Depot));
+        if !checker.is_checked_already() && !store.is_under(ceiling, item.key, &item.cells)? {
+            return Err(Error::Forbidden(IMPOSSIBLE_TIME.into()));
+        }
+        let cell_bytes: usize = item.cells.iter().map(|cell| 4 + cell.value.len()).sum();
+        let bytes = 32 + cell_bytes;
+        addition.items += 1;
+        addition.bytes += bytes as u64;
+        if item.key.table.is_catalog() {
+            let is_signed =
+                |cell: &siding_store::Cell| cell.verified_signer(store.fleet(), item.key).is_some();
+            if !checker.is_checked_already() && !item.cells.iter().all(is_signed) {
+                return Err(Error::Forbidden(
+                    "a change to the schema or the membership has no good signature".into(),
+                ));
+            }
+            addition.memory += bytes + KEPT_BYTES * item.cells.len();
+            addition.requirements.catalog.push(Arc::new(item.clone()));
+        }
+        if let Trust::None(authority, sender) = trust {
+            moves::check_signatures(store, authority, &sender, &item)?;
+        }
+        if !matches!(trust, Trust::Depot) {
+            addition.requirements.signers.add(&item);
+        }
+        if let Some(items) = &mut self.items {
+            items.add(item)?;
+        }
+        Ok(())
+    }
+}
+
+/// The dots that one frame may bring items for.
+struct Bounds<'a> {
+    store: &'a Store,
+    manifest: &'a Manifest,
+    start: Cursor,
+    end: Cursor,
+    current: Option<Span>,
+}
+
+impl Bounds<'_> {
+    fn check(&mut self, item: &Item) -> Result<()> {
+        const STRAY: Error = Error::Malformed("it has a row that is no part of its batch");
+        let lane = (item.scope, item.place.writer);
+        let span = match self.current.filter(|span| span.lane == lane) {
+            Some(span) => span,
+            // What is behind a head can be merged at any time: it is either here already, or overwritten, or was lost.
+            None if self
+                .manifest
+                .repairs
+                .as_ref()
+                .is_some_and(|scopes| scopes.contains(lane.0)) =>
+            {
+                Span {
+                    lane,
+                    from: 0,
+                    to: position(&self.store.snapshot(), lane)?,
+                }
+            }
+            None => {
+                let part = |cursor| {
+                    self.manifest
+                        .find(lane)
+                        .map(|index| self.manifest.part_before(index, cursor))
+                };
+                Span {
+                    from: part(self.start).ok_or(STRAY)?.to,
+                    ..part(self.end).ok_or(STRAY)?
+                }
+            }
+        };
+        self.current = Some(span);
+        if span.from < item.place.position && item.place.position <= span.to {
+            Ok(())
+        } else {
+            Err(STRAY)
+        }
+    }
+}

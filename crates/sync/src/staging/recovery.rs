@@ -1,0 +1,69 @@
+//! Picking up the transfers that the last run left in the staging directory.
+
+use std::path::Path;
+use std::time::Instant;
+
+use siding_store::Store;
+
+use crate::authority::Authority;
+use crate::config::Config;
+use crate::error::Result;
+use crate::proto::frame::Frame;
+use crate::staging::files::StagingFile;
+use crate::staging::inbox::SharedInbox;
+use crate::staging::payload::{Checker, Payload};
+use crate::staging::transfer::{State, Transfer, TransferId};
+
+/// An inbox with every transfer that has a file. Files that hold none are removed.
+pub(crate) fn recover_inbox(
+    store: &Store,
+    authority: &dyn Authority,
+    config: &Config,
+    now: Instant,
+) -> Result<SharedInbox> {
+    let directory: &Path = &config.staging_folder;
+    std::fs::create_dir_all(directory)?;
+    let inbox = SharedInbox::default();
+    for (id, mut file) in StagingFile::list(directory)? {
+        let Some((mut transfer, mut payload)) = read_transfer(store, authority, id, &mut file, now)
+        else {
+            file.remove();
+            continue;
+        };
+        transfer.is_large = config.is_large(&transfer.manifest);
+        payload.set_file(file);
+        inbox.lock().restore(transfer, payload);
+    }
+    Ok(inbox)
+}
+
+/// The transfer that `file` holds, up to its first damaged frame.
+fn read_transfer(
+    store: &Store,
+    authority: &dyn Authority,
+    id: TransferId,
+    file: &mut StagingFile,
+    now: Instant,
+) -> Option<(Transfer, Payload)> {
+    let (header, mut records) = file.read()?;
+    file.rewind(&records);
+    let mut transfer = Transfer::new(id, header.peer, header.manifest, now);
+    transfer.is_on_disk = true;
+    transfer.memory += size_of_val(&header.conditions[..]);
+    transfer.conditions = header.conditions.into();
+    transfer.set_state(State::Interrupted);
+
+    let handle = transfer.handle();
+    let checker = Checker::new(store, authority, &handle);
+    let mut payload = Payload::default();
+    while !transfer.has_last_frame
+        && let Some(record) = records.next_record()
+        && let Ok(frame) = Frame::decode(&record.frame)
+    {
+        let mut addition = payload.recover(&checker, frame, record.finding).ok()?;
+        addition.bytes += record.frame.len() as u64;
+        transfer.add(addition, now);
+        file.pass(&record.frame);
+    }
+    Some((transfer, payload))
+}

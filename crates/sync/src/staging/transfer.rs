@@ -1,0 +1,408 @@
+//! A transfer: one batch from a peer, from its manifest until it is applied or given up.
+//!
+//! ```text
+//!             last frame               +---------+
+//! Receiving -------------> Complete <->| Blocked |
+//!   |  ^                    |   ^      +---------+
+//!   v  | resumed            v   | called off
+//! Interrupted ----------> Applying ---> Applied
+//! ```
+//!
+//! Any state may end as `Discarded` or `Failed`, or as `Applied` if other transfers have brought
+//! all of it. A transfer that lacks frames can be applied too, together with one that has the rest:
+//! it is not tied to the session that began it, and `apply/readiness.rs` treats all alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet};
+
+use crate::error::Error;
+use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::staging::moves::Signers;
+
+/// A live set has the whole scope searched, so its transfer counts as at least this many rows.
+const LIVE_SET_ROWS: u64 = 1 << 16;
+
+/// Numbers a node's transfers in the order of their arrival.
+pub(crate) type TransferId = u64;
+
+/// Where a transfer stands.
+#[derive(Clone, Debug)]
+pub(crate) enum State {
+    /// A session is adding frames to it.
+    Receiving,
+    /// Its session has ended. It waits to be resumed, or for another transfer to bring the rest.
+    Interrupted,
+    /// It has all its frames, and waits only for its turn.
+    Complete,
+    /// It has all its frames, and cannot be applied yet.
+    Blocked(Blocker),
+    /// It is being written to the store. Only the task that does so may change its state.
+    Applying,
+    /// All that its batch had is in the store, whoever brought it.
+    Applied,
+    /// It was thrown away through no fault of its own. A new round fetches it again.
+    Discarded,
+    /// It was refused, or could not be stored. This ends its session.
+    Failed(Error),
+}
+
+impl State {
+    /// Whether a transfer in this state has left the inbox.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Applied | Self::Discarded | Self::Failed(_))
+    }
+}
+
+/// The first reason that was found why a transfer cannot be applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Blocker {
+    /// Neither the store nor any transfer that is ready covers this.
+    Dependency(Dependency),
+    /// It has rows of a scope that this node cannot hold yet.
+    Scope,
+    /// The batch before it on its connection must go first.
+    Earlier(TransferId),
+    /// It is a repair, and lacks frames.
+    Frames,
+    /// Rows were trimmed from it which this transfer is still receiving.
+    Source(TransferId),
+}
+
+/// What must be true before a transfer is applied, besides its manifest. It grows with each frame.
+#[derive(Clone, Default)]
+pub(crate) struct Requirements {
+    /// The dependencies of its heads.
+    pub dependencies: Vec<Dependency>,
+    /// Its rows of the schema and the membership, whose signers must have the right.
+    pub catalog: Vec<Arc<Item>>,
+    /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
+    pub writers: BTreeSet<(NodeId, ScopeId)>,
+    /// The same for the moves that have to be checked.
+    pub signers: Signers,
+}
+
+/// What one frame adds to a transfer.
+#[derive(Default)]
+pub(crate) struct Addition {
+    pub cursor: Cursor,
+    pub is_last: bool,
+    pub positions: u64,
+    pub items: u64,
+    pub has_live_set: bool,
+    pub requirements: Requirements,
+    /// About the room that it takes, as a frame and as items.
+    pub bytes: u64,
+    /// The part of that which stays in memory.
+    pub memory: usize,
+}
+
+/// How a transfer is getting on. Only the choice between peers depends on it.
+#[derive(Clone)]
+pub(crate) struct Timing {
+    pub began: Instant,
+    /// When some of it last arrived.
+    pub last_arrival: Instant,
+    /// The time between the last two arrivals.
+    pub interval: Duration,
+    /// Whether its connection has fallen silent.
+    pub is_silent: bool,
+    /// How often it has been challenged, and when it may be again.
+    pub challenges: u32,
+    pub spared_until: Instant,
+}
+
+impl Timing {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            began: now,
+            last_arrival: now,
+            interval: Duration::ZERO,
+            is_silent: false,
+            challenges: 0,
+            spared_until: now,
+        }
+    }
+
+    pub fn note_arrival(&mut self, now: Instant) {
+        self.interval = now.saturating_duration_since(self.last_arrival);
+        self.last_arrival = now;
+    }
+}
+
+/// Names a transfer, and tells how it ended once it has left the inbox.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    pub id: TransferId,
+    pub peer: NodeId,
+    pub manifest: Arc<Manifest>,
+    final_state: Arc<OnceLock<State>>,
+}
+
+impl Handle {
+    /// `None` while the transfer is in the inbox.
+    pub fn final_state(&self) -> Option<&State> {
+        self.final_state.get()
+    }
+
+    pub fn is_applied(&self) -> bool {
+        matches!(self.final_state(), Some(State::Applied))
+    }
+
+    /// Whether it was discarded or has failed.
+    pub fn is_lost(&self) -> bool {
+        matches!(
+            self.final_state(),
+            Some(State::Discarded | State::Failed(_))
+        )
+    }
+}
+
+/// All that is known of one batch but its rows. It holds no lock and no file, and is cheap to copy.
+#[derive(Clone)]
+pub(crate) struct Transfer {
+    pub id: TransferId,
+    pub peer: NodeId,
+    pub manifest: Arc<Manifest>,
+    state: State,
+    final_state: Arc<OnceLock<State>>,
+
+    /// The node must hold these to apply it. That goes for a new scope without rows too, or its
+    /// offer would be lost.
+    pub scopes: ScopeSet,
+    /// A batch leaves out what the one before it brought, which must therefore be applied first or
+    /// with it. A transfer in memory names that one. A transfer on disk may outlive it, and has its
+    /// heads as `conditions`.
+    pub after: Option<TransferId>,
+    pub conditions: Arc<[Dependency]>,
+    pub requirements: Arc<Requirements>,
+    /// The transfers that bring what was trimmed from it or from the batches before it, and their
+    /// own sources.
+    pub sources: Vec<Handle>,
+
+    /// Whether it has so many rows that applying it takes a turn of its own.
+    pub is_large: bool,
+    pub is_on_disk: bool,
+    /// Whether a session has its payload, to add a frame.
+    pub is_lent: bool,
+
+    pub cursor: Cursor,
+    pub has_last_frame: bool,
+    has_live_set: bool,
+    pub positions_done: u64,
+    pub positions: u64,
+    pub items: u64,
+    pub bytes: u64,
+    pub memory: usize,
+    pub timing: Timing,
+}
+
+impl Transfer {
+    /// A transfer in memory that is receiving, and has no frame yet.
+    pub fn new(id: TransferId, peer: NodeId, manifest: Manifest, now: Instant) -> Self {
+        let mut scopes = ScopeSet::only(manifest.spans.iter().map(|span| span.lane.0));
+        if let Some(offered) = &manifest.whole_in {
+            scopes = scopes.union(offered);
+        }
+        Self {
+            id,
+            peer,
+            state: State::Receiving,
+            final_state: Arc::default(),
+            scopes,
+            after: None,
+            conditions: Arc::default(),
+            requirements: Arc::default(),
+            sources: Vec::new(),
+            is_large: false,
+            is_on_disk: false,
+            is_lent: false,
+            cursor: Cursor::default(),
+            has_last_frame: false,
+            has_live_set: false,
+            positions_done: 0,
+            positions: manifest.positions(),
+            items: 0,
+            bytes: 0,
+            memory: size_of_val(&manifest.spans[..]),
+            timing: Timing::new(now),
+            manifest: Arc::new(manifest),
+        }
+    }
+
+    pub fn handle(&self) -> Handle {
+        Handle {
+            id: self.id,
+            peer: self.peer,
+            manifest: self.manifest.clone(),
+            final_state: self.final_state.clone(),
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Makes one of the moves that are drawn at the top of this file.
+    pub fn set_state(&mut self, next: State) {
+        use State::*;
+        let is_allowed = match (&self.state, &next) {
+            (Applied | Discarded | Failed(_), _) => false,
+            (_, Applied | Discarded | Failed(_)) => true,
+            (Receiving, Interrupted) | (Interrupted, Receiving) => self.is_on_disk,
+            (Receiving | Applying | Complete | Blocked(_), Complete) => self.has_last_frame,
+            (Complete | Blocked(_), Blocked(_)) => true,
+            (Receiving | Interrupted | Complete | Blocked(_), Applying) => !self.is_lent,
+            _ => false,
+        };
+        assert!(is_allowed, "from {:?} to {next:?}", self.state);
+        if next.is_final() {
+            self.final_state.get_or_init(|| next.clone());
+        }
+        self.state = next;
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        matches!(self.state, State::Receiving)
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        matches!(self.state, State::Interrupted)
+    }
+
+    pub fn is_applying(&self) -> bool {
+        matches!(self.state, State::Applying)
+    }
+
+    /// Whether it is blocked by something that is not on its way. `siding.peers` shows that, and
+    /// the sender's other work may overtake it.
+    pub fn is_held_back(&self) -> bool {
+        match self.state {
+            State::Blocked(Blocker::Source(_)) => false,
+            State::Blocked(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Takes in a frame that its payload has accepted. The session may have ended meanwhile.
+    pub fn add(&mut self, addition: Addition, now: Instant) {
+        assert!(self.is_receiving() || self.is_interrupted());
+        assert!(self.cursor <= addition.cursor && !self.has_last_frame);
+        self.cursor = addition.cursor;
+        self.has_live_set |= addition.has_live_set;
+        self.positions_done = self.positions_done.saturating_add(addition.positions);
+        if self.manifest.is_repair() {
+            self.positions += addition.items;
+        }
+        self.items += addition.items;
+        self.bytes += addition.bytes;
+        self.memory += addition.memory;
+        self.timing.note_arrival(now);
+
+        let (known, added) = (Arc::make_mut(&mut self.requirements), addition.requirements);
+        known.dependencies.extend(added.dependencies);
+        known.catalog.extend(added.catalog);
+        known.writers.extend(added.writers);
+        self.memory += known.signers.merge(added.signers);
+
+        if addition.is_last {
+            self.has_last_frame = true;
+            self.state = State::Complete;
+        }
+    }
+
+    /// The heads that must be covered for it to be applied. Those that an interrupted transfer
+    /// lacks come first.
+    pub fn basis(&self) -> impl Iterator<Item = Dependency> {
+        let own = self.manifest.spans.iter().rev().map(Span::dependency);
+        own.chain(self.conditions.iter().copied())
+    }
+
+    /// What has arrived of a lane.
+    pub fn received(&self, lane: Lane) -> Option<Span> {
+        let index = self.manifest.find(lane)?;
+        Some(self.manifest.part_before(index, self.cursor))
+    }
+
+    /// Whether it is a whole batch of nothing but ordinary rows.
+    pub fn is_plain(&self) -> bool {
+        self.has_last_frame
+            && self.requirements.catalog.is_empty()
+            && !self.has_live_set
+            && !self.manifest.is_repair()
+    }
+
+    /// About how many rows or heads applying it writes.
+    pub fn size(&self) -> u64 {
+        let size = self.positions.max(self.manifest.spans.len() as u64);
+        if self.has_live_set {
+            size.max(LIVE_SET_ROWS)
+        } else {
+            size
+        }
+    }
+}
+
+/// The transfers that have not ended. A copy shares each of them until one side changes it.
+#[derive(Clone, Default)]
+pub(crate) struct Transfers(BTreeMap<TransferId, Arc<Transfer>>);
+
+impl Transfers {
+    /// In the order of their arrival.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer> {
+        self.0.values().map(Arc::as_ref)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get(&self, id: TransferId) -> Option<&Transfer> {
+        self.0.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn get_mut(&mut self, id: TransferId) -> Option<&mut Transfer> {
+        self.0.get_mut(&id).map(Arc::make_mut)
+    }
+
+    pub fn insert(&mut self, transfer: Transfer) {
+        let replaced = self.0.insert(transfer.id, Arc::new(transfer));
+        assert!(replaced.is_none(), "two transfers have one id");
+    }
+
+    pub fn remove(&mut self, id: TransferId) -> Option<Transfer> {
+        self.0.remove(&id).map(Arc::unwrap_or_clone)
+    }
+
+    /// The ids of those that pass `test`.
+    pub fn select(&self, test: impl Fn(&Transfer) -> bool) -> Vec<TransferId> {
+        let selected = self.iter().filter(|transfer| test(transfer));
+        selected.map(|transfer| transfer.id).collect()
+    }
+
+    /// Whether a transfer will not be applied as things stand.
+    pub fn is_stuck(&self, handle: &Handle) -> bool {
+        match self.get(handle.id) {
+            Some(transfer) => transfer.is_interrupted() || transfer.is_held_back(),
+            None => !handle.is_applied(),
+        }
+    }
+
+    /// The sources of `transfer` that will not bring their part, which must be asked for again.
+    pub fn stuck_sources<'a>(&'a self, transfer: &'a Transfer) -> impl Iterator<Item = &'a Handle> {
+        let sources = transfer.sources.iter();
+        sources.filter(|source| self.is_stuck(source))
+    }
+
+    /// The sources of `transfer` that are still receiving.
+    pub fn running_sources<'a>(
+        &'a self,
+        transfer: &'a Transfer,
+    ) -> impl Iterator<Item = &'a Transfer> {
+        let sources = transfer.sources.iter();
+        let present = sources.filter_map(|source| self.get(source.id));
+        present.filter(|source| source.is_receiving())
+    }
+}

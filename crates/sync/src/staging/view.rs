@@ -1,0 +1,77 @@
+//! The transfers and the store as they were at one moment.
+//!
+//! Whoever compares transfers with the store does so on a view, since reading a head can wait for
+//! the disk, and every session needs the inbox's lock.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use siding_store::{ScopeSet, Seq, Snapshot};
+
+use crate::error::Result;
+use crate::proto::manifest::{Cursor, Lane};
+use crate::proto::message::Staged;
+use crate::reconcile::sets::position;
+use crate::staging::transfer::{Transfer, Transfers};
+
+/// A first copy can name millions of lanes, which are not worth their memory afterwards.
+const MAX_CACHED_LANES: usize = 1 << 16;
+
+/// The positions that have been read from one snapshot. While a partition heals, dozens of
+/// manifests name the same few thousand lanes, and they are judged again at every frame.
+pub(super) type PositionCache = Arc<Mutex<HashMap<Lane, Seq>>>;
+
+/// A transfer that was applied before this moment is in `snapshot`. Any other that had begun and
+/// was not lost is in `transfers`.
+pub(crate) struct InboxView {
+    pub transfers: Transfers,
+    pub snapshot: Snapshot,
+    /// See [`Inbox::epoch`](super::inbox::Inbox::epoch).
+    pub epoch: u64,
+    pub(super) positions: PositionCache,
+}
+
+impl InboxView {
+    /// How far the snapshot covers a lane.
+    pub fn applied(&self, lane: Lane) -> Result<Seq> {
+        let mut cache = self.positions.lock();
+        if let Some(known) = cache.get(&lane) {
+            return Ok(*known);
+        }
+        if cache.len() >= MAX_CACHED_LANES {
+            *cache = HashMap::new();
+        }
+        let applied = position(&self.snapshot, lane)?;
+        cache.insert(lane, applied);
+        Ok(applied)
+    }
+
+    /// What to tell a peer that shares `scopes`, so that it need not send again what `transfer`
+    /// has. `None` if that peer could not go on from it.
+    pub fn describe(&self, transfer: &Transfer, scopes: &ScopeSet) -> Result<Option<Staged>> {
+        if !transfer.is_on_disk || transfer.positions_done == 0 {
+            return Ok(None);
+        }
+        let mut basis = Vec::new();
+        for head in transfer.basis() {
+            if self.applied((head.scope, head.writer))? >= head.position {
+                continue;
+            }
+            if !scopes.contains(head.scope) {
+                return Ok(None);
+            }
+            basis.push(head);
+        }
+        let mut received = Vec::new();
+        for (_, part) in transfer
+            .manifest
+            .between(Cursor::default(), transfer.cursor)
+        {
+            if scopes.contains(part.lane.0) {
+                received.push(part);
+            }
+        }
+        Ok(Some(Staged { basis, received }))
+    }
+}
