@@ -587,7 +587,7 @@ impl Store {
         }: Proposal,
     ) -> Result<Receipt> {
         if runs.is_empty() {
-            return self.queue.submit(&self.shared, listed, terms);
+            return self.queue.commit(&self.shared, listed, terms);
         }
         let mut publisher = if changes_schema && size == Size::Medium {
             Publisher::begin_passing_schema_commit(&self.shared)
@@ -613,7 +613,8 @@ impl Store {
     }
 
     /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
-    /// It takes no row lock, and a small publication does not wait for a large one.
+    /// It takes no row lock, and a small publication does not wait for a large one, unless the rows that it
+    /// touches here turn out to be many or huge.
     pub fn publish(&self, publication: Publication) -> Result<()> {
         let (began, first_note) = (Instant::now(), self.next_note_number());
         let returns_own_writes = self.returns_own_writes(&publication)?;
@@ -668,7 +669,7 @@ impl Store {
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
         scopes.extend(batches.iter().flat_map(|batch| &batch.scopes));
         let size = heads.len().max(batches.iter().map(Batch::len).sum());
-        let terms = Terms {
+        let mut terms = Terms {
             source: Source::Peer { heads },
             scopes,
             mends,
@@ -676,7 +677,7 @@ impl Store {
             local,
         };
 
-        let changes = batches
+        let mut changes = batches
             .into_iter()
             .map(|batch| batch.changes)
             .collect::<Vec<_>>();
@@ -686,7 +687,14 @@ impl Store {
             && changes.iter().all(Changes::are_small)
         {
             let listed = join_rows(changes.into_iter().flat_map(Changes::into_list));
-            return self.queue.submit(&self.shared, listed, terms).map(drop);
+            let Some(too_large) = self.queue.merge(&self.shared, listed, terms)? else {
+                return Ok(());
+            };
+            let mut joined = Changes::new(&self.shared);
+            for (key, change) in too_large.changes {
+                joined.add(key, change)?;
+            }
+            (changes, terms) = (vec![joined], too_large.terms);
         }
         let _under_way = self.shared.large_merges.read();
         let tables = BTreeSet::from_iter(changes.iter().flat_map(|it| &it.tables).copied());

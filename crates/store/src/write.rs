@@ -9,6 +9,7 @@ pub(crate) mod merge;
 pub(crate) mod outbox;
 pub(crate) mod parallel;
 pub(crate) mod placer;
+pub(crate) mod rehearsal;
 pub(crate) mod rewrite;
 pub(crate) mod round;
 pub(crate) mod row_ids;

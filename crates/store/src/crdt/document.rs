@@ -128,6 +128,16 @@ impl Document {
         self.cells.is_empty()
     }
 
+    /// Whether the two differ at most in where their cells were placed.
+    pub(crate) fn has_same_writes(&self, other: &Self) -> bool {
+        let is_same = |(ours, theirs): (&Cell, &Cell)| {
+            ours.slot() == theirs.slot() && ours.compare_writes(theirs).is_eq()
+        };
+        self.cells.len() == other.cells.len()
+            && self.unproven.len() == other.unproven.len()
+            && self.all_cells().zip(other.all_cells()).all(is_same)
+    }
+
     /// Every cell of every proven fragment.
     pub fn cells(&self) -> &[Cell] {
         &self.cells

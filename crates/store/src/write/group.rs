@@ -3,6 +3,9 @@
 //! Whoever finds nobody leading takes all that is waiting and writes it under the commit lock. The rest sleep until their
 //! change is done or it is their turn to lead. There is no timer: a group is whatever arrived during the last fsync.
 //!
+//! A merge does its slow work beforehand (`rehearsal.rs`). If a commit has since made that work
+//! useless, the merge is put off and rehearsed again, and the rest of the group goes on without it.
+//!
 //! One request can fail by itself: it may meet a damaged row, or be too large for what is left of the disk. Nothing of the
 //! group has been written then, so its requests are tried again one by one.
 
@@ -16,23 +19,34 @@ use crate::rocks::engine::Writes;
 use crate::store::{Shared, Size, Terms};
 use crate::write::changes::ChangeList;
 use crate::write::placer::Placer;
+use crate::write::rehearsal::Rehearsal;
 use crate::write::rewrite::Rewriter;
 use crate::write::round::Round;
 use crate::{Error, Receipt, Result};
 
 /// A group stops growing here, so that a crowd of merges does not keep a commit waiting long.
 const GROUP_ROWS_MAX: usize = 1000;
+/// A merge is rehearsed this often at most, or commits that keep writing its rows would starve it.
+const REHEARSALS_MAX: usize = 6;
 
-struct Request {
-    ticket: u64,
-    changes: ChangeList,
-    terms: Terms,
+/// A commit or a merge that is to join a group.
+pub(crate) struct Request {
+    pub(crate) changes: ChangeList,
+    pub(crate) terms: Terms,
+    /// Only a merge has one.
+    rehearsal: Option<Rehearsal>,
+    /// Whether the group may leave it out if its rehearsal is outdated.
+    may_be_put_off: bool,
 }
+
+/// `None` if the request was put off.
+type Outcome = Result<Option<Receipt>>;
 
 #[derive(Default)]
 struct Waiting {
-    requests: VecDeque<Request>,
-    outcomes: HashMap<u64, Result<Receipt>>,
+    /// Each with its ticket.
+    requests: VecDeque<(u64, Request)>,
+    outcomes: HashMap<u64, (Request, Outcome)>,
     tickets: u64,
     has_leader: bool,
 }
@@ -44,21 +58,58 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
-    /// Returns once the changes are durable and visible.
-    pub(crate) fn submit(
+    /// Returns once a local commit is durable and visible.
+    pub(crate) fn commit(
         &self,
         shared: &Shared,
         changes: ChangeList,
         terms: Terms,
     ) -> Result<Receipt> {
+        let request = Request {
+            changes,
+            terms,
+            rehearsal: None,
+            may_be_put_off: false,
+        };
+        let (_, outcome) = self.submit(shared, request);
+        Ok(outcome?.expect("only merges are put off"))
+    }
+
+    /// The same for a peer's changes. If they prove too much for a group, they are given back.
+    pub(crate) fn merge(
+        &self,
+        shared: &Shared,
+        changes: ChangeList,
+        terms: Terms,
+    ) -> Result<Option<Request>> {
+        let mut request = Request {
+            changes,
+            terms,
+            rehearsal: None,
+            may_be_put_off: true,
+        };
+        for attempt in 1..=REHEARSALS_MAX {
+            let earlier = request.rehearsal.take();
+            request.rehearsal = Rehearsal::run(shared, &request.changes, &request.terms, earlier)?;
+            if request.rehearsal.is_none() {
+                return Ok(Some(request));
+            }
+            request.may_be_put_off = attempt < REHEARSALS_MAX;
+            let outcome;
+            (request, outcome) = self.submit(shared, request);
+            if outcome?.is_some() {
+                return Ok(None);
+            }
+        }
+        unreachable!("the last attempt is not put off")
+    }
+
+    /// Waits until a group has dealt with `request`.
+    fn submit(&self, shared: &Shared, request: Request) -> (Request, Outcome) {
         let mut waiting = self.waiting.lock();
         waiting.tickets += 1;
         let ticket = waiting.tickets;
-        waiting.requests.push_back(Request {
-            ticket,
-            changes,
-            terms,
-        });
+        waiting.requests.push_back((ticket, request));
         loop {
             if let Some(outcome) = waiting.outcomes.remove(&ticket) {
                 return outcome;
@@ -72,25 +123,29 @@ impl Queue {
     }
 
     fn lead(&self, shared: &Shared, waiting: &mut MutexGuard<'_, Waiting>) {
-        let (mut group, mut rows) = (Vec::new(), 0);
+        let (mut taken, mut rows) = (Vec::new(), 0);
         while rows < GROUP_ROWS_MAX
-            && let Some(request) = waiting.requests.pop_front()
+            && let Some((ticket, request)) = waiting.requests.pop_front()
         {
             rows += request.changes.len();
-            group.push(request);
+            taken.push((ticket, request));
         }
+        // Merges go last, so that no commit changes a row after its rehearsal has been checked.
+        taken.sort_by_key(|(_, request)| request.terms.is_merge());
+        let (tickets, group): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
         waiting.has_leader = true;
         let outcomes = MutexGuard::unlocked(waiting, || write_group(shared, &group));
         waiting.has_leader = false;
-        let tickets = group.iter().map(|request| request.ticket);
-        waiting.outcomes.extend(tickets.zip(outcomes));
+        for (ticket, answer) in tickets.into_iter().zip(group.into_iter().zip(outcomes)) {
+            waiting.outcomes.insert(ticket, answer);
+        }
         self.group_done.notify_all();
         MutexGuard::unlocked(waiting, || shared.announce());
     }
 }
 
 /// One outcome for each request.
-fn write_group(shared: &Shared, group: &[Request]) -> Vec<Result<Receipt>> {
+fn write_group(shared: &Shared, group: &[Request]) -> Vec<Outcome> {
     let mut may_be_written = false;
     // A bug that panics must not leave every later commit waiting for a leader that is gone.
     let attempt = AssertUnwindSafe(|| write_together(shared, group, &mut may_be_written));
@@ -113,7 +168,7 @@ fn write_together(
     shared: &Shared,
     group: &[Request],
     may_be_written: &mut bool,
-) -> Result<Vec<Result<Receipt>>> {
+) -> Result<Vec<Outcome>> {
     let mut lock = shared.commit_lock.lock();
     let now = shared.snapshot();
     let mut facts = now.facts().clone();
@@ -126,10 +181,22 @@ fn write_together(
     let (mut accepted, mut outcomes, mut wants_notes) = (Vec::new(), Vec::new(), false);
     // The tables that clients wrote to, and those that anybody else did.
     let (mut by_clients, mut by_others) = (BTreeSet::new(), None::<BTreeSet<_>>);
-    for Request { changes, terms, .. } in group {
+    let mut rehearsals = Vec::new();
+    for request in group {
+        let Request { changes, terms, .. } = request;
         if let Err(refusal) = terms.check(&lock, now.holdings()) {
             outcomes.push(Err(refusal));
             continue;
+        }
+        if let Some(rehearsal) = &request.rehearsal {
+            rehearsal.share_reads(&now, &mut round);
+            if request.may_be_put_off && rehearsal.is_outdated(&now, &mut round)? {
+                outcomes.push(Ok(None));
+                continue;
+            }
+            if rehearsal.has_schema_of(&now) {
+                rehearsals.push(rehearsal);
+            }
         }
         if terms.is_merge() && !changes.is_empty() {
             facts.last_merge = facts.sequence;
@@ -147,11 +214,14 @@ fn write_together(
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
-        outcomes.push(Ok(Receipt {
+        outcomes.push(Ok(Some(Receipt {
             reach: placer.end_transaction(&now, now.holdings())?,
             sequence: facts.sequence,
-        }));
+        })));
         accepted.push(terms);
+    }
+    if accepted.is_empty() {
+        return Ok(outcomes);
     }
 
     let mut writes = Writes::default();
@@ -161,6 +231,7 @@ fn write_together(
         now.fleet(),
         wants_notes.then_some(&shared.note_numbers),
     );
+    rewriter.rehearsals = rehearsals;
     let rows = round.write(&mut rewriter);
     let heads = placer.write(&now, &mut rewriter)?;
     let (mut writes, totals) = rewriter.finish();

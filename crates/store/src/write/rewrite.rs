@@ -16,6 +16,7 @@ use crate::gc::tombstone::{self, is_tombstone_in};
 use crate::read::ranges::encode_head;
 use crate::read::snapshot::Facts;
 use crate::rocks::keys::{self, Sink};
+use crate::write::rehearsal::Rehearsal;
 use crate::{
     Derived, Document, Dot, Fingerprint, FleetId, Head, RowKey, Schema, ScopeId, TableId, WriterId,
 };
@@ -110,6 +111,8 @@ pub(crate) struct Rewriter<'a, S> {
     /// Numbers the pages of notes, if notes are kept.
     note_numbers: Option<&'a AtomicU64>,
     notes: Vec<u8>,
+    /// What has been derived beforehand, under the schema that the rows are written with.
+    pub(crate) rehearsals: Vec<&'a Rehearsal>,
     buffer: Vec<u8>,
 }
 
@@ -121,6 +124,7 @@ impl<'a, S: Sink> Rewriter<'a, S> {
             totals: Totals::default(),
             note_numbers,
             notes: Vec::new(),
+            rehearsals: Vec::new(),
             buffer: Vec::new(),
         }
     }
@@ -184,7 +188,10 @@ impl<'a, S: Sink> Rewriter<'a, S> {
         self.mark(wanderer(old), wanderer(new));
 
         derive_references(key, old, new, &mut self.sink);
-        self.derive(|out| schema.derive(key, old, new, out));
+        match self.rehearsals.iter().find_map(|it| it.find(key, old, new)) {
+            Some(derivation) => self.derive(|out| derivation.replay(out)),
+            None => self.derive(|out| schema.derive(key, old, new, out)),
+        }
     }
 
     /// The range summaries, which leave tombstones out, and the counts of tombstones and of the table's rows.

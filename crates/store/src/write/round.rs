@@ -161,11 +161,12 @@ impl<'a> Round<'a> {
     }
 
     /// Moves children to their parents' scopes, until none is left or the round takes `bytes_max`.
-    pub(crate) fn follow(&mut self, placer: &mut Placer, bytes_max: usize) -> Result<()> {
+    /// Says how many it looked at.
+    pub(crate) fn follow(&mut self, placer: &mut Placer, bytes_max: usize) -> Result<usize> {
         if !self.has_wanderers {
             self.to_follow = Follow::default();
         }
-        let mut waves = Waves::default();
+        let (mut waves, mut children) = (Waves::default(), 0);
         while self.bytes < bytes_max && !self.to_follow.is_empty() {
             while !self.to_follow.parents.is_empty() {
                 self.list_children()?;
@@ -180,8 +181,9 @@ impl<'a> Round<'a> {
                 .take(waves.next_len(table));
             let wave = Vec::from_iter(wave);
             waves.note_read(self.drag_wave(&wave, placer)?);
+            children += wave.len();
         }
-        Ok(())
+        Ok(children)
     }
 
     /// Moves those of `children` that are not with their parents, and says how many bytes it read.
@@ -255,6 +257,39 @@ impl<'a> Round<'a> {
             written.push(key);
         }
         written
+    }
+
+    /// Each row that the round has changed, as it is stored and as it is now. Nothing is written.
+    pub(crate) fn into_changed_rows(self) -> impl Iterator<Item = (RowKey, Document, Document)> {
+        assert!(self.staged.is_none(), "staged rows have a third form");
+        let changed = self
+            .rows
+            .into_iter()
+            .filter(|(_, row)| row.new != row.stored);
+        changed.map(|(key, row)| (key, row.stored, row.new))
+    }
+
+    /// Takes in that the row `key` is stored as `stored`, which spares the round a read.
+    pub(crate) fn note_stored(&mut self, key: RowKey, stored: &Document) {
+        assert!(self.staged.is_none(), "staged rows have a third form");
+        if !self.rows.contains_key(&key) {
+            let row = Row {
+                stored: stored.clone(),
+                prepared: None,
+                new: stored.clone(),
+            };
+            self.wave.insert(key, row);
+        }
+    }
+
+    /// The row `key` with all that the round has merged into it.
+    pub(crate) fn document(&mut self, key: RowKey) -> Result<&Document> {
+        Ok(&self.load(key)?.new)
+    }
+
+    /// About how much memory the round's rows take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     fn holdings(&self) -> &'a ScopeSet {

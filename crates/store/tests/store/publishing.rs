@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::thread::ScopedJoinHandle;
+use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use siding_store::*;
@@ -127,6 +128,86 @@ fn a_commit_that_drags_20_000_children_passes_a_merge_that_brings_more() {
         ROWS
     );
     node.assert_sound();
+}
+
+#[test]
+fn commits_of_any_size_pass_a_small_merge_that_is_slow_to_index() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let keys = peer.insert(Location::GLOBAL, 10);
+    node.pull(&peer);
+    peer.set(&keys, LEFT, 1);
+    in_the_middle_of(&node, node.fetch(&peer), keys[5], || {
+        node.set(&keys[..1], RIGHT, 2);
+        node.set(&keys[9..], LEFT, 2);
+        node.insert(Location::GLOBAL, 2000);
+        node.create_index(RIGHT);
+    });
+    let rows = node.rows();
+    assert_eq!(rows[&keys[0]], (ScopeId::GLOBAL, 1, 2));
+    assert_eq!(rows[&keys[9]], (ScopeId::GLOBAL, 2, 0));
+    assert_same_once_merged(&node, &peer);
+}
+
+/// A commit makes what the merge has derived useless, and then another passes it as it starts over.
+#[test]
+fn commits_pass_a_slow_small_merge_again_after_they_have_changed_its_row_or_the_schema() {
+    for changes_schema in [false, true] {
+        let (node, peer) = (Node::depot(), Node::depot());
+        let row = peer.insert(Location::GLOBAL, 1)[0];
+        node.pull(&peer);
+        peer.set(&[row], LEFT, 1);
+        let (publication, hits) = (node.fetch(&peer), node.breakpoint.set(row));
+        std::thread::scope(|threads| {
+            let merge = threads.spawn(|| node.store.publish(publication).unwrap());
+            let stopped = hits.recv().unwrap();
+            assert_ends(threads.spawn(|| {
+                if changes_schema {
+                    node.create_index(RIGHT);
+                } else {
+                    node.set(&[row], RIGHT, 2);
+                }
+            }));
+            // This is what makes the row a costly one.
+            std::thread::sleep(Duration::from_millis(50));
+            let hits = node.breakpoint.set(row);
+            drop(stopped);
+
+            let _stopped = hits.recv_timeout(PATIENCE).expect("it is derived again");
+            assert_ends(threads.spawn(|| _ = node.insert(Location::GLOBAL, 1)));
+            assert!(!merge.is_finished());
+        });
+        assert_eq!(node.rows()[&row].1, 1);
+        assert_same_once_merged(&node, &peer);
+    }
+}
+
+fn assert_ends(thread: ScopedJoinHandle<'_, ()>) {
+    let began = Instant::now();
+    while !thread.is_finished() {
+        assert!(began.elapsed() < PATIENCE, "it waits for the merge");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn commits_pass_a_merge_of_one_row_that_moves_many_children() {
+    let (node, peer, [from, to]) = (Node::depot(), Node::depot(), [ScopeId(1), ScopeId(2)]);
+    let parent = peer.insert(Location::of(from), 1)[0];
+    node.pull(&peer);
+    let child = Location {
+        scope: from,
+        parent: Some(parent),
+    };
+    let children = node.insert(child, ROWS);
+    peer.relocate(parent, Location::of(to));
+    in_the_middle_of(&node, node.fetch(&peer), children[ROWS - 1], || {
+        node.set(&children[..1], RIGHT, 2);
+        node.insert(child, 1);
+    });
+    let rows = node.rows();
+    assert_eq!(rows.len(), ROWS + 2);
+    assert!(rows.values().all(|(scope, ..)| *scope == to));
+    assert_same_once_merged(&node, &peer);
 }
 
 /// Has `peer` catch up with `node`, and compares their documents and their indexes.
