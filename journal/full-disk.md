@@ -35,3 +35,13 @@ tries once more.
 
 **The price.** What had arrived is fetched a second time once there is room. And a batch is whole or nothing, so a node with room for the peer's
 small rows, but not for its photographs, gets neither.
+
+## A strict writer's copies
+
+A copy that the peer could not store was still an error of the connection. In a test on a real full file system, one commit broke the connection
+three times, waited out its 3 s, and was refused without a reason.
+
+The peer now answers `NoRoom`, and stores no more of that copy, so it can never claim one with a part missing. Saying nothing would have kept the
+connection too (only reasoned), but the writer would have waited and not known why. It now refuses at once if the other peers cannot be enough.
+Two more things could have ended the connection. Removing a copy is a write too, so it is tried again until it works. And a writer with a quorum
+asked the full peer to confirm every commit, of which the peer keeps only 16,384 open. It now asks nothing of a peer that takes no batches.

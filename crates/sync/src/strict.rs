@@ -89,6 +89,10 @@ pub enum Message {
     Enquire {
         id: Version,
     },
+    /// My disk did not take the copy, so `Stored` will not come.
+    NoRoom {
+        id: Version,
+    },
 }
 
 impl Message {
@@ -112,6 +116,8 @@ pub struct Coordinator {
 struct Votes {
     stored: BTreeSet<NodeId>,
     shown: BTreeSet<NodeId>,
+    /// Those whose disks did not take the copy.
+    without_room: BTreeSet<NodeId>,
     /// Those that have asked to be told of the decision.
     enquirers: Channels,
     wake: Box<dyn Fn() + Send>,

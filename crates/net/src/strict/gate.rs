@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use siding_store::{Admission, CommitHook, Error, Proposal, Receipt, Result};
+use siding_store::{Admission, CommitHook, Error, NodeId, Proposal, Receipt, Result};
 use siding_sync::strict::{Commit, Count, Required};
 
 use crate::Strict;
@@ -116,10 +116,12 @@ impl Waiter {
         let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
         let required = dials.map(|dial| {
             let connection = peers.connection_for(dial);
-            let (channel, peer_shows) = (
-                connection.map(|it| it.strict.channel.clone()),
-                connection.and_then(|it| it.status().peer_shows),
-            );
+            let status = connection.map(|it| it.status()).unwrap_or_default();
+            // A peer that takes no batches can confirm nothing, and the requests would pile up there.
+            let channel = connection
+                .filter(|_| !status.peer_out_of_room)
+                .map(|it| it.strict.channel.clone());
+            let peer_shows = status.peer_shows;
             (
                 dial.address.clone(),
                 Required {
@@ -132,8 +134,20 @@ impl Waiter {
         required.unzip()
     }
 
+    fn has_no_room(&self, peer: NodeId) -> bool {
+        if self.commit.had_no_room(peer) {
+            return true;
+        }
+        let peers = self.node.peers.lock();
+        let connection = peers.connection_to(peer);
+        connection.is_some_and(|it| it.status().peer_out_of_room)
+    }
+
     fn describe(&self, address: &str, peer: &Required) -> String {
         match peer.node.and_then(|node| self.node.authority.member(node)) {
+            Some(member) if self.has_no_room(member.node) => {
+                format!("{} ({address}), whose disk is full or failing", member.name)
+            }
             Some(member) if self.commit.fits(member.node) || member.shut_out.is_some() => {
                 format!("{} ({address})", member.name)
             }

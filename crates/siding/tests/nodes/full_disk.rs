@@ -322,3 +322,60 @@ fn a_download_of_a_few_large_rows_that_does_not_fit_waits_for_room() {
 fn an_upload_that_does_not_fit_on_the_depot_waits_for_room() {
     download_without_room("depot", 60, 1, 3);
 }
+
+fn disconnections(node: &Node) -> usize {
+    node.log().matches("disconnected").count()
+}
+
+#[test]
+fn a_strict_writer_stays_connected_to_a_full_peer_and_is_told_why_it_is_refused() {
+    let (fleet, disk) = (fleet(), SmallDisk::new(DISK_MEGABYTES).unwrap());
+    let depot = fleet.node("depot").data(disk.path("depot"));
+    let depot = depot.start().unwrap();
+    depot.run(&format!("{TABLE}; {PHOTOS}"));
+    let writer = fleet.node("writer").join(depot.invite(&[]).unwrap());
+    let writer = writer.peer(depot.sync_address()).arguments(["--strict"]);
+    let writer = writer.start().unwrap();
+    writer.run(SMALL);
+    writer.wait_for_sync().unwrap();
+    depot.eventually("TABLE siding.in_doubt", &[]);
+
+    // With some room, the first parts of the photos fit and the others do not.
+    for (free_bytes, write) in [(5 << 20, &*photos(10, 16)), (0, SMALL), (0, SMALL)] {
+        disk.fill(free_bytes).unwrap();
+        let refusal = writer.send(write).map(drop).unwrap_err();
+        assert_eq!(disconnections(&depot), 0);
+        let refusal = refusal.as_db_error().unwrap();
+        assert_eq!(refusal.code().code(), "58000");
+        assert_says(refusal.message(), "whose disk is full");
+    }
+
+    disk.make_room().unwrap();
+    wait_until(|| writer.send(SMALL).is_ok());
+    depot.eventually("TABLE siding.in_doubt", &[]);
+    depot.expect("SELECT count(*) FROM t", &["3"]);
+    depot.expect("SELECT count(*) FROM photos", &["0"]);
+    assert_eq!(disconnections(&depot), 0);
+}
+
+#[test]
+fn a_strict_writer_with_a_quorum_goes_on_without_a_full_peer_and_stays_connected_to_it() {
+    let fleet = fleet();
+    let full = found(&fleet, TABLE);
+    let (other, _link) = enrol(&fleet, "other", &full, &[]);
+    let writer = fleet.node("writer").join(full.invite(&[]).unwrap());
+    let writer = writer.peer(full.sync_address()).peer(other.sync_address());
+    let writer = writer.arguments(["--strict-quorum", "1"]).start().unwrap();
+    writer.run(SMALL);
+    writer.wait_for_sync().unwrap();
+
+    limit_files(&full, Some(1000));
+    for _ in 0..20 {
+        writer.run(SMALL);
+    }
+    other.expect("SELECT count(*) FROM t", &["22"]);
+    limit_files(&full, None);
+    full.eventually("SELECT count(*) FROM t", &["22"]);
+    full.eventually("TABLE siding.in_doubt", &[]);
+    assert_eq!(disconnections(&writer), 0);
+}

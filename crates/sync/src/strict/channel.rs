@@ -85,6 +85,9 @@ impl Channel {
             Message::Shown { id } => self
                 .clerk
                 .note(id, |votes| _ = votes.shown.insert(self.peer)),
+            Message::NoRoom { id } => self
+                .clerk
+                .note(id, |votes| _ = votes.without_room.insert(self.peer)),
             request => return Ok(Some(Request(request))),
         }
         Ok(None)

@@ -55,7 +55,7 @@ pub enum Count {
     /// Poll again when woken or when the peers change, and at this time at the latest.
     Waiting(Instant),
     Enough,
-    /// The time is up. These are the indexes of the peers that have not answered.
+    /// The time is up, or too many peers have no room. These are the indexes of the peers at fault.
     Missed(Vec<usize>),
 }
 
@@ -97,12 +97,13 @@ impl Commit {
             encode_parts(proposal, clerk.replica.config().part_bytes())?,
             proposal.version,
         );
-        let (stored, shown, enquirers, asked) = Default::default();
+        let (stored, shown, without_room, enquirers, asked) = Default::default();
         clerk.undecided.lock().insert(
             id,
             Votes {
                 stored,
                 shown,
+                without_room,
                 enquirers,
                 wake,
             },
@@ -140,12 +141,14 @@ impl Commit {
             }
         }
         let undecided = self.clerk.undecided.lock();
-        let Votes { stored, shown, .. } = &undecided[&self.id];
-        let votes = if matches!(self.phase, Phase::Storing { .. }) {
-            stored
-        } else {
-            shown
-        };
+        let Votes {
+            stored,
+            shown,
+            without_room,
+            ..
+        } = &undecided[&self.id];
+        let is_storing = matches!(self.phase, Phase::Storing { .. });
+        let votes = if is_storing { stored } else { shown };
         let vote_of = |peer: &Required| peer.node.filter(|node| votes.contains(node));
         let missed =
             Vec::from_iter((0..peers.len()).filter(|index| vote_of(&peers[*index]).is_none()));
@@ -156,11 +159,26 @@ impl Commit {
             .map_or(missed.is_empty() && distinct > 0, |quorum| {
                 distinct >= quorum
             });
+        if is_storing && !is_enough {
+            let has_no_room = |node| without_room.contains(&node);
+            let mut full = missed.clone();
+            full.retain(|index| peers[*index].node.is_some_and(has_no_room));
+            let needed = self.strict.quorum.unwrap_or(peers.len());
+            if !full.is_empty() && peers.len() - full.len() < needed {
+                return Ok(Count::Missed(full));
+            }
+        }
         Ok(match is_enough {
             true => Count::Enough,
             false if now < self.deadline => Count::Waiting(self.deadline),
             false => Count::Missed(missed),
         })
+    }
+
+    /// Whether `peer` has answered that its disk did not take the transaction.
+    pub fn had_no_room(&self, peer: NodeId) -> bool {
+        let undecided = self.clerk.undecided.lock();
+        undecided[&self.id].without_room.contains(&peer)
     }
 
     /// Gives the peers this much less time to store the transaction.

@@ -1,6 +1,9 @@
 //! The peer's side of strict mode: keeps one writer's copies for the life of a connection, and answers for them.
+//!
+//! A full or failing disk does not end the connection. The writer is told of each copy that was not
+//! stored, and a copy that cannot be removed is kept until it can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -29,12 +32,16 @@ enum Wait {
     Reach(Vec<Dependency>),
     /// A sync with the writer, and these heads, which bring the transaction if it was committed.
     Sync(Ticket, Vec<Dependency>),
+    /// The disk to take writes again, to remove the copy.
+    Room,
 }
 
 #[derive(Default)]
 struct Open {
     bytes: u64,
     wait: Wait,
+    /// Whether the disk refused some of the copy. The rest is then not stored either.
+    is_lost: bool,
 }
 
 pub struct Participant {
@@ -76,17 +83,64 @@ impl Participant {
             .any(|request| matches!(request.0, Message::Decided { .. }));
         let store = self.replica().store.clone();
         let (mut draft, mut ended) = (store.draft(&store.snapshot()), Vec::new());
+        let mut being_stored = BTreeSet::new();
         for Request(request) in requests {
+            if let Message::Part { id, .. } | Message::Prepare { id, .. } = request {
+                if self.open.get(&id).is_some_and(|open| open.is_lost) {
+                    continue;
+                }
+                being_stored.insert(id);
+            }
             self.receive(request, session, &mut draft, &mut ended)?;
         }
         self.check_limits()?;
-        store.commit(draft)?;
+        match store.commit(draft) {
+            Ok(_) => {}
+            Err(error) if error.is_bad_disk() => self.give_up(being_stored),
+            Err(error) => return Err(error.into()),
+        }
         if may_answer {
             self.answer(session, &mut ended)?;
         }
-        copies::remove(&store, self.channel.peer, &ended)?;
-        ended.iter().for_each(|id| _ = self.open.remove(id));
+        self.remove(ended)?;
         Ok(has_asked)
+    }
+
+    /// Tells the writer that these copies are not stored, and makes sure that none is said to be.
+    fn give_up(&mut self, ids: BTreeSet<Version>) {
+        for id in ids {
+            let open = self.open.entry(id).or_default();
+            open.is_lost = true;
+            if matches!(open.wait, Wait::Before(_)) {
+                open.wait = Wait::Writer;
+            }
+            self.channel.send(Message::NoRoom { id });
+        }
+    }
+
+    /// Removes the copies of the transactions that have `ended`, now or earlier.
+    fn remove(&mut self, mut ended: Vec<Version>) -> Result<()> {
+        for (id, open) in &self.open {
+            if matches!(open.wait, Wait::Room) {
+                ended.push(*id);
+            }
+        }
+        let (store, writer) = (&self.replica().store, self.channel.peer);
+        let still_stored = match copies::remove(store, writer, &ended) {
+            Ok(()) => BTreeMap::new(),
+            Err(error) if error.of_bad_disk().is_some() => {
+                copies::sizes(&store.snapshot(), writer)?
+            }
+            Err(error) => return Err(error),
+        };
+        for id in ended {
+            if still_stored.contains_key(&id) {
+                self.open.entry(id).or_default().wait = Wait::Room;
+            } else {
+                self.open.remove(&id);
+            }
+        }
+        Ok(())
     }
 
     fn replica(&self) -> &Replica {
@@ -156,7 +210,7 @@ impl Participant {
             Message::Enquire { id } => {
                 return self.channel.clerk.answer_when_decided(id, &self.channel);
             }
-            Message::Stored { .. } | Message::Shown { .. } => {
+            Message::Stored { .. } | Message::Shown { .. } | Message::NoRoom { .. } => {
                 return Err(malformed("it is out of turn"));
             }
         };
@@ -168,7 +222,7 @@ impl Participant {
     fn check_limits(&self) -> Result<()> {
         let conditions = self.open.values().map(|open| match &open.wait {
             Wait::Before(needs) | Wait::Reach(needs) | Wait::Sync(_, needs) => needs.len(),
-            Wait::Writer => 0,
+            Wait::Writer | Wait::Room => 0,
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
         if self.open.len() > MOST_OPEN
