@@ -40,7 +40,7 @@ pub use crdt::stamp::{Ceiling, Dot, HybridTimestamp, Seq, Version, system_clock}
 pub use crdt::version_vector::{Dependency, Head, Horizon, VersionVector};
 pub use error::{Error, Result};
 pub use gc::live_set::LiveSet;
-pub use gc::tombstone::Cutoff;
+pub use gc::tombstone::{Cutoff, Sweep};
 pub use options::Options;
 pub use read::lookup::Documents;
 pub use read::ranges::Items;

@@ -10,9 +10,6 @@ use siding_store::ScopeId;
 use crate::Result;
 use crate::node::Node;
 
-/// After each step the collector rests for at least this many times as long as the step took.
-const REST: u32 = 2;
-
 /// A scope with tombstones, and one node that keeps them from being collected.
 pub struct Collection {
     /// `None` for the tables that have no scope. A scope that no node is limited to is known only by its id.
@@ -23,9 +20,9 @@ pub struct Collection {
 }
 
 pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
-    let (mut pause, mut has_failed) = (interval, false);
+    let mut has_failed = false;
     loop {
-        tokio::time::sleep(pause).await;
+        tokio::time::sleep(interval).await;
         if node.catch_up.waiting().is_some() {
             continue;
         }
@@ -41,7 +38,7 @@ pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
                 tracing::warn!(%error, "could not collect tombstones, and will keep trying")
             }
         }
-        (pause, has_failed) = (interval.max(began.elapsed() * REST), outcome.is_err());
+        has_failed = outcome.is_err();
     }
 }
 

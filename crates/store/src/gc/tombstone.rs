@@ -114,28 +114,34 @@ fn is_due(cutoffs: &BTreeMap<ScopeId, Cutoff>, key: RowKey, document: &Document)
     })
 }
 
+/// What one call of [`Store::collect`] did. It reads every deleted row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sweep {
+    /// How many tombstones it removed.
+    pub collected: u64,
+    /// How many deleted rows it read and had to leave.
+    pub passed_over: u64,
+}
+
 impl Store {
-    /// Removes the tombstones that `cutoffs` mark off, while commits go on, and says how many they were.
-    pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<u64> {
-        let graves = self.snapshot().all_graves();
-        let mut due = graves.filter(|grave| {
-            grave
-                .as_ref()
-                .map_or(true, |(key, row)| is_due(cutoffs, *key, row))
-        });
-        let mut count = 0;
-        loop {
-            let rows = due
-                .by_ref()
-                .take(AT_ONCE)
-                .map(|grave| Ok(grave?.0))
-                .collect::<Result<Vec<_>>>()?;
-            if rows.is_empty() {
-                return Ok(count);
+    /// Removes the tombstones that `cutoffs` mark off, while commits go on.
+    pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<Sweep> {
+        let (mut sweep, mut due) = (Sweep::default(), Vec::new());
+        let mut graves = self.snapshot().all_graves().peekable();
+        while let Some(grave) = graves.next() {
+            let (key, document) = grave?;
+            if is_due(cutoffs, key, &document) {
+                due.push(key);
+            } else {
+                sweep.passed_over += 1;
             }
-            count += self.collect_rows(&rows, cutoffs)?;
-            self.shared.announce();
+            if due.len() == AT_ONCE || (!due.is_empty() && graves.peek().is_none()) {
+                sweep.collected += self.collect_rows(&due, cutoffs)?;
+                self.shared.announce();
+                due.clear();
+            }
         }
+        Ok(sweep)
     }
 
     /// A publish can only take in that a row has grown, so this waits until none is under way.

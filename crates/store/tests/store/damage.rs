@@ -141,7 +141,8 @@ fn salvage_does_not_vouch_for_a_row_that_the_copy_has_and_the_damaged_database_h
         tablet
             .store
             .collect(&tablet.store.snapshot().cutoffs().unwrap())
-            .unwrap(),
+            .unwrap()
+            .collected,
         1
     );
     let mut expected = tablet.rows();
@@ -197,7 +198,8 @@ fn a_salvaged_update_of_a_collected_row_says_which_writes_the_delete_saw() {
         depot
             .store
             .collect(&depot.store.snapshot().cutoffs().unwrap())
-            .unwrap(),
+            .unwrap()
+            .collected,
         1
     );
     tablet.store.condemn().unwrap();

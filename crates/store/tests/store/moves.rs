@@ -502,7 +502,7 @@ fn a_claim_neither_keeps_a_deleted_row_from_being_collected_nor_brings_it_back()
         publish_forgery(&depot, keys[0], &claim);
         keys.iter().for_each(|key| depot.delete(*key));
         let cutoffs = depot.store.snapshot().cutoffs().unwrap();
-        assert_eq!(depot.store.collect(&cutoffs).unwrap(), 2);
+        assert_eq!(depot.store.collect(&cutoffs).unwrap().collected, 2);
         publish_forgery(&depot, keys[1], &claim);
 
         let snapshot = depot.store.snapshot();
@@ -570,7 +570,7 @@ fn a_census_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
     tablet.pull(&depot);
     mate.pull(&depot);
     let cutoffs = mate.store.snapshot().cutoffs().unwrap();
-    assert_eq!(mate.store.collect(&cutoffs).unwrap(), 1);
+    assert_eq!(mate.store.collect(&cutoffs).unwrap().collected, 1);
     mate.store.lose_rows([key].into()).unwrap();
 
     let mut publication = tablet.fetch(&mate);

@@ -20,6 +20,10 @@ use crate::session::sender::Sender;
 const PREFIX: &[u8] = b"roll-call/";
 /// A larger fleet calls less often, so that a depot hears about as many answers a second whatever the size.
 const MEMBERS_AT_FULL_PACE: u32 = 5;
+/// Collecting reads every deleted row, also those that must stay. The collector rests this long for
+/// each of those, so that a node with millions of them does not read them without end. It does not
+/// rest for what it removed, which it never reads again, nor for time that it spent waiting.
+const REST_PER_ROW_PASSED_OVER: Duration = Duration::from_micros(2);
 
 #[derive(Default)]
 pub(crate) struct Collector {
@@ -30,6 +34,8 @@ pub(crate) struct Collector {
     looked: (u64, u64),
     /// The sequence of the last snapshot that was searched for new tombstones.
     searched: Option<u64>,
+    /// How much rest is still owed. Each step takes one interval off it.
+    rest: Duration,
 }
 
 /// The tombstones of one scope, and who keeps them from being collected.
@@ -66,6 +72,12 @@ impl Collector {
         })
     }
 
+    /// Takes in that `interval` has passed, and says whether there is still rest to be had.
+    fn take_rest(&mut self, interval: Duration) -> bool {
+        self.rest = self.rest.saturating_sub(interval);
+        !self.rest.is_zero()
+    }
+
     /// Runs `change` with the next edition, which counts only if it changes anything.
     fn change<T>(&mut self, scope: ScopeId, change: impl FnOnce(&mut RollCall, u64) -> T) -> T {
         let call = self.scopes.entry(scope).or_default();
@@ -81,16 +93,13 @@ impl Replica {
     pub fn collect(&self, interval: Duration) -> Result<u64> {
         let edition = self.collector.lock().edition;
         self.start_calls(interval);
-        let due = self.take_due();
-        let count = if due.is_empty() {
-            0
-        } else {
-            self.store.collect(&due)?
-        };
-        if count > 0 {
-            self.chunks.clear(self.store.snapshot().sequence());
+        // Other nodes wait for a depot's calls, so those go on while it rests.
+        let is_resting = self.collector.lock().take_rest(interval);
+        let mut count = 0;
+        if !is_resting {
+            count = self.collect_due()?;
+            self.wait_for_new_tombstones()?;
         }
-        self.wait_for_new_tombstones()?;
         if self.collector.lock().edition > edition {
             (self.wake)();
         }
@@ -186,6 +195,20 @@ impl Replica {
         ) {
             collector.change(scope, |call, edition| call.start_next(edition, clock));
         }
+    }
+
+    fn collect_due(&self) -> Result<u64> {
+        let due = self.take_due();
+        if due.is_empty() {
+            return Ok(0);
+        }
+        let sweep = self.store.collect(&due)?;
+        if sweep.collected > 0 {
+            self.chunks.clear(self.store.snapshot().sequence());
+        }
+        let passed_over = u32::try_from(sweep.passed_over).unwrap_or(u32::MAX);
+        self.collector.lock().rest = REST_PER_ROW_PASSED_OVER * passed_over;
+        Ok(sweep.collected)
     }
 
     fn take_due(&self) -> BTreeMap<ScopeId, Cutoff> {

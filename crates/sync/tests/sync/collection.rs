@@ -83,6 +83,32 @@ fn no_age_is_enough_without_an_answer_and_the_silent_node_is_named() {
     assert_eq!(tombstones(&fleet), 0);
 }
 
+/// How many steps a depot takes to collect one more tombstone, once it has `collected` some and
+/// `passed_over` others, for which a tablet has not answered.
+fn steps_to_collect_after(collected: usize, passed_over: usize) -> usize {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "b"]);
+    let awaited = fleet.insert(0, "b", passed_over);
+    delete(&mut fleet, 0, &awaited);
+    let mut steps = 0;
+    for count in [collected, 1] {
+        let keys = fleet.insert(0, "a", count);
+        delete(&mut fleet, 0, &keys);
+        steps = 1;
+        while fleet.nodes[&0].replica.collect(INTERVAL).unwrap() == 0 {
+            steps += 1;
+            assert!(steps < 100, "it never collects");
+        }
+    }
+    steps
+}
+
+#[test]
+fn the_collector_rests_for_what_it_had_to_leave_and_not_for_what_it_collected() {
+    let unrested = steps_to_collect_after(1, 1);
+    assert_eq!(steps_to_collect_after(5000, 1), unrested);
+    assert!(steps_to_collect_after(1, 5000) > unrested);
+}
+
 #[test]
 fn tablets_that_come_one_at_a_time_to_depots_that_restart_are_enough() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "a"]);

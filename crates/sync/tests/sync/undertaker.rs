@@ -45,7 +45,10 @@ impl Undertaker {
     pub fn collect(&mut self, fleet: &Fleet, node: usize, is_orderly: bool) -> u64 {
         let store = fleet.store(node);
         if self.is_hasty && self.random.random_bool(0.3) {
-            let mut count = store.collect(&store.snapshot().cutoffs().unwrap()).unwrap();
+            let mut count = store
+                .collect(&store.snapshot().cutoffs().unwrap())
+                .unwrap()
+                .collected;
             if self.keeps_calling {
                 count += fleet.nodes[&node].replica.collect(INTERVAL).unwrap();
             }

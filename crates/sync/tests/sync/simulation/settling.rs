@@ -102,7 +102,10 @@ impl Simulation {
 
     fn collect_at_once(&mut self, node: usize) {
         let store = self.fleet.store(node);
-        let count = store.collect(&store.snapshot().cutoffs().unwrap()).unwrap();
+        let count = store
+            .collect(&store.snapshot().cutoffs().unwrap())
+            .unwrap()
+            .collected;
         self.trace(|| format!("node {node} collected {count}"));
         self.undertaker.as_mut().unwrap().note_haste();
         self.check_whole(node);
