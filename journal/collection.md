@@ -32,6 +32,30 @@ they would be thousands of numbers for each node. Instead a scope has numbered r
 reclamation of memory. An answer is 8 bytes, travels behind the rows and only towards the depots, and is not in any fingerprint. A tablet pays
 under 400 bytes for a whole collection however many others there are, and nothing when nothing was deleted.
 
+## Resting
+
+**Problem.** In fault seed 40142 a node began on its last tombstones so late that it missed the limit of 60 s, with about 600,000 in the fleet.
+The collector rested for twice as long as its last step had taken. That counted the removal of every tombstone, each wait for a large merge, and
+any time for which the process was paused. A depot also started no roll call meanwhile. The run's logs were not at hand, so we cannot prove that this was its
+cause. But a lone node shows the same every time, if 500 rows are deleted while it collects 599,500:
+
+| seconds, with a step every 200 ms on a very busy machine | the 599,500 took | the 500 then took |
+| --- | --- | --- |
+| before, three runs | 2.7, 3.5, 5.3 | 6.4, 8.3, 12.2 |
+| after, three runs | 3.2, 3.5, 3.8 | 0.9, 0.9, 0.9 |
+| before, paused for 10 s in the middle | 13.7 | 28.5 |
+| after, paused for 10 s in the middle | 13.9 | 0.9 |
+
+The rest is needed, since each collection reads every deleted row. A depot can have millions that wait for an absent tablet, while other scopes fall due every few seconds.
+
+| option | |
+| --- | --- |
+| No rest, or a capped one (reasoned) | Such a depot would keep a core busy reading the same rows. |
+| Rest by CPU time (reasoned) | It leaves out the waits, and still puts off new tombstones because old ones were many. |
+| **Rest for the rows that were read and had to stay** | Only that work is ever repeated. It is a count, so load and pauses do not stretch it, and a test can check it. |
+
+The two scans of one collection took 0.8 µs for each of 300,000 rows, and the rest is 2 µs. Roll calls go on during it.
+
 ## Copies that are settled late
 
 `siding.settle` announces a strict transaction's cells at the settler's places, and the writer may have announced them at its own. Seed 43005 of the

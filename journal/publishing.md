@@ -108,8 +108,33 @@ turn for the last, so it always ends.
 The size has to be chosen that early because a cell's author must be the writer that places it. A schema commit is medium only while a merge is under way:
 otherwise it would hold up other medium commits for nothing while it builds an index, and work out the new schema once more.
 
-**Not done.** A merge of up to 512 rows joins the group commit, so one with a very costly index expression holds up every commit. Sending all merges the large way would
-put a tablet's one row behind another's week, and the medium way would only move the wait to medium commits, and cost every small merge an fsync of its own.
+## Slow small merges
+
+**Problem.** A merge of up to 512 rows joined the group commit, and so computed its index entries under the commit lock. One whose row took
+many children to another scope moved them there too.
+
+| option | |
+| --- | --- |
+| Send all merges the large way | Reasoned only. A tablet's one row would queue behind another's week. |
+| Send them the medium way | Reasoned only. It moves the wait to medium commits, and costs every small merge an fsync of its own. |
+| Give up on the group after a time, and go the large way | Reasoned only. One row's expression cannot be interrupted. A busy machine would send cheap merges behind large ones, and a seed would no longer replay the simulation. |
+| **Rehearse the merge with no lock, and replay what it derived** | What is derived is a function of the schema and two documents. It is replayed only if those are the same, so it cannot be wrong. |
+
+The rehearsal also finds out how much the merge touches. Over 4 MB of stored rows or 1,024 children, it goes the large way. If a commit has changed
+the schema meanwhile, or rows that took over 5 ms to derive, the group leaves the merge out and it is rehearsed again. The sixth time it is let in, or a
+row that is written without end would stop sync. A large merge's last round makes the same choice.
+
+**Measured** on two real nodes on a very busy machine, three runs each. One merged 500 rows under an index on `md5(repeat(n::text, 1000000))`, while
+pgbench inserted into another table.
+
+| | the merge | the slowest commit |
+| --- | --- | --- |
+| before | 4.2, 4.2, 5.5 s | 4,103, 4,111, 5,295 ms |
+| after | 4.3, 4.4, 4.4 s | 7, 8, 29 ms |
+
+**The price** is that each row is joined twice. In the store alone, with one cheap index, merges of 50 rows took 15.4-16.4 µs of CPU for each row without
+a rehearsal and 17.8-19.0 with one. Merges of 500 took 9.0-9.7 and 11.4-12.6. The first version also read each row twice, and took 19.7-21.3 and 12.3-14.4.
+That still happens if anything is written between the rehearsal and the group. Large merges, and so a returning tablet's week, pay nothing.
 
 ## One request of a group
 
