@@ -29,14 +29,16 @@ mod node;
 mod port;
 mod postgresql;
 mod process;
+mod proxy;
 mod small_disk;
 mod virtual_machine;
 
-pub use link::{Direction, Link, Outages, Profile, Traffic};
+pub use link::{Direction, Link, Outages, Profile, ShapedCable, Traffic};
 pub use namespace::{Family, Hop, Host, RoutedPath};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;
 pub use process::{Usage, raise_open_file_limit, wait_until};
+pub use proxy::Proxy;
 pub use small_disk::SmallDisk;
 pub use virtual_machine::VirtualMachine;

@@ -4,6 +4,7 @@
 //! for each address that it hears from, so a node that restarts or redials from a new port is followed. All of them
 //! share the link's rate. Every link of a process runs on the same few threads.
 
+mod cable;
 mod model;
 mod profile;
 
@@ -20,6 +21,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
+pub use cable::ShapedCable;
 use model::Model;
 pub use model::{Direction, Traffic};
 pub use profile::{Outages, Profile};

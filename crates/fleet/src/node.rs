@@ -194,6 +194,7 @@ impl NodeBuilder {
     pub fn stopped(self) -> Result<Node> {
         let status_port = self.has_status_page.then(Port::claim).transpose()?;
         let port = Port::claim()?;
+        let sync_port = self.listens.then(Port::claim).transpose()?;
         let forwarder = match &self.host {
             Some(host) => Some(host.forward(port.address())?),
             None => None,
@@ -202,6 +203,7 @@ impl NodeBuilder {
             process: None,
             _forwarder: forwarder,
             port,
+            sync_port,
             status_port,
             settings: self,
         })
@@ -213,8 +215,9 @@ pub struct Node {
     // First, so that the process ends before its folder is deleted.
     process: Option<Process>,
     _forwarder: Option<Forwarder>,
-    /// SQL over TCP and sync over UDP use the same number.
     port: Port,
+    /// A node that only dials has none.
+    sync_port: Option<Port>,
     status_port: Option<Port>,
     settings: NodeBuilder,
 }
@@ -237,7 +240,8 @@ impl Node {
 
     /// Where peers reach it.
     pub fn sync_address(&self) -> SocketAddr {
-        SocketAddr::new(self.settings.sync_host, self.port.address().port())
+        let port = self.sync_port.as_ref().unwrap_or(&self.port);
+        SocketAddr::new(self.settings.sync_host, port.address().port())
     }
 
     /// Where it serves its status page, if it does.

@@ -57,12 +57,14 @@ pub(crate) struct Process(Child);
 
 impl Process {
     /// Starts `command`, with all of its output appended to `log`.
-    pub(crate) fn start(mut command: Command, log: &Path) -> Result<Self> {
+    pub(crate) fn start(command: Command, log: &Path) -> Result<Self> {
+        Self::start_with_input(command, Stdio::null(), log)
+    }
+
+    /// The same, with `input` as its standard input.
+    pub(crate) fn start_with_input(mut command: Command, input: Stdio, log: &Path) -> Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
-        command
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log);
+        command.stdin(input).stdout(log.try_clone()?).stderr(log);
         Ok(Self(
             on_launcher_thread(move || command.spawn())
                 .context("could not run setpriv, from util-linux")?,

@@ -2,25 +2,30 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::transport::{PeerAddress, Proxy};
 use crate::{Error, Result, Strict};
 
-/// It has no `Debug`, so that the invite stays out of logs.
+/// It has no `Debug`, so that the invite and the proxy's password stay out of logs.
 #[derive(Clone)]
 pub struct Config {
     /// The name to enrol under. An enrolled node keeps the name that it has.
     pub name: String,
-    /// Without it the node only dials.
+    /// For UDP and TCP. Without it the node only dials.
     pub listen: Option<SocketAddr>,
+    /// How many callers may be connected by TCP, each of whom takes an open file.
+    pub most_tcp_callers: usize,
     /// The text of an invite.
     pub join: Option<String>,
     /// Whether an empty store with no invite and no peer founds a fleet, rather than being refused.
     pub may_found: bool,
-    /// Each is `host:port`. Names are looked up again whenever a peer does not answer.
+    /// Each is `host:port`, or a `ws://` or `wss://` URL. Names are looked up again whenever a peer
+    /// does not answer.
     pub peers: Vec<String>,
+    /// The HTTP proxy through which peers are dialled by TCP.
+    pub proxy: Option<Proxy>,
     pub strict: Option<Strict>,
     /// Where received batches wait until they are whole.
     pub staging_folder: PathBuf,
@@ -40,9 +45,11 @@ impl Config {
         Self {
             name: name.into(),
             listen: None,
+            most_tcp_callers: 512,
             join: None,
             may_found: true,
             peers: Vec::new(),
+            proxy: None,
             strict: None,
             staging_folder: staging_folder.into(),
             staging_bytes_per_peer: 16 << 30,
@@ -54,14 +61,8 @@ impl Config {
 
     /// Fails if the options cannot work, whatever the store holds.
     pub fn check(&self) -> Result<()> {
-        let has_port = |peer: &&String| {
-            peer.rsplit_once(':')
-                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<NonZeroU16>().is_ok())
-        };
-        if let Some(peer) = self.peers.iter().find(|peer| !has_port(peer)) {
-            return Err(Error::Options(format!(
-                "--peer {peer} is not of the form HOST:PORT"
-            )));
+        for peer in &self.peers {
+            peer.parse::<PeerAddress>().map_err(Error::Options)?;
         }
         let peers = BTreeSet::from_iter(&self.peers).len();
         match self.strict.map(|strict| strict.quorum.unwrap_or(1)) {

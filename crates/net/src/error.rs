@@ -63,7 +63,7 @@ impl Trouble {
     pub fn hint(&self) -> &'static str {
         match self {
             Self::Link(_) => {
-                "the node works on, and redials; if the peer is up, check its address and that UDP reaches it"
+                "the node works on, and redials; if the peer is up, check its address and that UDP or TCP reaches it"
             }
             Self::Rejected(_) | Self::Rejecting(_) => {
                 "the two will not sync until this is mended; siding.nodes lists the members"

@@ -17,8 +17,9 @@ use crate::fleet::collection;
 use crate::node::Node;
 use crate::peer::calls::{self, Diallers};
 use crate::peer::connection::Connection;
+use crate::peer::fallback::Paths;
 use crate::strict::StrictGate;
-use crate::transport::Listener;
+use crate::transport::{Listener, TcpDialler, TcpListener};
 use crate::{
     Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, housekeeping,
 };
@@ -52,6 +53,21 @@ fn runtime(name: &str, workers: usize) -> std::io::Result<Runtime> {
         .build()
 }
 
+/// A node whose TCP port is taken goes on with UDP alone. The port may well be meant for another
+/// use: a web server's 443, or this node's own port for SQL.
+fn listen_by_tcp(address: SocketAddr, key: &[u8], most_callers: usize) -> Option<TcpListener> {
+    let listener = TcpListener::new(address, key, most_callers);
+    if let Err(error) = &listener {
+        tracing::warn!(
+            %address,
+            %error,
+            hint = "peers whose UDP is blocked cannot reach this node; choose a --sync-listen whose TCP port is free too",
+            "listening for peers by UDP only"
+        );
+    }
+    listener.ok()
+}
+
 impl Network {
     /// Founds or joins a fleet if the store is in none, and starts listening and dialling. It does not wait for peers.
     pub fn start(store: Arc<Store>, config: Config) -> Result<Self> {
@@ -70,6 +86,7 @@ impl Network {
             packets: runtime("packets", workers.min(2))?,
         };
         let collection_interval = config.collection_interval;
+        let (proxy, most_tcp_callers) = (config.proxy.clone(), config.most_tcp_callers);
         let node = Arc::new(Node::open(store, config)?);
         node.review()?;
         if let Some(strict) = node.strict {
@@ -78,17 +95,30 @@ impl Network {
         }
 
         let _inside = runtimes.sessions.enter();
+        let key = node.store.key().to_pkcs8();
         if let Some(socket) = socket {
             let _for_endpoint = runtimes.packets.enter();
-            let listener = Listener::new(socket, &node.store.key().to_pkcs8())?;
+            let tcp = listen_by_tcp(socket.local_addr()?, &key, most_tcp_callers);
+            let udp = Listener::new(socket, &key)?;
             runtimes
                 .sessions
-                .spawn(calls::keep_listening(node.clone(), listener));
+                .spawn(calls::keep_listening(node.clone(), udp, tcp));
         }
         let diallers = Arc::new(Diallers::new(runtimes.packets.handle().clone()));
+        let tcp = Arc::new(TcpDialler::new(
+            &key,
+            proxy,
+            runtimes.packets.handle().clone(),
+        ));
         let dials = node.peers.lock().dials.len();
         for index in 0..dials {
-            tokio::spawn(calls::keep_dialling(node.clone(), diallers.clone(), index));
+            let paths = Paths::new(node.clone(), tcp.clone(), index);
+            tokio::spawn(calls::keep_dialling(
+                node.clone(),
+                diallers.clone(),
+                paths,
+                index,
+            ));
         }
         housekeeping::start(&node);
         tokio::spawn(collection::keep_collecting(

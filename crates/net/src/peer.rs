@@ -3,6 +3,7 @@
 pub(crate) mod barrier;
 pub(crate) mod calls;
 pub(crate) mod connection;
+pub(crate) mod fallback;
 pub(crate) mod pace;
 pub(crate) mod partners;
 pub(crate) mod report;

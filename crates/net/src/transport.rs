@@ -7,9 +7,11 @@ mod endpoint;
 mod handshake;
 mod link;
 mod meter;
+mod tcp;
 mod tls;
 mod token;
 
 pub use endpoint::{Dialler, Listener};
 pub use handshake::HANDSHAKE_LIMIT;
-pub use link::{FrameReader, FrameWriter, Lanes, Line, Link};
+pub use link::{FrameReader, FrameWriter, Lanes, Line, Link, Transport};
+pub use tcp::{DialError, PeerAddress, Proxy, TcpDialler, TcpListener, Usage};

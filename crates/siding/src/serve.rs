@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use rustix::fs::Mode;
+use rustix::process::{Resource, getrlimit, setrlimit};
 use siding_net::{Network, Strict};
 use siding_sql::Engine;
 use siding_status::{Sources, Watcher};
@@ -207,7 +208,14 @@ fn network_config(settings: &Settings) -> Result<siding_net::Config> {
     };
     let timeout = Duration::from_millis(settings.strict_timeout_ms.into());
     let is_strict = settings.strict || settings.strict_quorum.is_some();
+    let proxy = settings.proxy.as_deref().filter(|url| !url.is_empty());
     Ok(siding_net::Config {
+        proxy: proxy
+            .map(str::parse)
+            .transpose()
+            .map_err(anyhow::Error::msg)?,
+        // The other half is for the store and for SQL clients.
+        most_tcp_callers: raise_open_file_limit() / 2,
         listen: settings.sync_listen.as_ref().map(resolve).transpose()?,
         // A service manager's unset variable often arrives as an empty one.
         join: settings.join.clone().filter(|invite| !invite.is_empty()),
@@ -228,6 +236,16 @@ fn network_config(settings: &Settings) -> Result<siding_net::Config> {
         collection_interval: Duration::from_millis(settings.collect_every_ms.into()),
         ..siding_net::Config::new(&settings.name, settings.data.join("staging"))
     })
+}
+
+/// Lets the node open as many files and sockets as the system allows, and tells how many that is.
+/// The usual default of 1,024 is less than a depot has tablets.
+fn raise_open_file_limit() -> usize {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    _ = setrlimit(Resource::Nofile, limit);
+    let current = getrlimit(Resource::Nofile).current;
+    current.map_or(usize::MAX, |files| files.try_into().unwrap_or(usize::MAX))
 }
 
 fn limits(settings: &Settings) -> Limits {

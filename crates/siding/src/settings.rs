@@ -4,7 +4,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use clap::{ArgAction, Args, Command, ValueEnum, value_parser};
 use tracing_subscriber::filter::Targets;
@@ -19,7 +19,7 @@ Every other node joins with an invite. On a depot, SELECT siding.create_invite()
 and SELECT siding.create_invite(ARRAY['3']) one for a node that holds only scope 3:
   siding serve --data tablet --name tablet-17 --peer depot.example:7432 --join INVITE";
 
-/// It has no `Debug`, so that the invite stays out of logs.
+/// It has no `Debug`, so that the invite and the proxy's password stay out of logs.
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 pub struct Settings {
@@ -41,7 +41,7 @@ pub struct Settings {
         default_value = "127.0.0.1:5432"
     )]
     pub listen: String,
-    /// Where peers reach the node (UDP). Without it the node only dials out.
+    /// Where peers reach the node (UDP and TCP). Without it the node only dials out.
     #[arg(long, env = "SIDING_SYNC_LISTEN", value_name = "HOST:PORT")]
     pub sync_listen: Option<String>,
     /// Enrol an empty folder in the invite's fleet, through a --peer.
@@ -62,6 +62,8 @@ pub struct Settings {
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
     pub found: bool,
     /// A peer to stay in sync with. Repeat it, or separate several with commas.
+    ///
+    /// HOST:PORT uses UDP, and TCP while UDP does not work. ws://HOST:PORT/PATH and wss://HOST:PORT/PATH use TCP only.
     #[arg(
         long,
         env = "SIDING_PEER",
@@ -69,6 +71,9 @@ pub struct Settings {
         value_delimiter = ','
     )]
     pub peer: Vec<String>,
+    /// An HTTP proxy for reaching peers by TCP: http://[USER:PASSWORD@]HOST:PORT.
+    #[arg(long, env = "SIDING_PROXY", value_name = "URL", hide_env_values = true)]
+    pub proxy: Option<String>,
     /// Commit a write only if every --peer has it on disk.
     #[arg(long, env = "SIDING_STRICT", value_parser = BoolishValueParser::new())]
     pub strict: bool,
@@ -279,12 +284,22 @@ pub fn with_file_defaults(command: Command) -> Result<Command> {
         return Ok(command);
     };
     let apply = || -> Result<Command> {
-        let file: toml::Table = std::fs::read_to_string(path)?.parse()?;
+        let file: toml::Table = parse_file(&std::fs::read_to_string(path)?)?;
         file.iter().try_fold(command, |command, (key, value)| {
             set_default(command, key, value)
         })
     };
     apply().with_context(|| format!("could not use {}", path.display()))
+}
+
+/// The parser's own error would quote the faulty line, which may hold an invite or a password.
+fn parse_file(text: &str) -> Result<toml::Table> {
+    text.parse().map_err(|error: toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let before = text.bytes().take(offset);
+        let line = 1 + before.filter(|byte| *byte == b'\n').count();
+        anyhow!("TOML parse error at line {line}: {}", error.message())
+    })
 }
 
 fn set_default(command: Command, key: &str, value: &toml::Value) -> Result<Command> {

@@ -123,12 +123,12 @@ const PEER: &[Metric<Node>] = &[
     ),
     (
         "peer_sent_bytes_total",
-        "UDP payload sent to the peer.",
+        "Payload sent to the peer.",
         |peer| count(peer.traffic.as_ref()?.bytes_sent),
     ),
     (
         "peer_received_bytes_total",
-        "UDP payload received from it.",
+        "Payload received from it.",
         |peer| count(peer.traffic.as_ref()?.bytes_received),
     ),
     (

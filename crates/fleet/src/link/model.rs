@@ -14,7 +14,7 @@ use super::{Outages, Profile};
 /// Ethernet's. Loopback would pass far larger packets.
 const DEFAULT_MTU: u16 = 1500;
 /// What IPv4 and UDP add to a payload.
-const HEADER_BYTES: usize = 28;
+pub(super) const HEADER_BYTES: usize = 28;
 
 /// One of a link's two ways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

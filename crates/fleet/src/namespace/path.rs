@@ -14,7 +14,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use anyhow::{Context, Result};
 
 use super::Host;
-use crate::Direction;
+use crate::{Direction, Profile, ShapedCable};
 
 /// A version of IP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +40,22 @@ pub enum Hop {
 pub struct RoutedPath {
     /// From the dialler to the listener.
     hosts: [Host; 4],
+    /// The middle hop, if that is emulated.
+    cable: Option<ShapedCable>,
 }
 
 impl RoutedPath {
     /// Builds the hosts, their cables and their routes.
     pub fn new() -> Result<Self> {
+        Self::build(None)
+    }
+
+    /// The same, with a middle hop that is as slow and lossy as `profile` says.
+    pub fn shaped(profile: Profile, seed: u64) -> Result<Self> {
+        Self::build(Some((profile, seed)))
+    }
+
+    fn build(shape: Option<(Profile, u64)>) -> Result<Self> {
         let first = Host::new()?;
         let hosts = [
             first.clone(),
@@ -52,8 +63,15 @@ impl RoutedPath {
             first.sibling()?,
             first.sibling()?,
         ];
+        let mut cable = None;
         for hop in 0..3 {
-            hosts[hop].connect("up", &hosts[hop + 1], "down")?;
+            match shape {
+                Some((profile, seed)) if hop == Hop::Middle as usize => {
+                    let ends = [(&hosts[hop], "up"), (&hosts[hop + 1], "down")];
+                    cable = Some(ShapedCable::connect(ends, profile, seed)?);
+                }
+                _ => hosts[hop].connect("up", &hosts[hop + 1], "down")?,
+            }
             for (end, name) in [(0, "up"), (1, "down")] {
                 hosts[hop + end].run(&format!(
                     "ip address add {}/30 dev {name}; ip address add {}/64 dev {name}",
@@ -80,7 +98,7 @@ impl RoutedPath {
                  nft 'add chain inet path output { type filter hook output priority 0; }'",
             )?;
         }
-        Ok(Self { hosts })
+        Ok(Self { hosts, cable })
     }
 
     /// The host at the start of the path.
@@ -91,6 +109,19 @@ impl RoutedPath {
     /// The host at its end.
     pub fn listener(&self) -> &Host {
         &self.hosts[3]
+    }
+
+    /// The middle hop of a path that is [`shaped`](Self::shaped).
+    pub fn cable(&self) -> &ShapedCable {
+        self.cable.as_ref().expect("the path should be shaped")
+    }
+
+    /// Where the dialler reaches the [`router`](Self::router) of this direction.
+    pub fn router_address(&self, direction: Direction, family: Family) -> IpAddr {
+        match direction {
+            Direction::Up => address(family, 0, 1),
+            Direction::Down => address(family, 1, 1),
+        }
     }
 
     /// Where the dialler reaches the listener.
@@ -164,7 +195,7 @@ impl RoutedPath {
     }
 
     /// The router that sends into the middle hop in this direction.
-    fn router(&self, direction: Direction) -> &Host {
+    pub fn router(&self, direction: Direction) -> &Host {
         match direction {
             Direction::Up => &self.hosts[1],
             Direction::Down => &self.hosts[2],

@@ -346,7 +346,7 @@ impl Node {
         let troubles = peers
             .dials
             .iter()
-            .filter_map(|dial| Some(format!("{}: {}", dial.address, dial.trouble.as_ref()?)));
+            .filter_map(|dial| Some(format!("{}: {}", dial.address, dial.explanation()?)));
         let progress = peers
             .connections()
             .next()

@@ -30,7 +30,8 @@ use crate::greeting::{
 };
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::peer::connection::{self, Connection, Opened};
-use crate::transport::{Dialler, FrameWriter, HANDSHAKE_LIMIT, Line, Link, Listener};
+use crate::peer::fallback::Paths;
+use crate::transport::{Dialler, FrameWriter, HANDSHAKE_LIMIT, Line, Link, Listener, TcpListener};
 use crate::{Result, local};
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
@@ -82,47 +83,64 @@ impl Diallers {
 }
 
 /// Keeps a connection to the configured peer numbered `index`, for ever.
-pub(crate) async fn keep_dialling(node: Arc<Node>, diallers: Arc<Diallers>, index: usize) {
+pub(crate) async fn keep_dialling(
+    node: Arc<Node>,
+    diallers: Arc<Diallers>,
+    paths: Paths,
+    index: usize,
+) {
     loop {
         node.dialling.until_paused(false).await;
         tokio::select! {
             biased;
             () = node.dialling.until_paused(true) => node.note_call(index, None),
-            () = stay_connected(node.clone(), diallers.clone(), index) => return,
+            () = stay_connected(node.clone(), diallers.clone(), &paths, index) => return,
         }
     }
 }
 
 /// Returns only if the address turns out to be this node's own.
-async fn stay_connected(node: Arc<Node>, diallers: Arc<Diallers>, index: usize) {
+async fn stay_connected(node: Arc<Node>, diallers: Arc<Diallers>, paths: &Paths, index: usize) {
     let current = || {
         let peers = node.peers.lock();
         peers.connection_for(&peers.dials[index]).cloned()
     };
     let is_answering = || current().is_some_and(|connection| !connection.line.is_silent());
     loop {
-        if let Some(connection) = current().filter(|connection| !connection.line.is_silent()) {
-            let trouble = tokio::select! {
-                trouble = connection.ended() => trouble,
-                () = connection.line.missed_heartbeat() => continue,
+        let link =
+            if let Some(connection) = current().filter(|connection| !connection.line.is_silent()) {
+                let by_udp = || dial(&node, &diallers, index, || false);
+                tokio::select! {
+                    trouble = connection.ended() => {
+                        drop(connection);
+                        pause_after(&node, &trouble).await;
+                        continue;
+                    }
+                    () = connection.line.missed_heartbeat() => continue,
+                    link = paths.return_to_udp(&connection.line, by_udp) => link,
+                }
+            } else {
+                let by_udp = dial(&node, &diallers, index, is_answering);
+                let needless = async {
+                    while !is_answering() {
+                        sleep(ATTEMPT_INTERVAL).await;
+                    }
+                };
+                let Some(link) = paths.dial(by_udp, needless).await else {
+                    continue;
+                };
+                if let Some(status) = current().map(|connection| connection.status()) {
+                    // Not only while it is `sending`, which ends when the last frames are handed out, megabytes before they arrive.
+                    if !status.in_sync {
+                        sleep(GRACE).await;
+                    }
+                    if is_answering() {
+                        link.line.close();
+                        continue;
+                    }
+                }
+                link
             };
-            drop(connection);
-            pause_after(&node, &trouble).await;
-            continue;
-        }
-        let Some(link) = dial(&node, &diallers, index, is_answering).await else {
-            continue;
-        };
-        if let Some(status) = current().map(|connection| connection.status()) {
-            // Not only while it is `sending`, which ends when the last frames are handed out, megabytes before they arrive.
-            if !status.in_sync {
-                sleep(GRACE).await;
-            }
-            if is_answering() {
-                link.line.close();
-                continue;
-            }
-        }
         node.peers.lock().dials[index].greeting = true;
         let line = link.line.clone();
         let outcome = within_limits(&node, &line, call(&node, index, link)).await;
@@ -203,9 +221,13 @@ async fn dial(
 }
 
 /// Takes calls for ever.
-pub(crate) async fn keep_listening(node: Arc<Node>, mut listener: Listener) {
+pub(crate) async fn keep_listening(
+    node: Arc<Node>,
+    mut udp: Listener,
+    mut tcp: Option<TcpListener>,
+) {
     let mut greetings = VecDeque::<(Line, JoinHandle<()>)>::new();
-    while let Some(link) = listener.accept().await {
+    while let Some(link) = next_caller(&mut udp, tcp.as_mut()).await {
         let (node, line) = (node.clone(), link.line.clone());
         if node.is_stopping.load(Ordering::Relaxed) || node.dialling.is_paused() {
             line.close();
@@ -225,6 +247,17 @@ pub(crate) async fn keep_listening(node: Arc<Node>, mut listener: Listener) {
         greetings.push_back((line, task));
     }
     tracing::error!("the socket that listens for peers has failed; restart the node");
+}
+
+/// The next caller by either path, or `None` if a socket has failed.
+async fn next_caller(udp: &mut Listener, tcp: Option<&mut TcpListener>) -> Option<Link> {
+    let Some(tcp) = tcp else {
+        return udp.accept().await;
+    };
+    tokio::select! {
+        link = udp.accept() => link,
+        link = tcp.accept() => link,
+    }
 }
 
 async fn within_limits<T>(
@@ -418,7 +451,7 @@ impl Node {
         )))
     }
 
-    fn note_call(&self, index: usize, trouble: Option<Trouble>) {
+    pub fn note_call(&self, index: usize, trouble: Option<Trouble>) {
         let mut peers = self.peers.lock();
         let dial = &mut peers.dials[index];
         dial.greeting = false;

@@ -271,7 +271,7 @@ pub(crate) fn start(
             mut theirs,
         },
     ) = (node.clone(), opened);
-    tracing::info!(peer = connection.name, address = %connection.line.address, "connected");
+    tracing::info!(peer = connection.name, address = %connection.line.address, transport = connection.line.transport.name(), "connected");
     let skew = Duration::from_micros(
         connection
             .clock_skew_micros

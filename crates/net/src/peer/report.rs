@@ -17,6 +17,7 @@ use crate::peer::connection::Connection;
 use crate::peer::pace::Transfer;
 use crate::peer::schedule::PAUSED;
 use crate::peer::table::{Peer, Totals};
+use crate::transport::Transport;
 
 /// How sync with one peer stands. Counts are since this node started.
 #[derive(Clone, Debug)]
@@ -27,9 +28,11 @@ pub struct PeerReport {
     /// As configured, or where a caller called from.
     pub address: String,
     pub connected: bool,
+    /// What carries the connection, while there is one.
+    pub transport: Option<Transport>,
     pub in_sync: bool,
     pub last_synced_at: Option<SystemTime>,
-    /// UDP payload, QUIC's overhead included.
+    /// QUIC's packets, without the headers of UDP or TCP.
     pub bytes_sent: u64,
     pub bytes_received: u64,
     /// The part of that which was not batches: finding the difference, and confirming it.
@@ -142,7 +145,7 @@ impl Node {
                     .and_then(|node| peers.met.get(&node))
                     .cloned()
                     .unwrap_or_default();
-                rows.push((dial.node, dial.address.clone(), peer, dial.trouble.clone()));
+                rows.push((dial.node, dial.address.clone(), peer, dial.explanation()));
             }
             for (node, peer) in &peers.met {
                 if let Some(address) = peer
@@ -231,6 +234,7 @@ impl Node {
                 .map(|member| member.name.clone()),
             address,
             connected: live.is_some(),
+            transport: live.map(|connection| connection.line.transport),
             in_sync: status.in_sync,
             last_synced_at: synced
                 .chain([synced_now])

@@ -22,11 +22,24 @@ pub(crate) struct Dial {
     pub node: Option<NodeId>,
     /// Why the last call came to nothing.
     pub trouble: Option<Trouble>,
+    /// What was in the way of the last try by TCP, while UDP is being tried too.
+    pub tcp_obstacle: Option<String>,
     /// Whether a handshake is done and the greeting is not.
     pub greeting: bool,
 }
 
 impl Dial {
+    /// Why there is no connection, on either path.
+    pub fn explanation(&self) -> Option<Trouble> {
+        match (&self.trouble, &self.tcp_obstacle) {
+            (None, Some(tcp)) => Some(Trouble::Link(tcp.clone())),
+            (Some(Trouble::Link(udp)), Some(tcp)) => {
+                Some(Trouble::Link(format!("by UDP, {udp}; by TCP, {tcp}")))
+            }
+            (trouble, _) => trouble.clone(),
+        }
+    }
+
     /// Depots may all be given one list of depots, which then has each one's own address in it.
     pub fn is_itself(&self) -> bool {
         self.trouble == Some(Trouble::Rejected(Rejection::Itself))
@@ -107,6 +120,7 @@ impl Peers {
             address,
             node,
             trouble: None,
+            tcp_obstacle: None,
             greeting: false,
         });
     }

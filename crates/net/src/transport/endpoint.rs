@@ -9,13 +9,14 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use s2n_quic::client::Connect;
 use s2n_quic::provider::connection_id::default::Format;
+use s2n_quic::provider::io::Provider;
 use s2n_quic::provider::limits::Limits;
 use s2n_quic::provider::tls::rustls as quic_tls;
 use s2n_quic::{Client, Server};
 
 use super::congestion::Controllers;
 use super::handshake::{ASSUMED_ROUND_TRIP, Doorman, HANDSHAKE_LIMIT, Interest, Supervisor};
-use super::link::Link;
+use super::link::{Link, Transport};
 use super::meter::Meters;
 use super::tls;
 use super::token::Tokens;
@@ -27,30 +28,38 @@ const STREAM_WINDOW: u32 = 2 << 20;
 const CONNECTION_ID_BYTES: usize = 8;
 
 /// Takes calls from peers.
-pub struct Listener(Server);
+pub struct Listener(Server, Transport);
 
 impl Listener {
     /// Listens on `socket` with the key in `pkcs8`. Must be called inside a Tokio runtime.
     pub fn new(socket: UdpSocket, pkcs8: &[u8]) -> io::Result<Listener> {
+        Listener::over(io_for(socket, 4 << 20)?, pkcs8, Transport::Udp)
+    }
+
+    pub(super) fn over(
+        io: impl Provider,
+        pkcs8: &[u8],
+        transport: Transport,
+    ) -> io::Result<Listener> {
         let start = || -> Result<Server, Box<dyn std::error::Error + Send + Sync>> {
             Ok(Server::builder()
                 .with_tls(quic_tls::Server::from(tls::server(pkcs8)?))?
-                .with_io(io_for(socket, 4 << 20)?)?
+                .with_io(io)?
                 .with_limits(limits()?)?
-                .with_endpoint_limits(Doorman)?
+                .with_endpoint_limits(Doorman::new(transport))?
                 .with_address_token(Tokens::new())?
                 .with_congestion_controller(Controllers)?
                 .with_connection_id(connection_ids())?
                 .with_event((Meters, Supervisor))?
                 .start()?)
         };
-        start().map(Listener).map_err(io::Error::other)
+        Ok(Listener(start().map_err(io::Error::other)?, transport))
     }
 
     /// The next peer that has finished its handshake, or `None` if the socket has failed.
     pub async fn accept(&mut self) -> Option<Link> {
         loop {
-            if let Ok(link) = Link::new(self.0.accept().await?, false) {
+            if let Ok(link) = Link::new(self.0.accept().await?, false, self.1) {
                 return Some(link);
             }
         }
@@ -59,7 +68,7 @@ impl Listener {
 
 /// Makes calls to peers of one address family.
 #[derive(Clone)]
-pub struct Dialler(Client);
+pub struct Dialler(Client, Transport);
 
 impl Dialler {
     /// Opens a socket that can reach `peer`, and others like it. Must be called inside a Tokio runtime.
@@ -68,17 +77,25 @@ impl Dialler {
             SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?,
             SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?,
         };
+        Dialler::over(io_for(socket, 256 << 10)?, pkcs8, Transport::Udp)
+    }
+
+    pub(super) fn over(
+        io: impl Provider,
+        pkcs8: &[u8],
+        transport: Transport,
+    ) -> io::Result<Dialler> {
         let start = || -> Result<Client, Box<dyn std::error::Error + Send + Sync>> {
             Ok(Client::builder()
                 .with_tls(quic_tls::Client::from(tls::client(pkcs8)?))?
-                .with_io(io_for(socket, 256 << 10)?)?
+                .with_io(io)?
                 .with_limits(limits()?)?
                 .with_congestion_controller(Controllers)?
                 .with_connection_id(connection_ids())?
                 .with_event((Meters, Supervisor))?
                 .start()?)
         };
-        start().map(Dialler).map_err(io::Error::other)
+        Ok(Dialler(start().map_err(io::Error::other)?, transport))
     }
 
     /// Makes one attempt at a handshake. Unanswered, it sends its one packet again after 3, 9 and
@@ -89,7 +106,7 @@ impl Dialler {
             .0
             .connect(Connect::new(peer).with_server_name("siding"));
         attempt.set_application_context(interest.context());
-        Link::new(attempt.await?, true)
+        Link::new(attempt.await?, true, self.1)
     }
 }
 

@@ -10,6 +10,8 @@ use std::time::Duration;
 use s2n_quic::provider::endpoint_limits::{ConnectionAttempt, Limiter, Outcome};
 use s2n_quic::provider::event::{ConnectionInfo, ConnectionMeta, Subscriber, supervisor};
 
+use super::Transport;
+
 /// Long enough for a round trip of 7 s in which the last flight is lost once.
 pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
 /// Until it has measured the round trip, QUIC retransmits after 3, 9 and 21 times this.
@@ -81,12 +83,25 @@ impl Subscriber for Supervisor {
 }
 
 /// Keeps a flood of handshakes from exhausting the node.
-pub struct Doorman;
+pub struct Doorman {
+    most_connections: usize,
+}
+
+impl Doorman {
+    pub fn new(transport: Transport) -> Doorman {
+        let most_connections = match transport {
+            Transport::Udp => MOST_CONNECTIONS,
+            // Each WebSocket has a listener of its own.
+            Transport::Tcp => 1,
+        };
+        Doorman { most_connections }
+    }
+}
 
 impl Limiter for Doorman {
     fn on_connection_attempt(&mut self, attempt: &ConnectionAttempt) -> Outcome {
         if attempt.inflight_handshakes >= MOST_HANDSHAKES
-            || attempt.connection_count >= MOST_CONNECTIONS
+            || attempt.connection_count >= self.most_connections
         {
             Outcome::drop()
         } else if attempt.inflight_handshakes >= UNPROVEN_HANDSHAKES {

@@ -27,6 +27,25 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// After this much silence a connection is closed. Transfers resume, so a wrong guess costs little.
 const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
+/// What carries a connection's packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// A UDP socket.
+    Udp,
+    /// A WebSocket.
+    Tcp,
+}
+
+impl Transport {
+    /// What `siding.peers` calls it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Transport::Udp => "udp",
+            Transport::Tcp => "tcp",
+        }
+    }
+}
+
 /// The lanes of one direction.
 pub struct Lanes<T> {
     /// Sync's short messages.
@@ -46,7 +65,11 @@ pub struct Link {
 }
 
 impl Link {
-    pub(super) fn new(connection: Connection, dialled: bool) -> io::Result<Link> {
+    pub(super) fn new(
+        connection: Connection,
+        dialled: bool,
+        transport: Transport,
+    ) -> io::Result<Link> {
         let meter = connection
             .query_event_context(|meter: &Meter| meter.clone())
             .map_err(io::Error::other)?;
@@ -61,6 +84,7 @@ impl Link {
                 peer_key,
                 address,
                 dialled,
+                transport,
                 handle,
                 meter,
                 doubted: Arc::default(),
@@ -109,6 +133,7 @@ pub struct Line {
     pub address: SocketAddr,
     /// Whether this node made the call.
     pub dialled: bool,
+    pub transport: Transport,
     handle: Handle,
     meter: Meter,
     doubted: Arc<AtomicBool>,

@@ -42,7 +42,7 @@ fn a_taken_port_is_named() {
             fleet
                 .node("sync")
                 .dial_only()
-                .arguments(["--sync-listen", &taken]),
+                .arguments(["--sync-listen", &depot.sync_address().to_string()]),
         ),
         "another --sync-listen",
     );

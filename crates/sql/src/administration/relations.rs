@@ -26,7 +26,7 @@ const RELATIONS: [(&str, &str, Reader); 7] = [
          bytes_received int8, rows_sent int8, rows_received int8, last_error text, sending_done int8, \
          sending_total int8, receiving_done int8, receiving_total int8, held_back bool, round_trip interval, \
          clock_skew interval, control_bytes_received int8, sending_time_left interval, \
-         receiving_time_left interval",
+         receiving_time_left interval, transport text",
         peers,
     ),
     (
@@ -159,6 +159,7 @@ fn peers(runner: &Runner, _: &Snapshot) -> Rows {
                 .map(micros_left)
                 .map(interval),
         );
+        row.push(peer.transport.map(|it| it.name().to_owned()).into());
         row
     };
     Ok(runner

@@ -1,0 +1,196 @@
+//! By which path a configured peer is dialled.
+//!
+//! UDP is the better path: it loses nothing to a lost packet but that packet, and its connections
+//! outlive a change of address. So UDP has a head start, TCP is tried beside it, and the first to
+//! finish a handshake is used. While that is TCP, UDP is tried again now and then.
+//!
+//! Tries by TCP have a back-off of their own, because what they cost varies a hundredfold: from one
+//! SYN to a proxy's dialogue and a chain of certificates. Each is followed by a pause that keeps
+//! them within [`BYTES_PER_SECOND`].
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::error::Trouble;
+use crate::node::Node;
+use crate::transport::{DialError, Line, Link, PeerAddress, TcpDialler, Transport, Usage};
+
+/// Longer than most round trips, so that TCP is not touched where UDP works.
+const UDP_HEAD_START: Duration = Duration::from_millis(500);
+/// What tries by TCP may cost in the long run, with their headers: 2.6 MB a day.
+const BYTES_PER_SECOND: u64 = 30;
+/// The first pause between tries by TCP. It doubles until the cost sets the pause.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+/// A try that has its TCP connection holds the next one off for this long, and for
+/// [`HANDSHAKE_ROUND_TRIPS`]. It may still succeed afterwards.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
+/// For a proxy, TLS, the WebSocket and QUIC, with some to spare.
+const HANDSHAKE_ROUND_TRIPS: u32 = 6;
+/// The pauses between tries to get back to UDP.
+const FIRST_UDP_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_UDP_PAUSE: Duration = Duration::from_secs(20);
+
+/// The choice of path for one configured peer.
+pub(crate) struct Paths {
+    node: Arc<Node>,
+    tcp: Arc<TcpDialler>,
+    /// The peer's number among the configured ones.
+    index: usize,
+    peer: Arc<PeerAddress>,
+}
+
+impl Paths {
+    pub fn new(node: Arc<Node>, tcp: Arc<TcpDialler>, index: usize) -> Paths {
+        let peer = node.peers.lock().dials[index].address.parse();
+        Paths {
+            peer: Arc::new(peer.expect("the options have been checked")),
+            node,
+            tcp,
+            index,
+        }
+    }
+
+    /// Dials until a path yields a link, or until the call `is_needless`.
+    ///
+    /// `udp` makes the tries by UDP, and ends with `None` when it finds the call needless.
+    pub async fn dial(
+        &self,
+        udp: impl Future<Output = Option<Link>>,
+        needless: impl Future<Output = ()>,
+    ) -> Option<Link> {
+        let by_tcp = async {
+            if self.peer.has_udp() {
+                sleep(UDP_HEAD_START).await;
+            }
+            self.dial_tcp().await
+        };
+        let link = tokio::select! {
+            biased;
+            link = udp, if self.peer.has_udp() => link,
+            () = needless, if !self.peer.has_udp() => None,
+            link = by_tcp => Some(link),
+        };
+        self.node.peers.lock().dials[self.index].tcp_obstacle = None;
+        link
+    }
+
+    /// Finds a link by UDP to replace `line`, if that is our own call by TCP. Otherwise it never ends.
+    pub async fn return_to_udp<F>(&self, line: &Line, udp: impl Fn() -> F) -> Link
+    where
+        F: Future<Output = Option<Link>>,
+    {
+        if line.transport == Transport::Udp || !line.dialled || !self.peer.has_udp() {
+            return pending().await;
+        }
+        let mut pause = FIRST_UDP_PAUSE;
+        let mut hurried = self.node.dialling.hurried();
+        loop {
+            _ = timeout(pause, hurried.changed()).await;
+            let patience = Duration::from_millis(300) + 3 * line.reading().round_trip;
+            if let Ok(Some(link)) = timeout(patience, udp()).await {
+                return link;
+            }
+            pause = (2 * pause).min(LONGEST_UDP_PAUSE);
+        }
+    }
+
+    /// Tries by TCP until a handshake succeeds.
+    ///
+    /// Tries may overlap. One that hangs, as after an outage beyond a proxy, must not keep us from
+    /// a link that is back, and cannot be told from one that is merely slow.
+    async fn dial_tcp(&self) -> Link {
+        let usage = Arc::<Usage>::default();
+        let mut handshakes = JoinSet::new();
+        let (mut back_off, mut paid_for) = (FIRST_PAUSE, 0);
+        let mut hurried = self.node.dialling.hurried();
+        loop {
+            let started = Instant::now();
+            hurried.mark_unchanged();
+            let is_stale = async {
+                // Or a caller of `sync_now` in a loop would end every try before its answer.
+                sleep(HANDSHAKE_PATIENCE).await;
+                hurried.changed().await
+            };
+            let connected = tokio::select! {
+                connected = self.tcp.connect(&self.peer, &usage) => connected,
+                link = self.first_link(&mut handshakes) => return link,
+                _ = is_stale => continue,
+            };
+            match connected {
+                Ok(connected) => {
+                    let patience = HANDSHAKE_PATIENCE + HANDSHAKE_ROUND_TRIPS * connected.took;
+                    let (tcp, peer, usage) = (self.tcp.clone(), self.peer.clone(), usage.clone());
+                    handshakes.spawn(async move { tcp.handshake(connected, &peer, usage).await });
+                    let outcome = timeout(patience, self.next_outcome(&mut handshakes)).await;
+                    if let Ok(Some(link)) = outcome {
+                        return link;
+                    }
+                }
+                Err(error) => self.note_failure(error),
+            }
+
+            let cost = usage.cost() - paid_for;
+            paid_for += cost;
+            let affordable = Duration::from_millis(1000 * cost / BYTES_PER_SECOND);
+            // A depot's tablets lose it together, and should not all call at the same moment.
+            let pause = back_off
+                .min(affordable)
+                .mul_f64(rand::random_range(0.8..1.2));
+            back_off = (2 * back_off).min(LONGEST_PAUSE);
+            tokio::select! {
+                () = sleep_until(started + pause) => {}
+                _ = hurried.changed() => back_off = FIRST_PAUSE,
+                link = self.first_link(&mut handshakes) => return link,
+            }
+        }
+    }
+
+    /// Waits until one of the handshakes succeeds, which may be never.
+    async fn first_link(&self, handshakes: &mut JoinSet<Result<Link, DialError>>) -> Link {
+        while !handshakes.is_empty() {
+            if let Some(link) = self.next_outcome(handshakes).await {
+                return link;
+            }
+        }
+        pending().await
+    }
+
+    /// Waits until one of the handshakes ends, and takes note if it has failed.
+    async fn next_outcome(
+        &self,
+        handshakes: &mut JoinSet<Result<Link, DialError>>,
+    ) -> Option<Link> {
+        match handshakes.join_next().await?.ok()? {
+            Ok(link) => Some(link),
+            Err(error) => {
+                self.note_failure(error);
+                None
+            }
+        }
+    }
+
+    fn note_failure(&self, error: DialError) {
+        if !self.peer.has_udp() {
+            let trouble = Trouble::Link(error.to_string());
+            return self.node.note_call(self.index, Some(trouble));
+        }
+        // The tries by UDP already say that the peer does not answer.
+        let obstacle = match error {
+            DialError::Obstacle(text) => Some(text),
+            DialError::Unreachable(_) => None,
+        };
+        let mut peers = self.node.peers.lock();
+        let dial = &mut peers.dials[self.index];
+        if let Some(text) = &obstacle
+            && dial.tcp_obstacle != obstacle
+        {
+            tracing::warn!(address = dial.address, "cannot sync by TCP: {text}");
+        }
+        dial.tcp_obstacle = obstacle;
+    }
+}
