@@ -50,6 +50,7 @@ in the folder. Reading the code with that in mind found these, and 984 seeds of 
 | The first peer to supply a copy might be a mate that was behind, so that rows which a depot had whole were salvaged with holes. | The salvage waits up to 5 s for absent peers and 30 s for those that are sending. |
 | The count of unsynced commits was cleared when the peer confirmed the new copy, before the salvage had brought them, so `siding.reached_depot()` lied. The fault run found this one. | They count from the salvage on. |
 | A tablet whose scope was taken away while it was damaged handed over the new, empty copy of that scope, and the salvage then left out its unsynced commits there. The fault run found this too. | The salvage takes the scope back, and the node answers once it has handed it over. Keeping the scope until the salvage was tried first: the new copy then waits for that scope's part of wider transactions, for ever. |
+| `siding salvage` kept only the scopes of the enrolment if the list of scopes was lost, and dropped unsynced commits in those that were gained later. | With no peer it keeps every scope that has a readable head or row. The test then hung: the roster was lost too, so the tablet and its depot each waited for the other's part of that scope. Until the roster has come again, a salvaged node goes by what it holds. |
 | With one table cut short, the salvage of a 65 MB depot refused logins for 129 s. It looked up each key that the table hid, and each look-up tried to open it. | It looks up only those that the new copy lacks. A smaller case, of 300,000 rows, went from 5-6 s to 2 on a busy machine. |
 | A node was killed during a flush, when it has two logs, and the older was deleted. The newer reached the watermark, so it opened with a hole and served it. The fault run found this in one run of 110. | Each write adds one to a sum and states the total, and the two must agree at the start. The watermark has that total in place of RocksDB's sequence number, which an ingested file could also have raised past a lost log. |
 

@@ -15,6 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use siding_members::Membership;
 use siding_net::Network;
 use siding_store::{Error, Store, Writing};
 use signal_hook::iterator::Handle;
@@ -136,7 +137,9 @@ pub fn salvage(options: &Options) -> Result<()> {
         store = open_store(&options.data, SALVAGE_CACHE_BYTES)?;
     }
     eprintln!("Copying what can be read...");
-    let salvaged = store.salvage(store.snapshot().holdings())?;
+    // A store that has lost its settings is in no fleet, and takes itself for a depot.
+    Membership::new(Arc::clone(&store)).restore_enrolment()?;
+    let salvaged = store.salvage_alone()?;
     println!(
         "Kept {} rows. At least {} could not be read.",
         salvaged.rows, salvaged.unreadable

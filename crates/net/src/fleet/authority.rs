@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use siding_members::{Credential, Member, Review, Roster};
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Store};
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store};
 use siding_sync::Rights;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -76,9 +76,9 @@ impl Authority {
         }
         let roster = Roster::new(&snapshot);
         let found = match self.credentials.lock().get(&node) {
-            _ if node == self.store.node() => {
-                roster.local().map(|own| own.map(|own| self.narrowed(own)))
-            }
+            _ if node == self.store.node() => roster
+                .local()
+                .map(|own| own.map(|own| self.narrowed(with_salvaged_scopes(own, &snapshot)))),
             Some(credential) => roster.bearer(credential).map(Some),
             None => roster.member(node),
         };
@@ -101,6 +101,19 @@ impl Authority {
             });
         Member { holdings, ..own }
     }
+}
+
+/// A salvage with no peer can keep a scope and lose the record that granted it. Until a peer has sent
+/// that record again, this node goes by what it holds. Otherwise each would wait for the other's
+/// part of that scope. Peers judge its rights by their own roster.
+fn with_salvaged_scopes(mut own: Member, snapshot: &Snapshot) -> Member {
+    let held = snapshot.holdings();
+    let lacks_record = own.ever_held.union(held) != own.ever_held;
+    if lacks_record && snapshot.replacement().is_ok_and(|number| number != 0) {
+        own.holdings = own.holdings.union(held);
+        own.ever_held = own.ever_held.union(held);
+    }
+    own
 }
 
 impl siding_sync::Authority for Authority {

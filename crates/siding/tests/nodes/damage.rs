@@ -291,3 +291,51 @@ fn whatever_befalls_one_file_the_node_gives_no_wrong_answer_and_mends_itself() {
         (0..4).for_each(|_| _ = scope.spawn(|| std::iter::from_fn(next).for_each(harm_a_tablet)))
     });
 }
+
+/// The tablet loses its record of scopes, and the operator may or may not try to start it first.
+#[test]
+fn a_salvage_with_no_peer_keeps_the_scopes_that_were_gained_after_enrolment() {
+    for is_started_first in [true, false] {
+        let fleet = fleet();
+        let depot = found(
+            &fleet,
+            "CREATE TABLE defects (id int PRIMARY KEY, region int);
+             SELECT siding.set_scope_column('defects', 'region');
+             INSERT INTO defects VALUES (1, 3), (2, 4), (3, 5)",
+        );
+        let ids = "SELECT array_agg(id ORDER BY id)::text FROM defects";
+        let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["3"]);
+        depot.run("SELECT siding.set_scopes('tablet', ARRAY['3', '4'])");
+        tablet.eventually(ids, &["{1,2}"]);
+        link.cut();
+        tablet.stop().unwrap();
+        tablet.restart().unwrap();
+        tablet.run("INSERT INTO defects VALUES (4, 3), (5, 4)");
+        tablet.kill();
+        // Only its log is left.
+        for file in fs::read_dir(tablet.data().join("rows")).unwrap() {
+            let path = file.unwrap().path();
+            if path.extension().is_some_and(|extension| extension == "sst") {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        if is_started_first {
+            tablet.respawn().unwrap();
+            wait_until(|| {
+                let refusal = tablet.connect().err();
+                refusal.is_some_and(|it| it.code().is_some_and(|code| code.code() == "57P03"))
+            });
+            tablet.kill();
+        }
+
+        let mut salvage = Command::new(BINARY);
+        salvage.args(["salvage", "--data"]).arg(tablet.data());
+        assert!(salvage.status().unwrap().success());
+        link.heal();
+        tablet.restart().unwrap();
+        tablet.wait_for_sync().unwrap();
+        depot.expect(ids, &["{1,2,3,4,5}"]);
+        tablet.expect(ids, &["{1,2,4,5}"]);
+        assert_sound(&tablet);
+    }
+}

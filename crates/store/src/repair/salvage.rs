@@ -126,11 +126,25 @@ impl Store {
     }
 
     /// Merges all that can be read of the damaged database and that this one does not cover.
-    /// Call it once a peer's copy is in, or with none to keep whatever can be kept.
+    /// Call it once a peer's copy is in.
     ///
     /// The node may have given up a scope since the damage, when the new database had nothing in it
     /// to hand over. If the scope is `writable` it is held again, or its unsynced writes would be lost.
     pub fn salvage(&self, writable: &ScopeSet) -> Result<Salvaged> {
+        self.salvage_scopes(|wreck| Ok(scopes_in(wreck)?.intersection(writable)))
+    }
+
+    /// Keeps whatever can be kept, with no peer's copy. The record of the scopes that the node held
+    /// may be lost or out of date, so it holds every scope of which anything can be read.
+    pub fn salvage_alone(&self) -> Result<Salvaged> {
+        self.salvage_scopes(|wreck| Ok(scopes_in(wreck)?.union(&scopes_of_rows(wreck)?)))
+    }
+
+    /// `regained` gives the scopes to salvage besides those that the new database holds.
+    fn salvage_scopes(
+        &self,
+        regained: impl FnOnce(&DamagedDatabase) -> Result<ScopeSet>,
+    ) -> Result<Salvaged> {
         let (_turn, damaged) = (self.salvage_turn.lock(), self.folder().join(DAMAGED));
         if !self.needs_salvage() {
             return Ok(Salvaged::default());
@@ -140,8 +154,7 @@ impl Store {
             self.snapshot(),
         );
         let (batch, draft) = (self.batch(), self.draft(&snapshot));
-        let regained = scopes_in(&wreck)?.intersection(writable);
-        let holdings = snapshot.holdings().union(&regained);
+        let holdings = snapshot.holdings().union(&regained(&wreck)?);
         let gained = (holdings != *snapshot.holdings()).then(|| holdings.clone());
         let coverage = Coverage {
             snapshot: &snapshot,
@@ -207,6 +220,18 @@ fn scopes_in(wreck: &DamagedDatabase) -> Result<ScopeSet> {
     wreck.scan(keys::HEAD, |key, _| {
         if let Ok((scope, _)) = head_key(key) {
             scopes.insert(scope);
+        }
+        Ok(())
+    })?;
+    Ok(ScopeSet::only(scopes))
+}
+
+/// The scopes in which the damaged database has a readable row.
+fn scopes_of_rows(wreck: &DamagedDatabase) -> Result<ScopeSet> {
+    let mut scopes = BTreeSet::new();
+    wreck.scan(keys::DOCUMENT, |_, value| {
+        if let Ok(document) = Document::decode(value) {
+            scopes.extend(document.scope());
         }
         Ok(())
     })?;
