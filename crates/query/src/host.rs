@@ -128,6 +128,10 @@ macro_rules! forward_to_host {
             self.host.note_large_value(value)
         }
 
+        fn check_room(&self, bytes: usize) -> Result<()> {
+            self.host.check_room(bytes)
+        }
+
         fn note_literal(&self, text: &str, ty: &siding_values::Type) {
             self.host.note_literal(text, ty)
         }

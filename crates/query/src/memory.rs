@@ -73,11 +73,22 @@ impl Memory {
             .wrapping_add(change)
     }
 
+    /// Fails if a reservation of `bytes` would. It takes nothing, so no other session fails for it.
+    pub fn check_room(&self, bytes: usize) -> Result<()> {
+        let total = self.0.pool.drawn.load(Ordering::Relaxed);
+        self.check(self.0.used.get() + bytes, total + bytes)
+    }
+
     #[cold]
     fn draw(&self) -> Result<()> {
-        let (total, size) = (self.settle(), self.0.pool.size);
+        self.check(self.0.used.get(), self.settle())
+    }
+
+    /// Fails if this session may not use so much, or all sessions together `total`.
+    fn check(&self, used: usize, total: usize) -> Result<()> {
+        let size = self.0.pool.size;
         let detail = match self.limit() {
-            limit if self.0.used.get() > limit => {
+            limit if used > limit => {
                 format!(
                     "The session needs more than its limit of {} MB.",
                     limit >> 20

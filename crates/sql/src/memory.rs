@@ -132,6 +132,15 @@ impl LargeValues {
         Ok(bytes)
     }
 
+    /// Fails unless there is room for so many more bytes beside the values that are in use.
+    pub fn check_room(&mut self, bytes: usize) -> Result<()> {
+        if self.memory.memory().check_room(bytes).is_ok() {
+            return Ok(());
+        }
+        self.sweep();
+        self.memory.memory().check_room(bytes)
+    }
+
     /// Frees the values that nothing else has.
     pub fn sweep(&mut self) {
         let is_in_use = |value: &Value| value.allocation().is_some_and(|it| it.owners > 1);

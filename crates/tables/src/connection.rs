@@ -57,9 +57,10 @@ const REPORT_BYTES: usize = 256 << 10;
 /// About what any change that is no row takes.
 const CHANGE_BYTES: usize = 1 << 10;
 
-/// About what a definition takes: as cells, in the catalog, and once it is parsed.
+/// About what a definition takes: as cells, decoded and resolved in the catalog, and once it is
+/// parsed. The factor was measured with views and functions of 1 MB each.
 pub(crate) fn definition_bytes(cells: &Cells) -> usize {
-    3 * cells.values().map(Vec::len).sum::<usize>()
+    7 * cells.values().map(Vec::len).sum::<usize>()
 }
 
 impl State {

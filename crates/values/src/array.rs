@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use smallvec::SmallVec;
 
-use crate::value::{MAX_LENGTH, collect_bounded};
-use crate::{Error, Result, Value, bail, error};
+use crate::value::{MAX_LENGTH, check_room, collect_bounded};
+use crate::{Context, Error, Result, Value, bail, error};
 
 pub(crate) const MAX_DIMENSIONS: usize = 6;
 const MAX_ELEMENTS: usize = MAX_LENGTH / size_of::<Value>();
@@ -263,7 +263,12 @@ impl Array {
     }
 
     /// Replaces a slice. An empty or one-dimensional array grows to hold it, with NULLs in any gap.
-    pub(crate) fn assign(&mut self, bounds: &[Bounds], source: &[Value]) -> Result<()> {
+    pub(crate) fn assign(
+        &mut self,
+        bounds: &[Bounds],
+        source: &[Value],
+        context: &dyn Context,
+    ) -> Result<()> {
         let ends = match self.dimensions.len() {
             0 => bounds
                 .iter()
@@ -288,14 +293,14 @@ impl Array {
         }
         self.sorted.take();
         self.elements_size.take();
-        self.grow(&part)?;
+        self.grow(&part, context)?;
         for (position, value) in self.positions(&part).into_iter().zip(source) {
             self.elements[position] = value.clone();
         }
         Ok(())
     }
 
-    fn grow(&mut self, part: &[Dimension]) -> Result<()> {
+    fn grow(&mut self, part: &[Dimension], context: &dyn Context) -> Result<()> {
         match &mut self.dimensions[..] {
             [] => *self = Self::with_dimensions(part, vec![Value::Null; Self::size(part)?])?,
             [own] => {
@@ -304,6 +309,7 @@ impl Array {
                     own.upper().max(part[0].upper()),
                 );
                 let size = Self::size(&[grown])?;
+                check_room((size - self.elements.len()) * size_of::<Value>(), context)?;
                 self.elements.splice(
                     ..0,
                     vec![Value::Null; own.lower.abs_diff(grown.lower) as usize],

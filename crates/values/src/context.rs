@@ -109,6 +109,11 @@ pub trait Context {
         Ok(())
     }
 
+    /// Asked before a large value is made. Fails if there is no room for so many more bytes.
+    fn check_room(&self, _bytes: usize) -> Result<()> {
+        Ok(())
+    }
+
     /// The value of [`ExprKind::Parameter`](crate::ExprKind::Parameter).
     fn parameter(&self, index: usize) -> Result<Value> {
         Err(crate::error!(

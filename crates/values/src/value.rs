@@ -10,7 +10,8 @@ mod order;
 use std::sync::Arc;
 
 pub(crate) use limits::{
-    BoundedText, MAX_DEPTH, MAX_LENGTH, check_depth, check_length, collect_bounded,
+    BoundedText, MAX_DEPTH, MAX_LENGTH, check_depth, check_length, check_room, collect_bounded,
+    collect_in_room,
 };
 pub(crate) use order::order_by_cmp;
 use smol_str::SmolStr;

@@ -166,6 +166,14 @@ impl Context for Helper {
         self.times[1]
     }
 
+    /// The failure leaves the portion to the session, which knows how much room there is.
+    fn check_room(&self, bytes: usize) -> Result<()> {
+        if bytes > HELPER_BYTES_MAX {
+            return Err(Error::internal("a value is too large for a helper"));
+        }
+        Ok(())
+    }
+
     fn check_interrupt(&self) -> Result<()> {
         if self.table.is_called_off.load(Ordering::Relaxed) {
             return Err(Error::internal("a helper was called off"));

@@ -3,7 +3,7 @@
 //! A subquery remembers its last result and the outer values that gave it, so one that is not correlated runs once.
 //! `IN` remembers the rows instead, in a hash table if it can.
 
-use siding_values::{Comparison, Error, Expr, ExprKind, Result, Value, bail};
+use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, Value, bail};
 
 use super::buffer::{Buffer, KeyTable, Reservation, is_unchanged, restore, saved, size_of_row};
 use super::{Input, Run, evaluate_into};
@@ -91,10 +91,15 @@ impl<'p> Runner<'p> {
                 Ok(value.unwrap_or_default())
             }
             SubqueryKind::Array => {
+                const LONG_ARRAY: usize = 1 << 16;
                 self.reservation.release();
                 let (mut items, ty) = (Vec::new(), &self.subquery.result.ty);
                 while let Some(item) = self.next(run)? {
                     self.reservation.grow(item.memory_size())?;
+                    if items.len() == items.capacity() && items.len() >= LONG_ARRAY {
+                        // The list is about to be copied to one of twice the size.
+                        run.check_room(3 * items.len() * size_of::<Value>())?;
+                    }
                     items.push(item);
                 }
                 if !ty.is_array() {

@@ -129,3 +129,35 @@ fn what_functions_and_sessions_keep_counts_too() {
         client.batch_execute(replaced).unwrap();
     }
 }
+
+#[test]
+fn a_huge_value_is_refused_before_it_is_made() {
+    let fleet = fleet();
+    let node = fleet
+        .node("node")
+        .arguments(["--cache-mb", "8", "--memory-mb", "128"])
+        .start()
+        .unwrap();
+    let mut client = node.connect().unwrap();
+    let before = node.usage().unwrap().peak_resident;
+    // Each would take ten times the limit of 20 MB in one step.
+    for statement in [
+        "SELECT repeat('x', 200000000)",
+        "SELECT lpad('x', 60000000, '𝄞')",
+        "SELECT format('%200000000s', 'x')",
+        "SELECT replace(repeat('x', 200), 'x', repeat('y', 1000000))",
+        "SELECT regexp_replace(repeat('x', 200), 'x', repeat('y', 1000000), 'g')",
+        "SELECT array_to_string(array_fill(1, ARRAY[200]), repeat('y', 1000000))",
+        "SELECT string_agg('x', repeat('y', 7000000)) FROM generate_series(1, 30)",
+        "SELECT array_fill(1, ARRAY[10000000])",
+        "SELECT string_to_array(repeat('x', 5000000), NULL)",
+        "SELECT ('{' || repeat('1,', 2500000) || '1}')::int[]",
+        "SELECT ('[' || repeat('[1],', 1250000) || '1]')::jsonb",
+        "DO $$ DECLARE own int[] := '{1}'; BEGIN own[10000000] := 1; END $$",
+    ] {
+        let error = client.batch_execute(statement).expect_err(statement);
+        assert_eq!(error.code().unwrap().code(), "53200", "{statement}");
+        let growth = node.usage().unwrap().peak_resident - before;
+        assert!(growth < 120 << 20, "{statement} took {} MB", growth >> 20);
+    }
+}

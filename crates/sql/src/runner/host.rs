@@ -38,6 +38,10 @@ impl Context for Runner {
         self.hold(value, LARGE_RESULT_BYTES)
     }
 
+    fn check_room(&self, bytes: usize) -> Result<()> {
+        self.session.large_values.borrow_mut().check_room(bytes)
+    }
+
     fn note_literal(&self, text: &str, ty: &Type) {
         self.literals
             .borrow_mut()

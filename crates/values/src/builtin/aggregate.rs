@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use super::arithmetic::add_floats;
 use crate::cast::fit_integer;
 use crate::json::{write_json, write_string};
-use crate::value::check_length;
+use crate::value::check_room;
 use crate::{
     Accumulator, Array, Body, Call, Json, Library, Numeric, Result, Type, Value, bail, oid,
 };
@@ -252,7 +252,7 @@ impl Accumulator for Concatenation {
             _ if !call.has(0) => {}
             None => self.0 = Some(bytes(0).to_vec()),
             Some(all) => {
-                check_length(all.len() + bytes(1).len() + bytes(0).len())?;
+                check_room(all.len() + bytes(1).len() + bytes(0).len(), call.context)?;
                 all.extend(bytes(1).iter().chain(bytes(0)));
             }
         }
@@ -294,7 +294,7 @@ impl Accumulator for Collection {
     fn add(&mut self, call: &Call) -> Result<()> {
         self.size += call.values.iter().map(Value::memory_size).sum::<usize>();
         self.values.extend_from_slice(call.values);
-        check_length(self.size)
+        check_room(self.size, call.context)
     }
 
     fn finish(&self, call: &Call) -> Result<Value> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::format::join_texts;
+use crate::value::check_room;
 use crate::{Array, Call, Dimension, Library, Result, Rows, Type, Value, bail, error};
 
 pub(super) fn declare(library: &mut Library) {
@@ -250,7 +251,7 @@ fn concatenate(call: &Call) -> Result<Value> {
             "cannot concatenate incompatible arrays"
         ),
     };
-    Array::size(&dimensions)?;
+    check_room(Array::size(&dimensions)? * size_of::<Value>(), call.context)?;
     Array::with_dimensions(&dimensions, [left.elements(), right.elements()].concat())
         .map(Value::from)?
         .checked()
@@ -339,7 +340,10 @@ fn fill(call: &Call) -> Result<Value> {
     };
     let dimensions: Vec<_> = lowers.into_iter().zip(lengths).map(dimension).collect();
     let size = Array::size(&dimensions)?;
-    crate::value::check_length(size.saturating_mul(call.value(0).memory_size()))?;
+    check_room(
+        size.saturating_mul(call.value(0).memory_size()),
+        call.context,
+    )?;
     Array::with_dimensions(&dimensions, vec![call.value(0).clone(); size]).map(Value::from)
 }
 
@@ -353,6 +357,7 @@ fn to_string(call: &Call) -> Result<Value> {
         _ => Some(element.to_text(&ty, call.context)),
     };
     join_texts(
+        call,
         call.array(0).elements().iter().filter_map(text),
         call.text(1),
     )

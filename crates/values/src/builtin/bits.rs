@@ -6,7 +6,7 @@ use crate::{Library, Result, Value, bail};
 
 pub(super) fn declare(library: &mut Library) {
     library.scalar("||(varbit, varbit) -> varbit", |call| {
-        concatenate(&[call.text(0), call.text(1)])
+        concatenate(call, &[call.text(0), call.text(1)])
     });
     library.scalar("&(bit, bit) -> bit", |call| {
         combine(call.value(0), call.value(1), "AND", |left, right| {

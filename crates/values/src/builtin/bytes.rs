@@ -6,12 +6,12 @@ use sha2::Digest;
 
 use super::string::{overlay_ends, substring_range};
 use crate::forms::{parse_bytea, parse_hex, write_escaped_bytes, write_hex};
-use crate::value::check_length;
+use crate::value::check_room;
 use crate::{Call, Error, Library, Result, Value, bail, error, validate_utf8};
 
 pub(super) fn declare(library: &mut Library) {
     library.scalar("||(bytea, bytea) -> bytea", |call| {
-        concatenate(&[call.bytes(0), call.bytes(1)])
+        concatenate(call, &[call.bytes(0), call.bytes(1)])
     });
     library.scalar("length octet_length(bytea) -> int4", |call| {
         Ok(call.bytes(0).len().into())
@@ -96,8 +96,9 @@ pub(super) fn declare(library: &mut Library) {
     });
 }
 
-fn concatenate(parts: &[&[u8]]) -> Result<Value> {
-    check_length(parts.iter().map(|part| part.len()).sum()).map(|()| parts.concat().into())
+fn concatenate(call: &Call, parts: &[&[u8]]) -> Result<Value> {
+    check_room(parts.iter().map(|part| part.len()).sum(), call.context)
+        .map(|()| parts.concat().into())
 }
 
 fn substring(call: &Call) -> Result<Value> {
@@ -107,11 +108,14 @@ fn substring(call: &Call) -> Result<Value> {
 
 fn overlay(call: &Call) -> Result<Value> {
     let (bytes, (before, after)) = (call.bytes(0), overlay_ends(call, call.bytes(1).len())?);
-    concatenate(&[
-        &bytes[..before.min(bytes.len())],
-        call.bytes(1),
-        &bytes[after.min(bytes.len())..],
-    ])
+    concatenate(
+        call,
+        &[
+            &bytes[..before.min(bytes.len())],
+            call.bytes(1),
+            &bytes[after.min(bytes.len())..],
+        ],
+    )
 }
 
 fn trim(call: &Call, start: bool, end: bool) -> Result<Value> {
@@ -169,7 +173,7 @@ fn unknown_encoding(name: &str) -> Error {
 
 fn encode(call: &Call) -> Result<Value> {
     let (bytes, mut text) = (call.bytes(0), Vec::new());
-    check_length(bytes.len() * 2)?;
+    check_room(bytes.len() * 2, call.context)?;
     match call.text(1).to_ascii_lowercase().as_str() {
         "hex" => write_hex(bytes, &mut text),
         "escape" => write_escaped_bytes(bytes, 0x01..=0x7f, &mut text),

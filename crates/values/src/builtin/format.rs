@@ -1,7 +1,7 @@
 //! Building strings from values of any type: `concat`, `format` and the quoting of literals.
 
 use super::string::cast_to_text;
-use crate::value::check_length;
+use crate::value::check_room;
 use crate::{Call, Library, Result, Type, Value, bail, error, quote_identifier, quote_literal};
 
 pub(super) fn declare(library: &mut Library) {
@@ -47,14 +47,22 @@ fn quote(call: &Call) -> Result<Value> {
     } else {
         "NULL".to_owned()
     };
-    check_length(quoted.len()).map(|()| quoted.into())
+    check_room(quoted.len(), call.context).map(|()| quoted.into())
+}
+
+/// Fails before the strings among these arguments are copied, if there is no room for that.
+fn check_room_for_texts(call: &Call, values: &[(&Value, Type)]) -> Result<()> {
+    let texts = values.iter().filter_map(|(value, _)| value.as_str());
+    check_room(texts.map(str::len).sum(), call.context)
 }
 
 fn join(call: &Call, separator: &str) -> Result<Value> {
     let Some(values) = call.variadic() else {
         return Ok(Value::Null);
     };
+    check_room_for_texts(call, &values)?;
     join_texts(
+        call,
         values
             .iter()
             .filter(|(value, _)| !value.is_null())
@@ -63,11 +71,15 @@ fn join(call: &Call, separator: &str) -> Result<Value> {
     )
 }
 
-pub(super) fn join_texts(texts: impl Iterator<Item = String>, separator: &str) -> Result<Value> {
+pub(super) fn join_texts(
+    call: &Call,
+    texts: impl Iterator<Item = String>,
+    separator: &str,
+) -> Result<Value> {
     let mut joined = String::new();
     for (index, text) in texts.enumerate() {
         joined.extend([if index > 0 { separator } else { "" }, &text]);
-        check_length(joined.len())?;
+        check_room(joined.len(), call.context)?;
     }
     Ok(joined.into())
 }
@@ -164,7 +176,7 @@ impl<'a> Specifiers<'a> {
             (_, text) => text,
         };
         let width = width.unwrap_or(0);
-        check_length(width.unsigned_abs() as usize)?;
+        check_room(width.unsigned_abs() as usize, call.context)?;
         let padding =
             " ".repeat((width.unsigned_abs() as usize).saturating_sub(text.chars().count()));
         Ok(if left || width < 0 {
@@ -179,6 +191,7 @@ fn format(call: &Call, values: &[(&Value, Type)]) -> Result<Value> {
     let Some(template) = call.value(0).as_str() else {
         return Ok(Value::Null);
     };
+    check_room_for_texts(call, values)?;
     let (mut specifiers, mut out) = (
         Specifiers {
             rest: template,
@@ -195,7 +208,7 @@ fn format(call: &Call, values: &[(&Value, Type)]) -> Result<Value> {
         } else {
             specifiers.expand(call)?
         });
-        check_length(out.len())?;
+        check_room(out.len(), call.context)?;
     }
     Ok((out + specifiers.rest).into())
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use super::string::byte_offset;
 use crate::regex::{Match, Regex};
-use crate::value::{check_length, collect_bounded};
+use crate::value::{check_room, collect_in_room};
 use crate::{Call, Library, Result, Value, bail};
 
 pub(super) fn declare(library: &mut Library) {
@@ -193,7 +193,10 @@ fn search(call: &Call, flags: &str, mut from: usize, limit: usize) -> Result<Vec
             0
         };
         from = found.whole.end + skipped;
-        check_length(matches.len() * (found.groups.len() + 2) * size_of::<Value>())?;
+        check_room(
+            matches.len() * (found.groups.len() + 2) * size_of::<Value>(),
+            call.context,
+        )?;
         call.context.check_interrupt()?;
         matches.push(found);
     }
@@ -237,11 +240,12 @@ fn split(call: &Call) -> Result<Vec<Value>> {
             from = whole.end;
         }
     }
-    collect_bounded(
+    collect_in_room(
         parts
             .into_iter()
             .chain([&text[from..]])
             .map(|part| Ok(part.into())),
+        call.context,
     )
 }
 
@@ -271,11 +275,11 @@ fn replace(call: &Call, flags: &str, from: usize, number: usize) -> Result<Value
                 next => ("\\", usize::from(next == Some(b'\\'))),
             };
             out.extend([plain, part]);
-            check_length(out.len())?;
+            check_room(out.len(), call.context)?;
             rest = &escape[length..];
         }
         out.push_str(rest);
-        check_length(out.len())?;
+        check_room(out.len(), call.context)?;
         copied = found.whole.end;
     }
     Ok((out + &text[copied..]).into())

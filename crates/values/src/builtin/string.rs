@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use unicode_normalization::UnicodeNormalization;
 
-use crate::value::{check_length, collect_bounded};
+use crate::value::{check_length, check_room, collect_in_room};
 use crate::{Call, Library, Result, Value, bail, error, quote_identifier};
 
 pub(super) fn declare(library: &mut Library) {
     library.scalar("|| textcat(text, text) -> text", |call| {
-        concatenate(&[call.text(0), call.text(1)])
+        concatenate(call, &[call.text(0), call.text(1)])
     });
     library
         .scalar("||(text, anynonarray) -> text", concatenate_any)
@@ -116,17 +116,17 @@ fn declare_edits(library: &mut Library) {
         pad(call).map(|(text, fill)| (fill + text).into())
     });
     library.scalar("rpad(text, int4, text =  ) -> text", |call| {
-        pad(call).and_then(|(text, fill)| concatenate(&[text, &fill]))
+        pad(call).and_then(|(text, fill)| concatenate(call, &[text, &fill]))
     });
     library.scalar("repeat(text, int4) -> text", |call| {
         let times = call.int(1).max(0) as usize;
-        check_length(call.text(0).len().saturating_mul(times))
+        check_room(call.text(0).len().saturating_mul(times), call.context)
             .map(|()| call.text(0).repeat(times).into())
     });
     library.scalar("replace(text, text, text) -> text", |call| {
         match (call.text(0), call.text(1), call.text(2)) {
             (text, "", _) => Ok(text.into()),
-            (text, from, to) => check_length(text.matches(from).count() * to.len())
+            (text, from, to) => check_room(text.matches(from).count() * to.len(), call.context)
                 .map(|()| text.replace(from, to).into()),
         }
     });
@@ -145,8 +145,9 @@ fn declare_edits(library: &mut Library) {
     });
 }
 
-pub(super) fn concatenate(parts: &[&str]) -> Result<Value> {
-    check_length(parts.iter().map(|part| part.len()).sum()).map(|()| parts.concat().into())
+pub(super) fn concatenate(call: &Call, parts: &[&str]) -> Result<Value> {
+    check_room(parts.iter().map(|part| part.len()).sum(), call.context)
+        .map(|()| parts.concat().into())
 }
 
 /// An argument as a cast to `text` gives it.
@@ -162,7 +163,7 @@ pub(super) fn cast_to_text(call: &Call, index: usize) -> Result<String> {
 }
 
 fn concatenate_any(call: &Call) -> Result<Value> {
-    concatenate(&[&cast_to_text(call, 0)?, &cast_to_text(call, 1)?])
+    concatenate(call, &[&cast_to_text(call, 0)?, &cast_to_text(call, 1)?])
 }
 
 fn among(characters: &str) -> impl Fn(char) -> bool {
@@ -194,7 +195,7 @@ fn normalise(call: &Call) -> Result<String> {
             call.text(1)
         ),
     };
-    check_length(text.len()).map(|()| text)
+    check_room(text.len(), call.context).map(|()| text)
 }
 
 fn character(call: &Call) -> Result<Value> {
@@ -312,17 +313,22 @@ pub(super) fn overlay(call: &Call) -> Result<Value> {
         call.text(0),
         overlay_ends(call, call.text(1).chars().count())?,
     );
-    concatenate(&[
-        &text[..byte_offset(text, before)],
-        call.text(1),
-        &text[byte_offset(text, after)..],
-    ])
+    concatenate(
+        call,
+        &[
+            &text[..byte_offset(text, before)],
+            call.text(1),
+            &text[byte_offset(text, after)..],
+        ],
+    )
 }
 
 /// The text, cut to the length if need be, and the filling that brings it up to the length.
 fn pad<'a>(call: &Call<'a>) -> Result<(&'a str, String)> {
     let length = call.int(1).max(0) as usize;
+    let widest = call.text(2).chars().map(char::len_utf8).max();
     check_length(length * 4)?;
+    check_room(length * widest.unwrap_or(0), call.context)?;
     let text = &call.text(0)[..byte_offset(call.text(0), length)];
     Ok((
         text,
@@ -363,9 +369,12 @@ fn split(call: &Call) -> Result<Option<Vec<Value>>> {
         |part: &str| Value::from(Some(part).filter(|part| Some(*part) != call.value(2).as_str()));
     match call.value(1).as_str() {
         _ if text.is_empty() => Ok(Vec::new()),
-        None => collect_bounded(text.split_inclusive(|_| true).map(part).map(Ok)),
+        None => collect_in_room(
+            text.split_inclusive(|_| true).map(part).map(Ok),
+            call.context,
+        ),
         Some("") => Ok(vec![part(text)]),
-        Some(delimiter) => collect_bounded(text.split(delimiter).map(part).map(Ok)),
+        Some(delimiter) => collect_in_room(text.split(delimiter).map(part).map(Ok), call.context),
     }
     .map(Some)
 }

@@ -371,6 +371,7 @@ impl Expr {
                 subscripts,
                 eval(value)?,
                 &eval,
+                context,
             ),
             ExprKind::Subquery { id, arguments } => {
                 context.subquery(*id, &eval_all(arguments, row, context)?, row)

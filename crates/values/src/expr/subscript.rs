@@ -180,6 +180,7 @@ pub(super) fn assign(
     subscripts: &[Subscript],
     value: Value,
     eval: Evaluate,
+    context: &dyn Context,
 ) -> Result<Value> {
     if ty.base().is(&Type::JSONB) {
         return assign_json(container, &eval_path(subscripts, eval)?, value);
@@ -193,11 +194,11 @@ pub(super) fn assign(
     let mut array = container.as_array().cloned().unwrap_or_default();
     match (is_slice(subscripts), value.as_array().map(Array::elements)) {
         (true, None) => return Ok(container),
-        (true, Some(elements)) => array.assign(&bounds, elements)?,
+        (true, Some(elements)) => array.assign(&bounds, elements, context)?,
         (false, _) if bounds.len() < array.dimensions().len() => {
             bail!(ARRAY_SUBSCRIPT_ERROR, "wrong number of array subscripts")
         }
-        (false, _) => array.assign(&bounds, std::slice::from_ref(&value))?,
+        (false, _) => array.assign(&bounds, std::slice::from_ref(&value), context)?,
     }
     Value::from(array).checked()
 }

@@ -2,7 +2,7 @@
 
 use super::{is_space, trim};
 use crate::array::MAX_DIMENSIONS;
-use crate::value::collect_bounded;
+use crate::value::{check_room, collect_in_room};
 use crate::{Array, Context, Dimension, Error, Range, Record, Result, Type, Value, error};
 
 pub(super) fn write_array(array: &Array, ty: &Type, context: &dyn Context, out: &mut Vec<u8>) {
@@ -101,6 +101,7 @@ pub(super) fn parse_array(text: &str, element: &Type, context: &dyn Context) -> 
         items: Vec::new(),
         lengths: [None; MAX_DIMENSIONS],
         depth: None,
+        context,
     };
     let declared = parser.bounds()?;
     parser.level(0)?;
@@ -130,7 +131,7 @@ pub(super) fn parse_array(text: &str, element: &Type, context: &dyn Context) -> 
     };
     Array::with_dimensions(
         &dimensions,
-        collect_bounded(parser.items.iter().map(parse))?,
+        collect_in_room(parser.items.iter().map(parse), context)?,
     )
 }
 
@@ -142,6 +143,7 @@ struct ArrayParser<'a> {
     lengths: [Option<usize>; MAX_DIMENSIONS],
     /// The level at which the elements are.
     depth: Option<usize>,
+    context: &'a dyn Context,
 }
 
 impl ArrayParser<'_> {
@@ -213,6 +215,8 @@ impl ArrayParser<'_> {
                 self.level(depth + 1)?;
             } else if *self.depth.get_or_insert(depth) == depth {
                 let item = self.item().ok_or_else(|| self.malformed())?;
+                let items_size = self.items.len() * size_of::<Option<String>>();
+                check_room(items_size, self.context)?;
                 self.items.push(item);
                 Array::size(&[Dimension {
                     lower: 1,

@@ -79,7 +79,7 @@ impl Value {
             }
             oid::JSON => json::validate(text).map(|()| text.into())?,
             oid::JSONPATH => text.parse::<json::Path>()?.to_string().into(),
-            oid::JSONB => text.parse::<Json>()?.into(),
+            oid::JSONB => Json::parse(text, context)?.into(),
             oid::INET | oid::CIDR => Inet::parse(text, ty.is(&Type::CIDR))?.into(),
             oid::MACADDR => parse_mac_address(text)
                 .ok_or_else(|| invalid_syntax(ty, text))?

@@ -5,14 +5,24 @@ use std::borrow::Cow;
 use std::str::FromStr;
 
 use super::Json;
-use crate::value::{check_depth, check_length};
-use crate::{Error, Numeric, Result, Text, error};
+use crate::value::{check_depth, check_room};
+use crate::{Context, Error, NoSession, Numeric, Result, Text, error};
 
 impl FromStr for Json {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut parser = Parser::new(text);
+        Self::parse(text, &NoSession)
+    }
+}
+
+impl Json {
+    /// Reads a document within a session's memory.
+    pub(crate) fn parse(text: &str, context: &dyn Context) -> Result<Self> {
+        let mut parser = Parser {
+            context,
+            ..Parser::new(text)
+        };
         let document = parser.value()?;
         parser.end().map(|()| document)
     }
@@ -31,6 +41,7 @@ pub(super) struct Parser<'a> {
     depth: usize,
     /// The memory that the values so far take, which can be many times that of their text.
     size: usize,
+    context: &'a dyn Context,
 }
 
 impl<'a> Parser<'a> {
@@ -40,6 +51,7 @@ impl<'a> Parser<'a> {
             at: 0,
             depth: 0,
             size: 0,
+            context: &NoSession,
         }
     }
 
@@ -101,7 +113,7 @@ impl<'a> Parser<'a> {
         while more {
             item(self)?;
             self.size += size_of::<Json>();
-            check_length(self.size)?;
+            check_room(self.size, self.context)?;
             more = self.take(b',');
             if !more && !self.take(close) {
                 return Err(self.expected(&format!("\",\" or \"{}\"", char::from(close))));

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use crate::{Result, Value, bail};
+use crate::{Context, NoSession, Result, Value, bail};
 
 /// The most bytes in one value.
 pub(crate) const MAX_LENGTH: usize = 256 << 20;
@@ -20,6 +20,20 @@ pub(crate) fn check_length(length: usize) -> Result<()> {
     Ok(())
 }
 
+/// The same for a value that is about to be made, or is being made, within a session's memory.
+///
+/// A value is built in a buffer and then copied to where it can be shared, so it needs twice its size.
+#[inline]
+pub(crate) fn check_room(length: usize, context: &dyn Context) -> Result<()> {
+    /// It is enough to count a smaller value once it exists.
+    const SMALL_BYTES: usize = 1 << 20;
+    if length <= SMALL_BYTES {
+        return Ok(());
+    }
+    check_length(length)?;
+    context.check_room(2 * length)
+}
+
 pub(crate) fn check_depth(depth: usize) -> Result<()> {
     if depth > MAX_DEPTH {
         bail!(
@@ -32,10 +46,18 @@ pub(crate) fn check_depth(depth: usize) -> Result<()> {
 
 /// Collects the elements of an array, unless together they are too large.
 pub(crate) fn collect_bounded(values: impl Iterator<Item = Result<Value>>) -> Result<Vec<Value>> {
+    collect_in_room(values, &NoSession)
+}
+
+/// The same within a session's memory.
+pub(crate) fn collect_in_room(
+    values: impl Iterator<Item = Result<Value>>,
+    context: &dyn Context,
+) -> Result<Vec<Value>> {
     let mut size = 0;
     let mut count = |value: Value| {
         size += value.memory_size();
-        check_length(size).map(|()| value)
+        check_room(size, context).map(|()| value)
     };
     values.map(|value| value.and_then(&mut count)).collect()
 }

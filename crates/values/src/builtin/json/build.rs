@@ -4,6 +4,7 @@
 use super::{is_string, keys, node};
 use crate::builtin::aggregate::write_key;
 use crate::json::{Edit, Node, Shape, write_json, write_string};
+use crate::value::check_room;
 use crate::{Array, Call, Json, Library, Result, Type, Value, bail};
 
 /// `J` in a signature stands for `ty`.
@@ -228,6 +229,9 @@ fn elements(json: &Json) -> &[Json] {
 }
 
 fn concatenate(call: &Call) -> Result<Value> {
+    if let (Json::Array(left), Json::Array(right)) = (call.jsonb(0), call.jsonb(1)) {
+        check_room((left.len() + right.len()) * size_of::<Json>(), call.context)?;
+    }
     match (call.jsonb(0), call.jsonb(1)) {
         (Json::Object(left), Json::Object(right)) => {
             Json::object(left.iter().chain(right).cloned())
