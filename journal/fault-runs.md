@@ -231,7 +231,7 @@ seed that passes shows little. So the causes of 21184 and 9511 were each confirm
 | 9511 | Collection waited for an emptied tablet's old key. The tablet had joined again through a depot whose clock was a day slow. Our first guess was its salvage, in the middle of a roll call. | Fixed after the last check: the key that has heard of the other counts as the newer. |
 | 40142 | The strict node was still collecting when its 60 s were up. | The collector rested for twice as long as its last step had taken. That is [fixed](collection.md#resting), and fits what was seen, but the run's logs were not at hand to prove it. A run of seed 7021 on an overloaded machine had once ended alike, with one depot that kept tombstones and waited for nobody. That may have been the same, which was not confirmed. |
 | 4020589 | Work that passed a held batch paused after each chunk. | [Fixed](overtaking.md#a-backlog-that-passed-too-slowly), and among CI's seeds. |
-| 80378 | See [the guarantees](../docs/guarantees.md#what-has-been-run). | **Open.** |
+| 80378 | A regional depot dropped a column, which listed the values of the scopes that it lacked. | [It is now refused](schema-changes.md#a-drop-needs-every-row). |
 
 **Checks that had become looser, and are strict again.**
 

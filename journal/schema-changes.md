@@ -117,6 +117,43 @@ Two silent cases were found by reasoning. The random runs make neither, so only 
   without a foreign key would need its index. So adding the key again accepts only the children whose key was written by the node that
   renumbered their parent, and lists the others.
 
+## Two migrations that use one column
+
+Two silent cases were left after that. Each was reproduced by a transcript first.
+
+One depot converts `amount` by `factor`. The other has seen a later write of `factor`, and rewrites that column, or converts `weight` by it.
+Both fences had one id, or the rewrite replaced the fence, so the write looked as if the first depot had seen it.
+
+| design | |
+| --- | --- |
+| Give each fence its own id, and let it stand beside any branch | Needed, but alone it lists every row: the cell that wins names only one of the two fences. |
+| A pair of witness cells for each column that is read or rewritten | It misses what the second depot writes after its own migration. Only reasoned about. |
+| **That id, and a mark in each row with the write that the fence read** | Built: `tables/src/read_marks.rs`. It costs a cell of 16 bytes for each row and each other column that a `USING` reads, in a migration that rewrites every row anyway. |
+
+A drop erases the marks that it knows of, so a mark that is left also shows a `USING` that raced with the drop of its input.
+
+The other case was a late child whose foreign key was dropped across two renumberings. The second updated its key along with all the others, so it
+looked like the renumbering node's own write. Such an update now carries on the name of the parent that the child meant, and an insert
+acknowledges its parent as if the key were still there. Our first version accepted a child whose carried name matched. That was wrong: a tablet that gives a child
+another parent carries the old one's name too, and a renumbering can put it back there. So a carried name only speaks against a child.
+
+## A drop needs every row
+
+A drop erases the cells that it saw, and any other cell is listed. On a node with some scopes that listed all the rest. Seed 80378 was this: it
+listed a value that a depot had computed and no client had written. The check was right.
+
+| design | |
+| --- | --- |
+| In the other scopes, list only writes that are later by the clock | An offline write from before the drop would vanish unlisted. Only reasoned about. |
+| A depot erases the other scopes' cells when it hears of the drop | It would have to tell what it had before from what came in the same merge, and all nodes would list those rows until it had. Only reasoned about. |
+| **Refuse it, as a `USING` that rewrites is refused** | Built, for `DROP TABLE` too. |
+
+## Row types
+
+A column of a table's row type stores that type with the names of its day. The catalog now gives it the present names, by position, since the table
+cannot change its shape while the column exists. Stored SQL that selects a field is respelt like any other. The text shows a field's type only by the name of the column
+that holds it. If that could be of two types that have the field, the text is left alone. A rename that would break a view in that way is refused.
+
 What is still open is in [guarantees.md](../docs/guarantees.md).
 
 ## A conversion is not a write

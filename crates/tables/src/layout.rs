@@ -15,6 +15,8 @@ use smallvec::SmallVec;
 use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Index, KeySource, Table};
 use crate::conflicts::checks::RowCheck;
+use crate::read_marks::DroppedInput;
+use crate::renumbering::DroppedKey;
 use crate::witness::Witness;
 
 /// What is worked out once for each version of a table.
@@ -26,6 +28,10 @@ pub(crate) struct Layout {
     pub retired: Vec<RetiredCell>,
     /// One for each rewrite of a column that is not dropped.
     pub witnesses: Vec<Witness>,
+    /// One for each dropped column that a `USING` has read.
+    pub dropped_inputs: Vec<DroppedInput>,
+    /// The foreign keys that the table once had, and has not been given again.
+    pub dropped_keys: Vec<DroppedKey>,
     /// What each column reads in a row that has no cell for it.
     pub missing: Vec<Value>,
     /// For each column, whether such a row is listed, since there is no value that it should read.
@@ -56,6 +62,7 @@ impl Layout {
         columns: &[Column],
         indexes: &[Arc<Index>],
         checks: Vec<RowCheck>,
+        dropped_keys: Vec<DroppedKey>,
         columns_ever: impl Iterator<Item = (&'a Column, bool)>,
     ) -> Self {
         let stored = columns
@@ -68,7 +75,11 @@ impl Layout {
         cells.sort_unstable();
         let mut retired = Vec::new();
         let mut witnesses = Vec::new();
+        let mut dropped_inputs = Vec::new();
         for (column, is_dropped) in columns_ever {
+            if is_dropped {
+                dropped_inputs.extend(DroppedInput::of(column));
+            }
             let history = &column.storage.history;
             for (cell, rewrite) in history.cells(column.oid) {
                 if rewrite.is_some() && !is_dropped {
@@ -85,6 +96,8 @@ impl Layout {
             cells,
             retired,
             witnesses,
+            dropped_inputs,
+            dropped_keys,
             needs_cell: missing.iter().map(Option::is_none).collect(),
             missing: missing.into_iter().map(Option::unwrap_or_default).collect(),
             indexes: indexes
@@ -210,18 +223,6 @@ impl Column {
             return Some(Value::Null);
         }
         self.try_read(self.storage.missing_cell()?).ok()
-    }
-
-    /// Whether a cell is a late write of a value that a migration relied on.
-    pub(crate) fn is_behind_fence(&self, bytes: &[u8]) -> bool {
-        let history = &self.storage.history;
-        let (named, _) = cell::split_conversion(bytes);
-        !bytes.is_empty() && named != history.current() && history.is_behind_fence(named)
-    }
-
-    /// Whether a cell is listed as a `schema` conflict.
-    pub(crate) fn is_listed(&self, bytes: &[u8]) -> bool {
-        self.try_read(bytes).is_err() || self.is_behind_fence(bytes)
     }
 }
 

@@ -12,6 +12,7 @@ mod conflicts;
 mod derive;
 mod keys;
 mod layout;
+mod read_marks;
 mod refreshes;
 mod renumbering;
 mod scopes;

@@ -15,9 +15,14 @@
 //! A child without an acknowledgement was written under the row whose first key it has. If the key is
 //! now another row's, the child is listed as `foreign_key`.
 //!
+//! While its foreign key is dropped, an update of a child's key may be half of a renumbering, which
+//! moves a late child along with its wrong parent. So the child *carries* on the name of the row that
+//! it meant before, if need be that row's first key. But the update may as well have meant another
+//! row, so this can only speak against the child, when the foreign key is added again.
+//!
 //! ```text
 //! former keys:          | the row's alias: 8 | the first key's hash: 4 | a later one's: 4 | ...
-//! an acknowledgement:   | parent's alias: 8 | for each column: 0, or 1 and the write's number: 16 |
+//! an acknowledgement:   | parent's alias: 8 | for each column: 0, or 1 and the write's number: 16 | 2, if carried |
 //! a parent's entries:   | 2: 4 | table's OID: 4 | hash: 4 | row id: 16 |
 //! ```
 //!
@@ -26,8 +31,8 @@
 use std::ops::Range;
 
 use serde::Serialize;
-use siding_store::{Cell, ColumnId, Derived, Direction, Document, RowId, RowKey};
-use siding_values::{NoSession, Result, Value};
+use siding_store::{Cell, ColumnId, Derived, Direction, Document, RowId, RowKey, Version};
+use siding_values::{NoSession, Result, Type, Value};
 
 use crate::catalog::identity::{ACKNOWLEDGEMENT_CELLS, FORMER_KEY_CELLS, hash_within, stable_hash};
 use crate::catalog::{Oid, Table};
@@ -53,6 +58,48 @@ pub(crate) type Alias = [u8; 8];
 
 /// What a listed child acknowledges when a cascade rewrites its key, so that it stays listed.
 pub(crate) const NO_PARENT: Alias = [0; 8];
+
+/// What a child acknowledges if its key was behind a fence, and is updated while it is no foreign key.
+pub(crate) const BEHIND_FENCE: Alias = [1; 8];
+
+/// Stands for the row whose first key has this hash, whether or not it is renumbered yet.
+pub(crate) fn alias_by_first_key(key: KeyHash) -> Alias {
+    u64::from(key).to_be_bytes()
+}
+
+/// A foreign key that a table had.
+#[derive(Clone, Debug)]
+pub(crate) struct DroppedKey {
+    pub constraint: Oid,
+    /// The positions of the table's own columns.
+    pub columns: Vec<usize>,
+    pub parent: Oid,
+    /// The column of the parent that each pointed to.
+    pub parent_columns: Vec<Oid>,
+}
+
+impl DroppedKey {
+    /// Its columns in `child`, which is the table that had it.
+    pub fn child_key<'a>(&'a self, child: &'a Table) -> ChildKey<'a> {
+        ChildKey {
+            child,
+            columns: &self.columns,
+            parent: self.parent,
+        }
+    }
+
+    /// The hash of the key that a row of `child` points to. `None` if that is NULL, or has been dropped.
+    pub fn hash(&self, child: &Table, row: &[Value], parent: &Table) -> Option<KeyHash> {
+        let referenced = ReferencedKey::of(parent, &self.parent_columns)?;
+        let mut values = Vec::new();
+        for column in referenced.columns() {
+            let place = self.parent_columns.iter().position(|it| *it == column)?;
+            let position = *self.columns.get(place)?;
+            values.push((&row[position], &child.columns[position].data_type));
+        }
+        referenced.hash_values(values)
+    }
+}
 
 /// A row's first key, and the last ones that it has given up.
 pub(crate) struct FormerKeys {
@@ -94,6 +141,11 @@ impl FormerKeys {
             self.hashes.remove(1);
         }
         self.hashes.push(key);
+    }
+
+    /// Whether `alias` stands for this row, in either way.
+    pub fn answers_to(&self, alias: Alias) -> bool {
+        alias == self.alias || Some(alias) == self.first().map(alias_by_first_key)
     }
 
     pub fn first(&self) -> Option<KeyHash> {
@@ -153,13 +205,21 @@ impl<'a> ReferencedKey<'a> {
     /// It is made from the text of the values, which most casts keep, and differs after any other
     /// conversion. `None` if one of them is NULL.
     pub fn hash(&self, row: &[Value]) -> Option<KeyHash> {
+        let value = |position: &usize| (&row[*position], &self.table.columns[*position].data_type);
+        self.hash_values(self.positions.iter().map(value))
+    }
+
+    /// The same, given each of the key's values with its type.
+    fn hash_values<'b>(
+        &self,
+        values: impl IntoIterator<Item = (&'b Value, &'b Type)>,
+    ) -> Option<KeyHash> {
         let mut texts = Vec::new();
-        for &position in &self.positions {
-            if row[position].is_null() {
+        for (value, data_type) in values {
+            if value.is_null() {
                 return None;
             }
-            let data_type = &self.table.columns[position].data_type;
-            texts.push(row[position].to_text(data_type, &NoSession));
+            texts.push(value.to_text(data_type, &NoSession));
         }
         Some(hash_within(
             &(self.columns(), self.conversions(), texts),
@@ -249,20 +309,27 @@ impl Write {
         }
         let version = seen.cell(source.unwrap_or(cell)).map(|cell| cell.version);
         let version = version.filter(|it| it.time != FILLED_AT);
-        Self::Stored(version.map_or(0, |it| {
-            u128::from(it.time.micros) << 64 | u128::from(it.author.0)
-        }))
+        Self::Stored(version.map_or(0, write_number))
     }
 
-    /// Converting a value counts on from its number, and is no new write.
     fn is_same_as(self, other: Self) -> bool {
-        const CONVERSIONS_MAX: u128 = 1 << 16;
         match (self, other) {
             (Self::Own, Self::Own) => true,
-            (Self::Stored(left), Self::Stored(right)) => left.abs_diff(right) < CONVERSIONS_MAX,
+            (Self::Stored(left), Self::Stored(right)) => is_same_write(left, right),
             _ => false,
         }
     }
+}
+
+/// A write's time and author as one number.
+pub(crate) fn write_number(version: Version) -> u128 {
+    u128::from(version.time.micros) << 64 | u128::from(version.author.0)
+}
+
+/// Converting a value counts on from its write's number, and is no new write.
+pub(crate) fn is_same_write(left: u128, right: u128) -> bool {
+    const CONVERSIONS_MAX: u128 = 1 << 16;
+    left.abs_diff(right) < CONVERSIONS_MAX
 }
 
 /// How a child stands with the rows that have the key which it points to.
@@ -278,19 +345,40 @@ pub(crate) enum Parentage {
     Certain,
 }
 
-impl Link<'_> {
+/// What a child says of its parent.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Acknowledgement {
+    /// Its key was written for this row.
+    Made(Alias),
+    /// It meant this row, until its key was updated while the foreign key was dropped.
+    Carried(Alias),
+}
+
+/// The last byte of an acknowledgement that is carried.
+const CARRIED: u8 = 2;
+
+/// The columns by which a table points to another, with a foreign key or after it was dropped.
+#[derive(Clone, Copy)]
+pub(crate) struct ChildKey<'a> {
+    pub child: &'a Table,
+    pub columns: &'a [usize],
+    parent: Oid,
+}
+
+impl ChildKey<'_> {
     /// It outlasts the constraint, which a migration may drop and add again.
     pub fn acknowledgement_cell(&self) -> ColumnId {
         let oid = |position: &usize| self.child.columns[*position].oid;
-        let columns = Vec::from_iter(self.key.columns.iter().map(oid));
-        cell_within(ACKNOWLEDGEMENT_CELLS, &(columns, self.parent.oid))
+        let columns = Vec::from_iter(self.columns.iter().map(oid));
+        cell_within(ACKNOWLEDGEMENT_CELLS, &(columns, self.parent))
     }
 
-    /// What a child's cell holds to say that its foreign key, as it is now, means `parent`.
-    pub fn acknowledgement(&self, child: &RowVersion, parent: Alias) -> Result<Vec<u8>> {
+    /// What a child's cell holds to say that its foreign key, as it is now, means a parent.
+    pub fn acknowledgement(&self, child: &RowVersion, meant: Acknowledgement) -> Result<Vec<u8>> {
+        let (Acknowledgement::Made(parent) | Acknowledgement::Carried(parent)) = meant;
         let seen = child.seen()?;
         let mut bytes = parent.to_vec();
-        for position in &self.key.columns {
+        for position in self.columns {
             match Write::of(child, &seen, self.child.columns[*position].storage.cell) {
                 Write::Own => bytes.push(0),
                 Write::Stored(number) => {
@@ -299,11 +387,14 @@ impl Link<'_> {
                 }
             }
         }
+        if let Acknowledgement::Carried(_) = meant {
+            bytes.push(CARRIED);
+        }
         Ok(bytes)
     }
 
     /// The parent that a child acknowledges, unless another write of its foreign key has won since.
-    fn acknowledged_parent(&self, child: &RowVersion) -> Result<Option<Alias>> {
+    pub fn acknowledged_parent(&self, child: &RowVersion) -> Result<Option<Acknowledgement>> {
         let cell = self.acknowledgement_cell();
         let Some(bytes) = child.cell_value(cell)? else {
             return Ok(None);
@@ -312,7 +403,7 @@ impl Link<'_> {
             return Ok(None);
         };
         let seen = child.seen()?;
-        for position in &self.key.columns {
+        for position in self.columns {
             let meant = match rest {
                 [0, later @ ..] => {
                     rest = later;
@@ -329,7 +420,31 @@ impl Link<'_> {
                 return Ok(None);
             }
         }
-        Ok(Some(*parent))
+        if rest == [CARRIED] {
+            return Ok(Some(Acknowledgement::Carried(*parent)));
+        }
+        Ok(Some(Acknowledgement::Made(*parent)))
+    }
+
+    /// Whether a child's key was written too late for a conversion of its parent's key.
+    pub fn is_behind_fence(&self, child: &RowVersion) -> Result<bool> {
+        for position in self.columns {
+            if self.child.columns[*position].is_behind_fence_in(child)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Link<'_> {
+    /// The columns of the child.
+    pub fn child_key(&self) -> ChildKey<'_> {
+        ChildKey {
+            child: self.child,
+            columns: &self.key.columns,
+            parent: self.parent.oid,
+        }
     }
 
     /// The columns of the parent that it points to.
@@ -368,8 +483,10 @@ impl Snapshot {
             return Ok(Parentage::Certain);
         };
         let child_row = self.version(link.child, child)?.unwrap_or_default();
-        match link.acknowledged_parent(&child_row)? {
-            Some(meant) if meant == former_keys.alias => return Ok(Parentage::Certain),
+        match link.child_key().acknowledged_parent(&child_row)? {
+            Some(Acknowledgement::Made(meant)) if meant == former_keys.alias => {
+                return Ok(Parentage::Certain);
+            }
             Some(_) => return Ok(Parentage::Wrong),
             None => {}
         }

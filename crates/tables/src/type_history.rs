@@ -69,7 +69,7 @@ pub(crate) enum Method {
     Rewrite { missing: Option<Vec<u8>> },
     /// Values stay as they are, but the migration relied on them: it converted another column by
     /// them, or renumbered the key that they point to. It made the cells that it saw name the fence,
-    /// so one that does not is late, and is listed.
+    /// so one that does not is late, and is listed. `read_marks.rs` has an exception.
     Fence,
 }
 
@@ -105,6 +105,11 @@ impl Conversion {
     /// Whether cells that are written after it must say so.
     fn is_named_by_cells(&self) -> bool {
         matches!(self.method, Method::Replay(..) | Method::Fence)
+    }
+
+    /// Whether it is the fence of a column that a `USING` has read. Nothing lifts such a fence.
+    pub fn is_input_fence(&self) -> bool {
+        self.method == Method::Fence && self.formula.is_none()
     }
 
     fn is_rewrite(&self) -> bool {
@@ -180,8 +185,8 @@ impl TypeHistory {
         history
     }
 
-    /// The abandoned fences that still stand, oldest first. One does not if its own branch has lifted
-    /// it, or if a fence or a rewrite among the steps has taken its place.
+    /// The abandoned fences that still stand, oldest first. That of a foreign key does not if its
+    /// own branch has lifted it, or if a fence or a rewrite among the steps has taken its place.
     fn side_fences(&self) -> Vec<&Conversion> {
         let mut fences = Vec::new();
         for fence in self
@@ -189,12 +194,16 @@ impl TypeHistory {
             .iter()
             .filter(|it| it.method == Method::Fence)
         {
+            if fence.is_input_fence() {
+                fences.push(&**fence);
+                continue;
+            }
             let lifts = |it: &Arc<Conversion>| {
                 it.previous == Some(fence.id)
                     && it.method != Method::Fence
                     && it.formula == fence.formula
             };
-            let is_lifted = fence.formula.is_some() && self.abandoned.iter().any(lifts);
+            let is_lifted = self.abandoned.iter().any(lifts);
             let Some(origin) = self.origin(Some(fence.id)) else {
                 continue;
             };
@@ -223,12 +232,14 @@ impl TypeHistory {
         (named, None)
     }
 
-    /// This history with one more step.
+    /// This history with one more step. For the fence of a column that a `USING` has read, `reader`
+    /// is the cell that it computed, so that different migrations make different fences.
     pub fn then(
         &self,
         (from, to): (&Type, &Type),
         formula: Option<Formula>,
         method: Method,
+        reader: Option<ColumnId>,
         now: i64,
     ) -> Self {
         let previous = self.steps.last().map(|step| step.id);
@@ -240,7 +251,8 @@ impl TypeHistory {
             Method::Rewrite { .. } => 2,
             Method::Fence => 3,
         };
-        let hash = stable_hash(&(previous, to.oid(), to.typmod(), formula, kind));
+        let reader = reader.map(|cell| cell.0);
+        let hash = stable_hash(&(previous, to.oid(), to.typmod(), formula, kind, reader));
         let id = ConversionId::MIN.saturating_add((hash % u128::from(CONVERSION_IDS - 1)) as u32);
         let ranks = self.all().map(|it| it.rank.saturating_add(1));
         let step = Arc::new(Conversion {
@@ -258,6 +270,11 @@ impl TypeHistory {
     /// With the abandoned ones.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Conversion>> {
         self.steps.iter().chain(&self.abandoned)
+    }
+
+    /// The newest conversion of the branch that counts.
+    pub fn last_step(&self) -> Option<&Conversion> {
+        self.steps.last().map(Arc::as_ref)
     }
 
     /// The type that the last step gave the column.
@@ -354,28 +371,31 @@ impl TypeHistory {
         cell::decode(converted.as_deref().unwrap_or(written), data_type)
     }
 
-    /// Whether a cell that names `named` was written without knowing of a fence that still stands.
-    pub fn is_behind_fence(&self, named: Option<ConversionId>) -> bool {
+    /// The fences that still stand, and that a cell which names `named` was written without knowing.
+    pub fn missed_fences(&self, named: Option<ConversionId>) -> Vec<&Conversion> {
         let Some(origin) = self.origin(named) else {
-            return false;
+            return Vec::new();
         };
+        let mut missed: Vec<&Conversion> = Vec::new();
+        for step in &self.steps[origin.next..] {
+            let is_lifting = |fence: &&Conversion| fence.formula == step.formula;
+            if step.method == Method::Fence {
+                missed.push(step);
+            } else if step.formula.is_some() && missed.last().is_some_and(is_lifting) {
+                // A foreign key that is converted as its parent's key was points to the same row again.
+                missed.pop();
+            }
+        }
+        // A fence that the writer knew on another branch may have come to be among the steps since.
+        missed.retain(|fence| origin.side_fence.is_none_or(|known| known.id != fence.id));
         for fence in self.side_fences() {
             let is_known = origin.detour.iter().any(|it| it.id == fence.id)
                 || origin.side_fence.is_some_and(|it| it.rank >= fence.rank);
             if !is_known {
-                return true;
+                missed.push(fence);
             }
         }
-        let mut standing = Vec::new();
-        for step in &self.steps[origin.next..] {
-            if step.method == Method::Fence {
-                standing.push(step.formula);
-            } else if step.formula.is_some() && standing.last() == Some(&step.formula) {
-                // A foreign key that is converted as its parent's key was points to the same row again.
-                standing.pop();
-            }
-        }
-        !standing.is_empty()
+        missed
     }
 
     fn origin(&self, named: Option<ConversionId>) -> Option<Origin<'_>> {

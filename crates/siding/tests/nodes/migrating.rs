@@ -105,6 +105,11 @@ fn a_node_that_holds_some_scopes_migrates_the_rows_of_all() {
         "ALTER TABLE fares ALTER price TYPE numeric USING price * region",
         "42501",
     );
+    // It could not erase the other scopes' values, which would all be listed as late writes.
+    regional.fails("ALTER TABLE fares DROP token", "42501");
+    regional.fails("DROP TABLE fares", "42501");
+    regional.run("ALTER TABLE fares ADD twice numeric GENERATED ALWAYS AS (price * 2) STORED");
+    regional.run("ALTER TABLE fares DROP twice");
     regional.wait_for_sync().unwrap();
     depot.expect(
         "SELECT price, token IS NOT NULL FROM fares ORDER BY region",

@@ -26,6 +26,7 @@ macro_rules! transcripts {
 }
 
 transcripts!(
+    carried_keys,
     checks_that_call,
     claimed_keys,
     committed_values,
@@ -49,7 +50,8 @@ transcripts!(
     schema_changes,
     scope_rules,
     scoping_rows,
-    sequences
+    sequences,
+    shared_inputs
 );
 
 #[test]

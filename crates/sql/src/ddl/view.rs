@@ -8,7 +8,7 @@ use siding_tables::catalog::{
 use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Error, Result, bail, error};
 
-use super::column::{check_storable, named_outputs};
+use super::column::{check_storable, contains_type, named_outputs};
 use super::naming;
 use crate::runner::Runner;
 
@@ -60,10 +60,15 @@ impl Runner {
     /// After a relation's columns have changed. The catalog cannot always rewrite a view that uses its whole rows.
     pub(super) fn check_whole_row_views(&self, relation: Oid) -> Result<()> {
         let catalog = self.catalog();
-        for view in catalog
-            .views()
-            .filter(|view| view.query.depends_on.contains(&row_type_oid(relation)))
-        {
+        let wanted = row_type_oid(relation);
+        let holds_rows = |used: &Oid| {
+            let row_type = siding_query::row_type(&catalog, *used).filter(|_| *used != relation);
+            *used == wanted || row_type.is_some_and(|it| contains_type(&it, wanted))
+        };
+        for view in catalog.views() {
+            if !view.query.depends_on.iter().any(holds_rows) {
+                continue;
+            }
             let name = ast::Name::qualified(catalog.schema_name(view.schema), &view.name);
             let select = ast::Select {
                 from: vec![ast::FromItem::Table { name, alias: None }],

@@ -11,6 +11,7 @@ use super::resolve::free_name;
 use super::stored::map_columns;
 use super::*;
 use crate::conflicts::checks::RowCheck;
+use crate::renumbering::DroppedKey;
 
 impl Catalog {
     /// The parts of a table or view that are not dropped, as they were created.
@@ -21,7 +22,7 @@ impl Catalog {
     }
 
     /// The columns of a table as they are stored, in the order of their positions.
-    fn stored_columns(&self, table: Oid) -> Vec<&Column> {
+    pub(super) fn stored_columns(&self, table: Oid) -> Vec<&Column> {
         let parts = self.objects.parts(table).filter_map(|part| part.live());
         let mut columns: Vec<_> = parts
             .filter_map(|part| {
@@ -89,7 +90,9 @@ impl Catalog {
             ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots => None,
         };
         let checks = self.row_checks(&columns, &constraints);
-        let layout = Layout::new(&columns, &indexes, checks, self.columns_ever(stored.oid));
+        let dropped_keys = self.dropped_keys(stored.oid, &own, &constraints);
+        let columns_ever = self.columns_ever(stored.oid);
+        let layout = Layout::new(&columns, &indexes, checks, dropped_keys, columns_ever);
         Table {
             definition,
             columns,
@@ -98,6 +101,48 @@ impl Catalog {
             scope_key,
             layout,
         }
+    }
+
+    /// The foreign keys that a table has had, and that are not among its `constraints` in any form.
+    fn dropped_keys(
+        &self,
+        table: Oid,
+        own: &[&Column],
+        constraints: &[Arc<Constraint>],
+    ) -> Vec<DroppedKey> {
+        let mut dropped: Vec<DroppedKey> = Vec::new();
+        for part in self.objects.parts(table) {
+            let Some(Definition::Constraint(constraint)) = &part.definition else {
+                continue;
+            };
+            let Some(key) = constraint.foreign_key() else {
+                continue;
+            };
+            let position = |oid: &usize| own.iter().position(|it| it.oid as usize == *oid);
+            let Some(columns) = key.columns.iter().map(position).collect::<Option<Vec<_>>>() else {
+                continue;
+            };
+            let mut present = constraints.iter().filter_map(|it| it.foreign_key());
+            let is_present = present.any(|it| it.parent == key.parent && it.columns == columns);
+            let is_repeat = dropped
+                .iter()
+                .any(|it| it.parent == key.parent && it.columns == columns);
+            if !is_present && !is_repeat {
+                dropped.push(DroppedKey {
+                    constraint: constraint.oid,
+                    columns,
+                    parent: key.parent,
+                    parent_columns: key.parent_columns.iter().map(|oid| *oid as Oid).collect(),
+                });
+            }
+        }
+        dropped
+    }
+
+    /// A dropped foreign key of `table` as it would be now, if its parent still has an index for it.
+    pub(crate) fn revive_key(&self, table: Oid, key: &DroppedKey) -> Option<Arc<Constraint>> {
+        self.resolve_scope_key(key.constraint, &self.stored_columns(table))
+            .map(Arc::new)
     }
 
     /// Dropped tables count, since a view still has the rows that were made from them.

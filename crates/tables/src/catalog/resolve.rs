@@ -40,6 +40,13 @@ impl Catalog {
         };
 
         let mut touched = self.adjusted.clone();
+        // A column that holds whole rows of a relation follows its renames.
+        for table in self.tables() {
+            let mut types = table.columns.iter().map(|column| &column.data_type);
+            if types.any(|data_type| self.holds_row_type(data_type)) {
+                touched.insert(table.oid);
+            }
+        }
         let mut all_touched = false;
         for (oid, cells) in changes {
             next.objects.write(oid, cells);
@@ -223,18 +230,64 @@ impl Catalog {
             return self.unlisted_type(&stored.element()?)?.array().ok();
         }
         if let Some(fields) = stored.fields() {
-            let fields = fields
-                .iter()
-                .map(|it| Field::new(&it.name, self.current(&it.ty)));
-            return Some(Type::new_composite(
-                stored.user_name()?.clone(),
-                fields.collect(),
-            ));
+            let mut name = stored.user_name()?.clone();
+            let mut fields = fields.to_vec();
+            for field in &mut fields {
+                field.ty = self.current(&field.ty);
+            }
+            self.follow_renames(&mut name, &mut fields);
+            return Some(Type::new_composite(name, fields));
         }
         let Definition::Enum(dropped) = self.objects.any(stored.oid())? else {
             return None;
         };
         Some(self.describe(&UserType::Enum(Arc::new(distinct_labels(dropped)))))
+    }
+
+    /// Gives a stored row type the names that its relation and the relation's columns have now.
+    ///
+    /// A relation cannot change its shape while a column has its row type, so fields are matched by
+    /// position. If another node has changed it all the same, they keep their names.
+    fn follow_renames(&self, name: &mut TypeName, fields: &mut [Field]) {
+        let relation = name.oid.saturating_sub(row_type_oid(0));
+        let Some(definition) = self.objects.live(relation) else {
+            return;
+        };
+        let columns: Vec<(&String, &Type)> = match definition {
+            Definition::Table(_) => {
+                let columns = self.stored_columns(relation).into_iter();
+                columns.map(|it| (&it.name, &it.data_type)).collect()
+            }
+            Definition::View(view) => {
+                let columns = view.query.columns.iter();
+                columns.map(|(name, data_type)| (name, data_type)).collect()
+            }
+            _ => return,
+        };
+        let heading = definition.heading();
+        name.name = heading.name.to_owned();
+        name.schema = self.schema_name(heading.parent).to_owned();
+        let stored_types = fields.iter().map(|field| field.ty.oid());
+        if stored_types.eq(columns.iter().map(|(_, data_type)| data_type.oid())) {
+            for (field, (column_name, _)) in fields.iter_mut().zip(columns) {
+                field.name.clone_from(column_name);
+            }
+        }
+    }
+
+    /// Whether a value of this type is, or may contain, a whole row of a relation.
+    fn holds_row_type(&self, data_type: &Type) -> bool {
+        let data_type = data_type.base();
+        if data_type.is_array() {
+            return data_type
+                .element()
+                .is_some_and(|it| self.holds_row_type(&it));
+        }
+        let Some(fields) = data_type.fields() else {
+            return false;
+        };
+        self.user_type(data_type.oid()).is_none()
+            || fields.iter().any(|field| self.holds_row_type(&field.ty))
     }
 
     fn resolve_functions(&mut self, objects: &Objects) {

@@ -25,7 +25,7 @@ struct Mention {
     oid: Oid,
     schema: String,
     name: String,
-    /// Its columns or labels, by OID. A view's columns go by position.
+    /// Its columns or labels, by OID. A view's columns and a composite type's fields go by position.
     members: Vec<(Oid, String)>,
 }
 
@@ -40,6 +40,8 @@ struct Change {
     kind: ObjectKind,
     then: Mention,
     now: Mention,
+    /// Those of its members that hold records, or arrays of them, each with the records' type.
+    records: Vec<(Oid, Oid)>,
 }
 
 impl Change {
@@ -100,7 +102,8 @@ impl Catalog {
             .functions()
             .filter(|function| may_mention(sql, &function.name))
             .map(|it| it.oid);
-        let mut spelling = self.spell(sql, functions.chain(table));
+        let records = self.record_types(table);
+        let mut spelling = self.spell(sql, functions.chain(table).chain(records));
         spelling
             .iter_mut()
             .for_each(|mention| mention.members.retain(|(_, name)| may_mention(sql, name)));
@@ -113,7 +116,57 @@ impl Catalog {
             .iter()
             .copied()
             .filter(|oid| self.user_type(*oid).is_none());
-        self.spell(&query.sql, others)
+        let records = self.record_types(query.depends_on.iter().copied());
+        self.spell(&query.sql, others.chain(records))
+    }
+
+    /// The composite types and row types whose fields can be reached from these relations' columns.
+    fn record_types(&self, relations: impl IntoIterator<Item = Oid>) -> BTreeSet<Oid> {
+        let mut pending = Vec::from_iter(relations);
+        let mut found = BTreeSet::new();
+        while let Some(oid) = pending.pop() {
+            for (_, record_type) in self.record_members(oid) {
+                if found.insert(record_type) {
+                    pending.push(record_type);
+                }
+            }
+        }
+        found
+    }
+
+    /// What [`Change::records`] has for a relation, a row type or a composite type.
+    fn record_members(&self, oid: Oid) -> Vec<(Oid, Oid)> {
+        let relation = self.relation(self.relation_of_row_type(oid).unwrap_or(oid));
+        let members: Vec<(Oid, &Type)> = match (relation, self.user_type(oid)) {
+            (Some(Relation::Table(table)), _) => table
+                .columns
+                .iter()
+                .map(|it| (it.oid, &it.data_type))
+                .collect(),
+            (Some(Relation::View(view)), _) => (0..)
+                .zip(view.query.columns.iter().map(|(_, ty)| ty))
+                .collect(),
+            (_, Some(UserType::Composite(composite))) => (0..)
+                .zip(composite.fields.iter().map(|(_, ty)| ty))
+                .collect(),
+            _ => Vec::new(),
+        };
+        let mut records = Vec::new();
+        for (member, data_type) in members {
+            let element = data_type.base().element();
+            let held = element.as_ref().unwrap_or(data_type).base();
+            if held.fields().is_some() {
+                records.push((member, held.oid()));
+            }
+        }
+        records
+    }
+
+    /// The table or view of which `oid` is the row type.
+    fn relation_of_row_type(&self, oid: Oid) -> Option<Oid> {
+        let relation = oid.checked_sub(row_type_oid(0))?;
+        let found = self.relation(relation)?;
+        matches!(found, Relation::Table(_) | Relation::View(_)).then_some(relation)
     }
 
     /// These objects, and the types and schemas whose names are in the text.
@@ -129,6 +182,12 @@ impl Catalog {
     }
 
     fn mention(&self, oid: Oid) -> Option<Mention> {
+        if let Some(relation) = self.relation_of_row_type(oid) {
+            return Some(Mention {
+                oid,
+                ..self.mention(relation)?
+            });
+        }
         let (schema, name, members): (_, &str, _) = match (self.relation(oid), self.user_type(oid))
         {
             (Some(Relation::Table(table)), _) => (
@@ -158,6 +217,13 @@ impl Catalog {
                     .map(|label| (label.oid, label.name.clone()))
                     .collect(),
             ),
+            (_, Some(UserType::Composite(it))) => (
+                it.schema,
+                &it.name,
+                (0..)
+                    .zip(it.fields.iter().map(|(name, _)| name.clone()))
+                    .collect(),
+            ),
             (_, Some(other)) => (other.schema(), other.name(), Vec::new()),
             _ if let Some(function) = self.function(oid) => {
                 (function.schema, &function.name, Vec::new())
@@ -179,13 +245,15 @@ impl Catalog {
             .get(oid)
             .and_then(|it| stored::field::<Vec<Mention>>(&it.cells, spelling_of(cell)));
         let change = |then: Mention| {
-            let kind = self
-                .objects
-                .any(then.oid)
-                .map_or(ObjectKind::Schema, |it| it.heading().kind);
+            let kind = match self.objects.any(then.oid) {
+                Some(definition) => definition.heading().kind,
+                None if self.relation_of_row_type(then.oid).is_some() => ObjectKind::Composite,
+                None => ObjectKind::Schema,
+            };
             Some(Change {
                 kind,
                 now: self.mention(then.oid)?,
+                records: self.record_members(then.oid),
                 then,
             })
         };
@@ -313,6 +381,7 @@ fn respell_expression(sql: &mut String, changes: &[Change]) {
         };
         Each(|node: Node| column_of(node).into_iter().for_each(rename)).expression(&mut expression);
     }
+    Each(|node: Node| follow_fields(node, changes)).expression(&mut expression);
     Each(|node: Node| follow_names(node, changes)).expression(&mut expression);
     if expression != before {
         *sql = expression.to_string();
@@ -330,8 +399,68 @@ fn respell_query(view: &mut ViewQuery, changes: &[Change]) {
         .filter(|change| change.has_moved())
         .map(|it| (it.then.qualified(), it.now.qualified()));
     views::follow_relations(&mut query, &Vec::from_iter(moves));
+    Each(|node: Node| follow_fields(node, changes)).query(&mut query);
     Each(|node: Node| follow_names(node, changes)).query(&mut query);
     view.sql = query.to_string();
+}
+
+/// The types of record that an expression may be of, going by the column or field that it names.
+/// Empty if that does not tell.
+fn record_types_of(expression: &ast::Expr, changes: &[Change]) -> Vec<Oid> {
+    let name = match expression {
+        ast::Expr::Column(path, _) => path.last(),
+        ast::Expr::Field { field, .. } => Some(field),
+        ast::Expr::Subscript { operand, .. } => return record_types_of(operand, changes),
+        _ => None,
+    };
+    let mut types = Vec::new();
+    for change in changes {
+        for (member, old, new) in change.members() {
+            if name.is_some_and(|name| name == old || name == new) {
+                let held = change.records.iter().filter(|(other, _)| *other == member);
+                types.extend(held.map(|(_, record_type)| *record_type));
+            }
+        }
+    }
+    types
+}
+
+/// What a field of `record` is called now, if that is another name. All the types that the record
+/// may be of must agree.
+fn new_field_name(record: &ast::Expr, field: &str, changes: &[Change]) -> Option<String> {
+    let types = record_types_of(record, changes);
+    let is_candidate = |change: &&Change| {
+        change.kind == ObjectKind::Composite
+            && (types.is_empty() || types.contains(&change.now.oid))
+    };
+    let candidates = changes.iter().filter(is_candidate);
+    let mut names = candidates.filter_map(|change| change.new_name_of(field));
+    let name = names.next()?;
+    (name != field && names.all(|other| other == name)).then_some(name)
+}
+
+/// Gives the fields of row types the names that they have now. A query's columns keep theirs.
+fn follow_fields(node: Node, changes: &[Change]) {
+    match node {
+        Node::Query(ast::Query {
+            body: ast::QueryBody::Select(select),
+            ..
+        }) => {
+            for target in &mut select.targets {
+                if let ast::Expr::Field { operand, field } = &target.expr
+                    && new_field_name(operand, field, changes).is_some()
+                {
+                    target.alias.get_or_insert(field.clone());
+                }
+            }
+        }
+        Node::Expression(ast::Expr::Field { operand, field }) => {
+            if let Some(name) = new_field_name(operand, field, changes) {
+                *field = name;
+            }
+        }
+        _ => {}
+    }
 }
 
 /// Gives a function, a type or an enum's label the name that it has now.

@@ -136,7 +136,11 @@ impl<'a> Describer<'a> {
                     let name = format!("{}_{}_generated", table.name, column.name);
                     ("check", name, inputs.collect())
                 }
-                Flaw::Unfit(_) | Flaw::BehindFence(_) | Flaw::Retired(_) | Flaw::Disputed(_) => {
+                Flaw::Unfit(_)
+                | Flaw::BehindFence(_)
+                | Flaw::Retired(_)
+                | Flaw::Disputed(_)
+                | Flaw::OutdatedMark(_) => {
                     continue;
                 }
             };
@@ -152,7 +156,7 @@ impl<'a> Describer<'a> {
                     late.push((storage.cell, storage.missing_cell()));
                 }
                 Flaw::Retired(cell) => late.push((cell, None)),
-                Flaw::Disputed(_) => is_disputed = true,
+                Flaw::Disputed(_) | Flaw::OutdatedMark(_) => is_disputed = true,
                 Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => {}
             }
         }

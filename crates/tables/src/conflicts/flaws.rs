@@ -28,6 +28,8 @@ pub(crate) enum Flaw {
     Retired(ColumnId),
     /// Two nodes have rewritten a column from different values of others.
     Disputed(Witness),
+    /// This read mark shows that a `USING` missed a write of a column that was dropped meanwhile.
+    OutdatedMark(ColumnId),
 }
 
 /// What is wrong with a row that no query returns.
@@ -74,6 +76,11 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
             flaws.push(Flaw::Disputed(*witness));
         }
     }
+    for input in &table.layout.dropped_inputs {
+        for mark in input.outdated_marks(document) {
+            flaws.push(Flaw::OutdatedMark(mark));
+        }
+    }
     flaws
 }
 
@@ -87,7 +94,7 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
             .eval(row.with(&bound.columns()), &NoSession)
             .map_err(|_| Flaw::Generation(position)),
         (None, Some(bytes)) => {
-            if column.is_behind_fence(bytes) {
+            if column.is_behind_fence(document) {
                 flaws.push(Flaw::BehindFence(position));
             }
             column.try_read(bytes).map_err(|_| Flaw::Unfit(position))

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use siding_store::ColumnId;
 use siding_values::{
     Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell, error,
 };
@@ -26,6 +27,14 @@ pub struct Using {
     pub expression: Expr,
     /// Its SQL, with a fixed name for the column itself. `None` if it only casts to the new type.
     pub sql: Option<String>,
+}
+
+/// Why a migration relies on the values of a column that it does not change.
+enum Reliance {
+    /// It computes this cell of another column from them.
+    Input(ColumnId),
+    /// They point to a key that it converts by this formula.
+    ForeignKey(Formula),
 }
 
 impl Transaction {
@@ -53,7 +62,7 @@ impl Transaction {
         };
         let is_rewrite = matches!(method, Method::Rewrite { .. });
         if is_rewrite {
-            self.require_all_rows(&table, old)?;
+            self.require_all_rows(&table)?;
             self.sweep_at_commit(&table, SweepKind::EraseConverted(position));
         }
         let formula = using.sql.map(|sql| stable_hash(&sql) as Formula);
@@ -63,8 +72,10 @@ impl Transaction {
             (&old.data_type, &column.data_type),
             formula,
             method,
+            None,
             context.transaction_time(),
         );
+        let new_cell = column.storage.history.cell(column.oid);
         self.write_definition(Definition::Column(column))?;
 
         if is_stored {
@@ -73,7 +84,7 @@ impl Transaction {
         self.convert_first_keys(&before, &table, old)?;
         if is_rewrite {
             for input in other_inputs(&table, position, &unchecked) {
-                self.fence(&table.columns[input], None, context)?;
+                self.fence(&table.columns[input], Reliance::Input(new_cell), context)?;
             }
         }
         if let Some(formula) = formula {
@@ -83,7 +94,7 @@ impl Transaction {
     }
 
     /// What is done to each row now would not be done to those of the scopes that this node lacks.
-    fn require_all_rows(&self, table: &Table, column: &Column) -> Result<()> {
+    pub(super) fn require_all_rows(&self, table: &Table) -> Result<()> {
         let holds_all = table.scope == ScopeRule::Global
             || !self.is_shared(table.oid)
             || self.holds_everything();
@@ -92,8 +103,7 @@ impl Transaction {
         }
         let error = error!(
             INSUFFICIENT_PRIVILEGE,
-            "this change must rewrite column \"{}\" in every row of table \"{}\", and this node holds only some scopes",
-            column.name,
+            "this change must write to every row of table \"{}\", and this node holds only some scopes",
             table.name
         );
         Err(error.with_hint("Run the statement on a node that holds everything."))
@@ -154,38 +164,49 @@ impl Transaction {
         for child in self.catalog().columns_ever_pointing_to(key) {
             let was_converted_first = child.storage.history.uses_of(formula) >= uses;
             if !was_converted_first && child.generated.is_none() && child.oid != key.oid {
-                self.fence(child, Some(formula), context)?;
+                self.fence(child, Reliance::ForeignKey(formula), context)?;
             }
         }
         Ok(())
     }
 
     /// Has the writes of a column that this node has not seen listed. See [`Method::Fence`].
-    fn fence(
-        &self,
-        column: &Column,
-        lifted_by: Option<Formula>,
-        context: &dyn Context,
-    ) -> Result<()> {
+    fn fence(&self, column: &Column, reliance: Reliance, context: &dyn Context) -> Result<()> {
         if !self.is_shared(column.table) {
             return Ok(());
         }
         let (table, position) = self.lock_column(column)?;
         let old = &table.columns[position];
-        self.require_all_rows(&table, old)?;
+        self.require_all_rows(&table)?;
         let before = self.latest();
+        let (lifted_by, reader) = match reliance {
+            Reliance::Input(reader) => (None, Some(reader)),
+            Reliance::ForeignKey(formula) => (Some(formula), None),
+        };
         let mut new = old.clone();
         new.storage.history = old.storage.history.then(
             (&old.data_type, &old.data_type),
             lifted_by,
             Method::Fence,
+            reader,
             context.transaction_time(),
         );
         self.write_definition(Definition::Column(new.clone()))?;
+        let fence = new.storage.history.last_step();
+        let fence = fence.filter(|fence| fence.is_input_fence());
+        let mark_cell = fence.map(|fence| new.read_mark_cell(fence));
+        let cell = old.storage.cell;
         self.rewrite_rows(&before, &table, &[position], |version, row, changes| {
-            let written = version.cell_value(old.storage.cell)?;
-            if written.is_some_and(|bytes| !old.is_listed(&bytes)) {
-                conversions::push(changes, version, old.storage.cell, &new, &row[position]);
+            if let Some(bytes) = version.cell_value(cell)? {
+                if old.try_read(&bytes).is_err() || old.is_behind_fence_in(version)? {
+                    return Ok(());
+                }
+                conversions::push(changes, version, cell, &new, &row[position]);
+            }
+            if let Some(mark_cell) = mark_cell
+                && let Some(mark) = old.read_mark(version)?
+            {
+                conversions::push_cell(changes, version, (cell, mark_cell), &mark);
             }
             Ok(())
         })

@@ -4,7 +4,7 @@
 //! - A new column's default is kept in its definition, where rows that lack the column find it,
 //!   whenever they arrive.
 //! - Dropping a column erases the cells that the dropper saw. One that is not erased is a late write,
-//!   and is listed.
+//!   and is listed. So only a node that has all of the table's rows may drop one.
 //! - Changes of type are in `change_type.rs`.
 
 use std::sync::Arc;
@@ -121,6 +121,9 @@ impl Transaction {
         let position = table
             .position_of(column.oid)
             .ok_or_else(|| vanished(column.oid))?;
+        if column.generated.is_none() {
+            self.require_all_rows(table)?;
+        }
         self.sweep_at_commit(table, SweepKind::EraseDropped(position));
         Ok(())
     }

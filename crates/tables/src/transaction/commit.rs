@@ -14,7 +14,7 @@ use siding_values::Result;
 use super::rescoping::is_alone;
 use super::{Transaction, conversions};
 use crate::catalog::stored::{self, Cells};
-use crate::catalog::{Catalog, Column, Oid, Table, identity};
+use crate::catalog::{Catalog, Oid, Table, identity};
 use crate::conflicts;
 use crate::errors::from_store;
 use crate::refreshes;
@@ -49,7 +49,8 @@ impl Sweep {
             SweepKind::EraseDropped(position) => {
                 let column = &self.table.columns[position];
                 let cells = column.storage.history.cells(column.oid);
-                cells.map(|(cell, _)| cell).collect()
+                let cells = cells.map(|(cell, _)| cell);
+                cells.chain(column.read_mark_cells()).collect()
             }
             SweepKind::EraseConverted(position) => vec![self.table.columns[position].storage.cell],
         }
@@ -268,18 +269,10 @@ impl Transaction {
         for row in seen.rows(TableId(table.oid)).documents() {
             self.reader.interrupt.check()?;
             let (key, document) = row.map_err(from_store)?;
-            let has = |column: &Column, test: fn(&Column, &[u8]) -> bool| {
-                let bytes = document.value(column.storage.cell);
-                bytes.is_some_and(|bytes| test(column, bytes))
-            };
             match kind {
                 SweepKind::Delete => draft.delete(key, &document, &keep),
-                SweepKind::EraseConverted(at) if has(&table.columns[*at], Column::is_listed) => {
-                    Ok(())
-                }
-                SweepKind::EraseDropped(at)
-                    if has(&table.columns[*at], Column::is_behind_fence) =>
-                {
+                SweepKind::EraseConverted(at) if table.columns[*at].is_listed(&document) => Ok(()),
+                SweepKind::EraseDropped(at) if table.columns[*at].is_behind_fence(&document) => {
                     Ok(())
                 }
                 _ => erase(draft, key, &document, &cells),

@@ -191,7 +191,13 @@ impl Transaction {
         let mut cells = Cells::from([(stored::DROPPED, Vec::new())]);
         match &definition {
             _ if catalog.definition(oid).is_none() => return Ok(()),
-            Definition::Table(_) => self.truncate(oid)?,
+            Definition::Table(_) => {
+                // The rows that it did not delete would all be listed as late writes.
+                if let Some(table) = catalog.table(oid) {
+                    self.require_all_rows(table)?;
+                }
+                self.truncate(oid)?;
+            }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
                 constraint

@@ -18,7 +18,8 @@ use crate::keys::{Link, Reference};
 use crate::layout::CellSource;
 use crate::locks::{RowLock, Wait};
 use crate::renumbering::{
-    self, Alias, FormerKeys, KeyHash, NO_KEY, NO_PARENT, Parentage, ReferencedKey,
+    self, Acknowledgement, Alias, BEHIND_FENCE, DroppedKey, FormerKeys, KeyHash, NO_KEY, NO_PARENT,
+    Parentage, ReferencedKey,
 };
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
@@ -100,6 +101,104 @@ impl Transaction {
             return Ok(version);
         }
         Ok(version.changed(&mut changes))
+    }
+
+    /// The version of an inserted or updated row, with the parent that it means by each foreign key
+    /// that is dropped for now.
+    pub(super) fn with_meant_parents(
+        &self,
+        catalog: &Catalog,
+        change: Change,
+        version: RowVersion,
+    ) -> Result<RowVersion> {
+        let table = change.table;
+        let mut changes = Vec::new();
+        for dropped in &table.layout.dropped_keys {
+            if !table.is_temporary()
+                && change.touches(&dropped.columns)
+                && let Some(parent) = self.meant_parent(catalog, dropped, change)?
+            {
+                let key = dropped.child_key(table);
+                let value = key.acknowledgement(&version, parent)?;
+                push_change(&mut changes, key.acknowledgement_cell(), |out| {
+                    out.extend(value)
+                });
+            }
+        }
+        if changes.is_empty() {
+            return Ok(version);
+        }
+        Ok(version.changed(&mut changes))
+    }
+
+    /// What a child is to acknowledge when the columns of a dropped foreign key are written.
+    fn meant_parent(
+        &self,
+        catalog: &Catalog,
+        dropped: &DroppedKey,
+        change: Change,
+    ) -> Result<Option<Acknowledgement>> {
+        let (Some(new), Some(parent_table)) = (change.new, catalog.table(dropped.parent)) else {
+            return Ok(None);
+        };
+        let table = change.table;
+        let former_key = change
+            .old
+            .and_then(|old| dropped.hash(table, old, parent_table));
+        if let Some(former_key) = former_key {
+            let parent = self.carried_parent(dropped, change, former_key)?;
+            return Ok(Some(Acknowledgement::Carried(parent)));
+        }
+
+        // A child that had no parent means the row that has its key now.
+        if !self.has_renumbered_rows(dropped.parent)? {
+            return Ok(None);
+        }
+        let constraint = catalog.revive_key(table.oid, dropped);
+        let link = constraint.as_ref().and_then(|it| catalog.link(it));
+        let Some(link) = link.filter(|link| link.child.extends(table)) else {
+            return Ok(None);
+        };
+        let (latest, mut key) = (self.latest(), Vec::new());
+        if link.parent_key(new, &mut key) != Reference::Key {
+            return Ok(None);
+        }
+        let Some(parent) = latest.parent(&link, &key)? else {
+            return Ok(None);
+        };
+        let former_keys = latest.former_keys(&link, parent)?;
+        Ok(former_keys.map(|it| Acknowledgement::Made(it.alias)))
+    }
+
+    /// The row that a child has meant by `former_key`, which is about to be updated.
+    fn carried_parent(
+        &self,
+        dropped: &DroppedKey,
+        change: Change,
+        former_key: KeyHash,
+    ) -> Result<Alias> {
+        let latest = self.latest();
+        let key = dropped.child_key(change.table);
+        let row = latest
+            .version(change.table, change.row)?
+            .unwrap_or_default();
+        if key.is_behind_fence(&row)? {
+            return Ok(BEHIND_FENCE);
+        }
+        match key.acknowledged_parent(&row)? {
+            None => Ok(renumbering::alias_by_first_key(former_key)),
+            Some(Acknowledgement::Made(parent)) => Ok(parent),
+            Some(Acknowledgement::Carried(parent)) => {
+                // Another node's update may have been a late one, and meant for another row.
+                let writer = self.writer_of(&latest, &row, key.acknowledgement_cell())?;
+                let is_own = writer == Some(self.database().store().node());
+                if is_own || parent == BEHIND_FENCE {
+                    Ok(parent)
+                } else {
+                    Ok(NO_PARENT)
+                }
+            }
+        }
     }
 
     /// After a column's type has changed: a renumbered row that had its first key back still has, although
@@ -196,35 +295,42 @@ impl Transaction {
     fn keep_behind_fence(&self, link: Link, child: RowId) -> Result<()> {
         let latest = self.latest();
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
-        let (Some(write), Some(earlier)) = (
-            latest.own_write(link.child, child),
-            same_link(&committed, link),
-        ) else {
+        let Some(version) = latest.version(link.child, child)? else {
             return Ok(());
         };
-        if !is_behind_fence(&committed, earlier, child)? {
-            return Ok(());
-        }
-        let parent_before = parent_of(&committed, earlier, child)?.map(|(parent, _)| parent);
-        let parent_now = parent_of(&latest, link, child)?.map(|(parent, _)| parent);
-        if parent_before != parent_now {
-            return Ok(());
-        }
+        let key = link.child_key();
+        let was_carried =
+            key.acknowledged_parent(&version)? == Some(Acknowledgement::Carried(BEHIND_FENCE));
+        let stays_behind = match same_link(&committed, link) {
+            Some(earlier) => {
+                is_behind_fence(&committed, earlier, child)?
+                    && parent_of(&committed, earlier, child)?.map(|(parent, _)| parent)
+                        == parent_of(&latest, link, child)?.map(|(parent, _)| parent)
+            }
+            None => was_carried,
+        };
+
         let mut changes = Vec::new();
-        for column in link.key.columns.iter().map(|it| &link.child.columns[*it]) {
-            if let Some(bytes) = write.version.change(column.storage.cell) {
-                push_change(&mut changes, column.storage.cell, |out| {
-                    cell::write_conversion(column.storage.history.current_before_fences(), out);
-                    cell::encode(&column.read(bytes), out);
-                });
+        if was_carried {
+            let cell = key.acknowledgement_cell();
+            conversions::push_cell(&mut changes, &version, (cell, cell), &[0]);
+        }
+        for column in key.columns.iter().map(|it| &link.child.columns[*it]) {
+            let cell = column.storage.cell;
+            if stays_behind
+                && (was_carried || version.change(cell).is_some())
+                && let Some(bytes) = version.cell_value(cell)?
+            {
+                let mut encoded = Vec::new();
+                let named = column.storage.history.current_before_fences();
+                cell::write_conversion(named, &mut encoded);
+                cell::encode(&column.read(&bytes), &mut encoded);
+                conversions::push_cell(&mut changes, &version, (cell, cell), &encoded);
             }
         }
-        self.log(
-            link.child,
-            child,
-            write.version.changed(&mut changes),
-            false,
-        )?;
+        if !changes.is_empty() {
+            self.log(link.child, child, version.changed(&mut changes), false)?;
+        }
         Ok(())
     }
 
@@ -312,8 +418,8 @@ impl Transaction {
     /// For a foreign key that is added after a commit has dropped it: whether a child may have been written
     /// for another row than `parent`.
     ///
-    /// Nothing acknowledges a parent while there is no foreign key. So only the node that renumbered the parent
-    /// is known to have meant it.
+    /// Unless the child acknowledges it, only the node that renumbered the parent is known to have meant
+    /// it, and not if the child meant another row before that node updated its key.
     fn came_while_dropped(
         &self,
         latest: &Snapshot,
@@ -323,6 +429,13 @@ impl Transaction {
         parent: RowId,
     ) -> Result<bool> {
         let child_row = latest.version(link.child, child)?.unwrap_or_default();
+        if let Some(Acknowledgement::Made(meant) | Acknowledgement::Carried(meant)) =
+            link.child_key().acknowledged_parent(&child_row)?
+            && let Some(former_keys) = latest.former_keys(&link, parent)?
+            && !former_keys.answers_to(meant)
+        {
+            return Ok(true);
+        }
         let parent_row = latest.version(link.parent, parent)?.unwrap_or_default();
         let mut writers = Vec::new();
         for (own, referenced) in link.key.columns.iter().zip(&link.key.parent_columns) {
@@ -403,11 +516,15 @@ impl Transaction {
         (child, version): (RowId, &RowVersion),
         parent: Alias,
     ) -> Result<()> {
-        let value = link.acknowledgement(version, parent)?;
+        let value = link
+            .child_key()
+            .acknowledgement(version, Acknowledgement::Made(parent))?;
         let mut changes = Vec::new();
-        push_change(&mut changes, link.acknowledgement_cell(), |out| {
-            out.extend(value)
-        });
+        push_change(
+            &mut changes,
+            link.child_key().acknowledgement_cell(),
+            |out| out.extend(value),
+        );
         self.log(link.child, child, version.changed(&mut changes), false)?;
         Ok(())
     }
@@ -419,20 +536,15 @@ fn same_link<'a>(snapshot: &'a Snapshot, link: Link) -> Option<Link<'a>> {
     let references = catalog.references_to(link.parent.oid).iter();
     references
         .filter_map(|constraint| catalog.link(constraint))
-        .find(|other| other.acknowledgement_cell() == link.acknowledgement_cell())
+        .find(|other| {
+            other.child_key().acknowledgement_cell() == link.child_key().acknowledgement_cell()
+        })
 }
 
 /// Whether a child's foreign key was written too late for a conversion of its parent's key.
 fn is_behind_fence(snapshot: &Snapshot, link: Link, child: RowId) -> Result<bool> {
     let version = snapshot.version(link.child, child)?.unwrap_or_default();
-    for position in &link.key.columns {
-        let column = &link.child.columns[*position];
-        let bytes = version.cell_value(column.storage.cell)?;
-        if bytes.is_some_and(|bytes| column.is_behind_fence(&bytes)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    link.child_key().is_behind_fence(&version)
 }
 
 /// The key in the parent's index that a child points to, if the child exists and points to any.

@@ -77,7 +77,7 @@ fn acceptance(table: &Table, seen: &Document) -> Option<Remedy> {
     let mut rewritten = Vec::new();
     for flaw in flaws::in_row(&mut row) {
         match flaw {
-            Flaw::Retired(cell) => retired.push(cell),
+            Flaw::Retired(cell) | Flaw::OutdatedMark(cell) => retired.push(cell),
             Flaw::Disputed(witness) => retired.extend(witness.0),
             Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                 let column = &table.columns[position];
