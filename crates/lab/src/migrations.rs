@@ -436,13 +436,7 @@ impl Run {
                 .batch_execute(&format!("BEGIN; {sql}; COMMIT"))?;
         }
 
-        let mut unheld = Vec::new();
-        if runners == ["regional"] {
-            unheld.extend(
-                rows_by_id(&mut self.oracle, "SELECT id FROM items WHERE region = 4")?.into_keys(),
-            );
-        }
-        self.ledger.note(step.effect, runners, &unheld);
+        self.ledger.note(step.effect, runners);
         for cell in self.ledger.rewritten_by(step.effect, runners) {
             let is_null = self.copy_value(cell)?;
             self.ledger

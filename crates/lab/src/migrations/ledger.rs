@@ -99,8 +99,8 @@ impl Ledger {
             .is_some_and(|it| it.write.known_to.is_empty())
     }
 
-    /// Notes a step that `runners` have run. They hold none of the rows in `unheld`.
-    pub fn note(&mut self, effect: Effect, runners: &[Name], unheld: &[i32]) {
+    /// Notes a step that `runners` have run.
+    pub fn note(&mut self, effect: Effect, runners: &[Name]) {
         match effect {
             Effect::Convert {
                 column,
@@ -116,10 +116,7 @@ impl Ledger {
                     self.note_rewrite(column, input, runners);
                 }
             }
-            Effect::Drop(column) => {
-                self.note_drop(column, runners);
-                self.excused.extend(unheld.iter().map(|row| (*row, column)));
-            }
+            Effect::Drop(column) => self.note_drop(column, runners),
             Effect::None | Effect::Renumber { .. } | Effect::ConvertKeys => {}
         }
     }
