@@ -51,5 +51,27 @@ its size, and appending copies it once rather than twice. In CPU seconds, the me
 Each assignment still copies the whole array, as it always has, so such a loop is quadratic. JSON was left alone: five queries that extract from, parse,
 build, aggregate and expand 100,000 small documents took 0.98 to 1.05 times the CPU that they had, which is within their noise.
 
-**Still loose.** A value is counted once it exists: doubling a text reached 548 MB, and splitting a 140 MB text 777 MB. Definitions are underestimated, and
-loops that create views or functions of 1 MB each reached 700 to 790 MB.
+## Values that are too large to make
+
+A value was counted once it existed, and building it takes a buffer and a copy. Definitions were counted at three times their bytes, and take seven.
+
+| option | verdict |
+| --- | --- |
+| Lower the limit for one value on a small node, or in a session's thread | Stored conversions, generated columns and index keys are computed under that limit too, so nodes would disagree about rows. Only reasoned about. |
+| Have the functions that make much from little ask the session first | Built: `Context::check_room`. It takes nothing from the pool, so a refusal fails nobody else. Values of up to 1 MB do not ask. |
+
+Peak resident memory of a fresh node with the same limits, which starts at about 37 MB. Each figure is of one run:
+
+| | before | now |
+| --- | --- | --- |
+| `repeat` of 260 MB | 532 MB | 38 MB |
+| Doubling a text with `\|\|`, or tripling it with `format` | 551, 651 MB | 164, 240 MB |
+| Doubling an array | 421 MB | 132 MB |
+| `string_agg` and `array_agg` without end | 413, 388 MB | 239, 212 MB |
+| Splitting a text of 40 MB | 705 MB | 221 MB |
+| Reading 40 MB of text as `jsonb` or as an array | 893, 786 MB | 252, 321 MB |
+| Creating views or functions of 1 MB each, against the 320 MB for transactions | 698, 701 MB | 323, 323 MB |
+
+The price is that the largest value is half of a session's limit. A `string_agg` of 125 MB used to succeed there, at a peak of 398 MB, and now fails.
+
+**Still loose.** Functions whose result is at most a few times their argument, such as `upper` or a cast to text, do not ask first.
