@@ -1,5 +1,6 @@
 //! Range-based set reconciliation, and the audits that use it as anti-entropy.
 
 pub(crate) mod audit;
+pub(crate) mod hand_over;
 pub(crate) mod reconciler;
 pub(crate) mod sets;

@@ -3,6 +3,7 @@
 //! Locks are taken in this order: a session's, the schedule, the relays or the shortages, and last
 //! the inbox. No other lock of sync's is taken while the collector's is held.
 
+pub(crate) mod reissue;
 pub(crate) mod task;
 
 use std::collections::BTreeSet;
@@ -22,10 +23,10 @@ use crate::fanout::cache::ChunkCache;
 use crate::fanout::relay::Relays;
 use crate::gc::collector::Collector;
 use crate::proto::chunk::MAX_ITEMS;
+use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::is_within;
+use crate::replica::reissue::Reissuers;
 use crate::replica::task::{Publication, ScopeDrop, Work};
-use crate::session::hand_over::Bookmark;
-use crate::session::reissue::Reissuers;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::quota::Quotas;
 use crate::staging::recovery::recover_inbox;

@@ -1,11 +1,9 @@
 //! Sync with one peer, in both directions, for the life of one connection: a succession of rounds.
 
-pub(crate) mod hand_over;
 pub(crate) mod job;
 pub(crate) mod overtaking;
 pub(crate) mod questions;
 pub(crate) mod receiver;
-pub(crate) mod reissue;
 pub(crate) mod round;
 pub(crate) mod sender;
 pub(crate) mod upload;
@@ -21,7 +19,7 @@ use siding_store::{NodeId, ScopeId, ScopeSet};
 
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
-use crate::proto::manifest::Span;
+use crate::proto::manifest::{Progress, Span};
 use crate::proto::message::{Body, Message};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
@@ -75,13 +73,6 @@ pub struct Status {
     pub rows_received: u64,
     pub sending: Option<Progress>,
     pub receiving: Option<Progress>,
-}
-
-/// How far a running transfer has come, in positions: about one for each row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Progress {
-    pub done: u64,
-    pub total: u64,
 }
 
 /// Drop it when the connection ends. What it has staged stays.

@@ -11,8 +11,8 @@ use std::time::Duration;
 use siding_store::{Cutoff, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use crate::error::Result;
-use crate::gc::epoch::{News, RollCall, initials};
-use crate::proto::message::Body;
+use crate::gc::epoch::{RollCall, initials};
+use crate::proto::message::{Body, News};
 use crate::reconcile::sets::ALL_WRITERS;
 use crate::replica::Replica;
 use crate::session::sender::Sender;

@@ -19,24 +19,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use siding_store::{Cutoff, NodeId, ScopeId};
 
+use crate::proto::message::{Initials, News};
+
 const CALLS_TO_WAIT: u64 = 3;
 /// Far more than a scope has nodes. It bounds what a liar can make a node keep.
 const ANSWERS_MAX: usize = 1 << 16;
 
-/// The start of a node's key.
-pub(crate) type Initials = [u8; 8];
-
 pub(crate) fn initials(node: &NodeId) -> Initials {
     *node.0.first_chunk().expect("a key has 32 bytes")
-}
-
-/// What one node tells another of a scope.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct News {
-    pub scope: ScopeId,
-    pub call: u64,
-    wanted: u64,
-    answers: Vec<Initials>,
 }
 
 /// How one scope stands. `edition`, here and below, counts the changes to all scopes.

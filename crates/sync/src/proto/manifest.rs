@@ -4,20 +4,20 @@
 //! head of that snapshot that the receiver has not published, so it is both the table of contents and the condition on
 //! which any part of the batch may be shown.
 
-use siding_store::{Dependency, ScopeId, ScopeSet, Seq, WriterId};
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use siding_store::{Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{Put, Reader};
-use crate::session::overtaking::Early;
 
 /// One writer's work in one scope: what a head is the head of.
 pub(crate) type Lane = (ScopeId, WriterId);
 
 /// The positions of a lane after `from`, up to and including `to`. The receiver has those up to `from`, published or
 /// staged.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub lane: Lane,
     pub from: Seq,
@@ -68,6 +68,34 @@ pub(crate) struct Manifest {
     pub collected_in: Vec<ScopeId>,
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads as the sender's.
     pub compared: Option<u64>,
+}
+
+/// What a batch of early transactions says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Early {
+    pub places: DotSet,
+    /// With the sender's key, these make the ids of the writers.
+    pub nonces: BTreeSet<u64>,
+    /// Whether it is worth asking again at once.
+    pub has_more: bool,
+}
+
+impl Early {
+    /// Other peers will be told that these places are here, so `node` may name only its own, in
+    /// the `scopes` where it may write.
+    pub fn may_come_from(&self, node: NodeId, scopes: &ScopeSet) -> bool {
+        let writer = |&nonce| Origin { node, nonce }.writer();
+        let writers = BTreeSet::from_iter(self.nonces.iter().map(writer));
+        let mut ranges = self.places.ranges();
+        ranges.all(|((scope, writer), _, _)| scopes.contains(scope) && writers.contains(&writer))
+    }
+}
+
+/// How far a running transfer has come, in positions: about one for each row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
 }
 
 /// More positions than any writer can take, and few enough that adding them up cannot overflow.
@@ -245,5 +273,25 @@ impl Manifest {
             ..Self::default()
         };
         if is_sound { Ok(manifest) } else { Err(BAD) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_can_name_only_its_own_places_in_its_own_scopes_as_early() {
+        let (honest, thief, scope) = (NodeId([1; 32]), NodeId([2; 32]), ScopeId(7));
+        let origin = Origin {
+            node: honest,
+            nonce: 5,
+        };
+        let mut early = Early::default();
+        early.places.insert_range((scope, origin.writer()), 0, 3);
+        early.nonces.insert(origin.nonce);
+        assert!(early.may_come_from(honest, &ScopeSet::only([scope])));
+        assert!(!early.may_come_from(thief, &ScopeSet::only([scope])));
+        assert!(!early.may_come_from(honest, &ScopeSet::only([ScopeId(8)])));
     }
 }

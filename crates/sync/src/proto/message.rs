@@ -2,14 +2,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, ScopeId, ScopeSet};
+use siding_store::{Dependency, DotSet, ScopeId, ScopeSet, Seq};
 
 use crate::error::{Error, Result};
-use crate::gc::epoch::News;
 use crate::proto::codec::{seal, unseal};
-use crate::proto::manifest::Span;
-use crate::session::hand_over::Block;
-use crate::session::overtaking::Request;
+use crate::proto::manifest::{Lane, Span};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -101,6 +98,43 @@ pub(crate) struct Staged {
 pub(crate) struct Fingerprints {
     pub heads: u64,
     pub items: u64,
+}
+
+/// A request for what can pass the held batches.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    /// The scopes that I hold.
+    pub holdings: ScopeSet,
+    /// False while the record of your membership is among what is held back. I could then not
+    /// take a head of yours, nor could my peers.
+    pub takes_early: bool,
+    /// How far I cover the lanes that your batches bring or need, where I have not told you yet.
+    pub heads: Vec<Dependency>,
+    /// The same for the early transactions that I have in those lanes, from any peer.
+    pub early: DotSet,
+    /// The scopes in which your batches wait for something. They are only for your operator.
+    pub awaited: Vec<ScopeId>,
+}
+
+/// A stretch of a lane, and what this node has there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Block {
+    pub lane: Lane,
+    pub first: Seq,
+    pub last: Seq,
+    pub fingerprint: u64,
+}
+
+/// The start of a node's key.
+pub(crate) type Initials = [u8; 8];
+
+/// What one node tells another of a scope.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub scope: ScopeId,
+    pub call: u64,
+    pub wanted: u64,
+    pub answers: Vec<Initials>,
 }
 
 impl Message {

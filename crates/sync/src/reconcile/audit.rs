@@ -10,13 +10,18 @@ use siding_store::{Dot, Fingerprint, ScopeId, ScopeSet, Snapshot};
 
 use crate::error::{Error, Result};
 use crate::proto::message::{Body, Fingerprints};
-use crate::reconcile::reconciler::{Reconciler, Turn, shorten};
+use crate::reconcile::reconciler::{Point, Reconciler, Turn, shorten};
 use crate::reconcile::sets::{ALL_WRITERS, ItemSet, Shown, is_within};
-use crate::session::sender::Sender;
 
 const PERIOD: Duration = Duration::from_secs(15);
 /// One audit in this many has fingerprints of each scope, so that a busy scope does not keep a quiet one from repair.
 const THOROUGH_EVERY: u64 = 8;
+
+/// Items that the peer lacks or has differently, and is to be sent.
+pub(crate) struct Repair {
+    pub snapshot: Snapshot,
+    pub points: Vec<Point>,
+}
 
 #[derive(Default)]
 pub(crate) struct Audit {
@@ -135,22 +140,27 @@ impl Audit {
         Ok(is_still)
     }
 
-    /// Takes a turn of the descent, and hands its result to `outflow` if that was the last.
-    pub fn take_turn(&mut self, turn: Turn, outflow: &mut Sender) -> Result<Option<Turn>> {
+    /// Takes the peer's turn. Returns the reply, if it calls for one, and what to send if it was the
+    /// last.
+    pub fn take_turn(&mut self, turn: Turn) -> Result<(Option<Turn>, Option<Repair>)> {
         let descent = self
             .descent
             .as_mut()
             .ok_or(Error::Malformed("it answers nothing that was sent"))?;
         let reply = descent.receive(turn, Vec::new)?;
+        let mut repair = None;
         if let Some((set, owed)) = self
             .descent
             .take_if(|descent| descent.is_finished())
             .map(Reconciler::into_result)
         {
-            outflow.send_repair(set.shown.snapshot, owed.into_keys())?;
+            repair = Some(Repair {
+                snapshot: set.shown.snapshot,
+                points: owed.into_keys().collect(),
+            });
             self.repairs += 1;
         }
-        Ok(reply)
+        Ok((reply, repair))
     }
 
     fn descend(&mut self, shown: Shown, salt: u64) -> &mut Reconciler<ItemSet> {

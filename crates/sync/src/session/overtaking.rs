@@ -15,24 +15,22 @@
 //!   node with only those scopes would send.
 //! - **Early transactions** are the sender's own, in the other scopes, that share no row with
 //!   anything that the receiver lacks (`outbox.rs` in the store). They are sent at new places
-//!   (`session/reissue.rs`), and so reach the receiver's other peers as any work does.
+//!   (`replica/reissue.rs`), and so reach the receiver's other peers as any work does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use siding_store::{
-    Dependency, Dot, DotSet, NodeId, Origin, PeerView, ScopeId, ScopeSet, Seq, Snapshot,
-};
+use siding_store::{Dependency, Dot, DotSet, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot};
 
 use crate::error::{Error, Result};
-use crate::proto::manifest::{Lane, Manifest, Span};
+use crate::proto::manifest::{Early, Lane, Manifest, Span};
+use crate::proto::message::Request;
 use crate::reconcile::sets::position;
 use crate::replica::Replica;
+use crate::replica::reissue::{Reissue, Reissuer};
 use crate::session::receiver::Receiver;
-use crate::session::reissue::{Reissue, Reissuer};
 use crate::session::upload::{Cut, Source};
 use crate::staging::inbox::RANGES_MAX;
 
@@ -41,43 +39,6 @@ use crate::staging::inbox::RANGES_MAX;
 const GRACE: Duration = Duration::from_secs(2);
 /// The least time between two requests, unless the answer to the first was one part of a backlog.
 const PAUSE: Duration = Duration::from_millis(200);
-
-/// A request for what can pass the held batches.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Request {
-    /// The scopes that I hold.
-    holdings: ScopeSet,
-    /// False while the record of your membership is among what is held back. I could then not
-    /// take a head of yours, nor could my peers.
-    takes_early: bool,
-    /// How far I cover the lanes that your batches bring or need, where I have not told you yet.
-    heads: Vec<Dependency>,
-    /// The same for the early transactions that I have in those lanes, from any peer.
-    early: DotSet,
-    /// The scopes in which your batches wait for something. They are only for your operator.
-    awaited: Vec<ScopeId>,
-}
-
-/// What a batch of early transactions says of itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Early {
-    pub places: DotSet,
-    /// With the sender's key, these make the ids of the writers.
-    nonces: BTreeSet<u64>,
-    /// Whether it is worth asking again at once.
-    pub has_more: bool,
-}
-
-impl Early {
-    /// Other peers will be told that these places are here, so `node` may name only its own, in
-    /// the `scopes` where it may write.
-    pub fn may_come_from(&self, node: NodeId, scopes: &ScopeSet) -> bool {
-        let writer = |&nonce| Origin { node, nonce }.writer();
-        let writers = BTreeSet::from_iter(self.nonces.iter().map(writer));
-        let mut ranges = self.places.ranges();
-        ranges.all(|((scope, writer), _, _)| scopes.contains(scope) && writers.contains(&writer))
-    }
-}
 
 /// The receiver's side, for one round.
 #[derive(Default)]
@@ -428,24 +389,4 @@ fn answer(mut source: Source, early: Early) -> Cut {
         ..Manifest::default()
     };
     Cut::whole(source)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_peer_can_name_only_its_own_places_in_its_own_scopes_as_early() {
-        let (honest, thief, scope) = (NodeId([1; 32]), NodeId([2; 32]), ScopeId(7));
-        let origin = Origin {
-            node: honest,
-            nonce: 5,
-        };
-        let mut early = Early::default();
-        early.places.insert_range((scope, origin.writer()), 0, 3);
-        early.nonces.insert(origin.nonce);
-        assert!(early.may_come_from(honest, &ScopeSet::only([scope])));
-        assert!(!early.may_come_from(thief, &ScopeSet::only([scope])));
-        assert!(!early.may_come_from(honest, &ScopeSet::only([ScopeId(8)])));
-    }
 }

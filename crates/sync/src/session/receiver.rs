@@ -6,10 +6,9 @@ use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Seq, Snapshot};
 
-use crate::Progress;
 use crate::error::{Error, Result};
 use crate::fanout::sharing::{self, Setbacks, Trimmer};
-use crate::proto::manifest::{Lane, Manifest};
+use crate::proto::manifest::{Lane, Manifest, Progress};
 use crate::reconcile::sets::{is_within, position};
 use crate::replica::Replica;
 use crate::staging::inbox::NewTransfer;

@@ -15,11 +15,11 @@ use crate::fanout::sharing::Setbacks;
 use crate::gc::collector::Herald;
 use crate::proto::message::{Body, Terms};
 use crate::reconcile::audit::Audit;
+use crate::reconcile::hand_over::{self, HandOver};
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
 use crate::reconcile::sets::{HeadSet, Shown, head_point, is_within};
 use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
-use crate::session::hand_over::{self, HandOver};
 use crate::session::overtaking::Requester;
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
@@ -217,10 +217,11 @@ impl Round {
                 } else {
                     Turn::default()
                 };
-                let reply = self
-                    .audit
-                    .take_turn(turn, outflow)?
-                    .or_else(|| (!is_still).then(Turn::default));
+                let (reply, repair) = self.audit.take_turn(turn)?;
+                if let Some(repair) = repair {
+                    outflow.send_repair(repair)?;
+                }
+                let reply = reply.or_else(|| (!is_still).then(Turn::default));
                 return Ok(reply.map(|turn| Body::Repair {
                     subject: None,
                     turn: turn.encode(),
@@ -235,10 +236,10 @@ impl Round {
                 return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
             }
             (Body::Differing { indices }, Some(outflow)) => {
-                self.hand_over
-                    .as_mut()
-                    .ok_or(OUT_OF_TURN)?
-                    .receive_differing(&indices, outflow)?;
+                let hand_over = self.hand_over.as_mut().ok_or(OUT_OF_TURN)?;
+                if let Some(repair) = hand_over.receive_differing(&indices)? {
+                    outflow.send_repair(repair)?;
+                }
             }
             (
                 Body::Shown {
@@ -307,9 +308,21 @@ impl Round {
             } = &self.setting;
             if view.may_hand_over && has_room && self.setting.has_room {
                 let bookmark = replica.schedule.lock().bookmark;
-                self.hand_over = HandOver::plan(&opening, &view.reads, *peer, bookmark)?;
+                self.hand_over = HandOver::plan(
+                    &opening.compared,
+                    &opening.scopes,
+                    &view.reads,
+                    *peer,
+                    bookmark,
+                )?;
             }
-            self.outflow = Some(Sender::new(&self.setting, self.number, opening));
+            self.outflow = Some(Sender::new(
+                replica.clone(),
+                *peer,
+                self.number,
+                self.setting.rows_sent.clone(),
+                opening,
+            ));
         }
         Ok(reply.map(|turn| Body::Compare {
             terms: self.our_terms.take(),

@@ -13,19 +13,18 @@ use std::time::{Duration, Instant};
 
 use siding_store::{Head, NodeId, ScopeSet, Seq, Snapshot};
 
-use crate::Progress;
 use crate::error::{Error, Result};
 use crate::fanout::relay::{MAX_RELAYS, Relay, Replay};
 use crate::proto::frame::Frame;
-use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::proto::manifest::{Cursor, Lane, Manifest, Progress, Span};
 use crate::proto::message::Staged;
+use crate::reconcile::audit::Repair;
 use crate::reconcile::reconciler::Point;
 use crate::reconcile::sets::position;
 use crate::replica::Replica;
 use crate::session::job::{Demand, Job, Work};
 use crate::session::overtaking::{Answer, Responder};
 use crate::session::receiver::PeerHas;
-use crate::session::round::Setting;
 use crate::session::upload::{Source, Upload};
 
 /// With this many batches not yet shown, changes wait and go as one.
@@ -105,7 +104,13 @@ pub(crate) struct Opening {
 }
 
 impl Sender {
-    pub fn new(setting: &Setting, round: u64, opening: Opening) -> Self {
+    pub fn new(
+        replica: Arc<Replica>,
+        peer: NodeId,
+        round: u64,
+        rows_sent: Arc<AtomicU64>,
+        opening: Opening,
+    ) -> Self {
         let Opening {
             scopes,
             is_followed,
@@ -116,10 +121,10 @@ impl Sender {
             staged,
         } = opening;
         Self {
-            replica: setting.replica.clone(),
-            peer: setting.peer,
+            replica,
+            peer,
             round,
-            rows_sent: setting.rows_sent.clone(),
+            rows_sent,
             scopes,
             is_followed,
             has_peer_room,
@@ -496,14 +501,11 @@ impl Sender {
 
     /// Sends all that the scope has of each row with an item at one of `points`. Part of a row would not tell the peer
     /// whether it is deleted, or one that it has collected.
-    pub fn send_repair(
-        &mut self,
-        snapshot: Snapshot,
-        points: impl Iterator<Item = Point>,
-    ) -> Result<()> {
+    pub fn send_repair(&mut self, Repair { snapshot, points }: Repair) -> Result<()> {
         let mut whole = BTreeSet::new();
-        for point @ Point { scope, place } in
-            points.filter(|point| self.scopes.contains(point.scope))
+        for point @ Point { scope, place } in points
+            .into_iter()
+            .filter(|point| self.scopes.contains(point.scope))
         {
             if !whole.contains(&point)
                 && let Some((_, key)) = snapshot

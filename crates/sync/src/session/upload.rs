@@ -7,15 +7,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use siding_store::{Dot, Error as StoreError, Head, Item, Snapshot};
 
-use crate::Progress;
 use crate::error::Result;
 use crate::fanout::cache::Encoded;
 use crate::proto::chunk::Builder;
 use crate::proto::frame::Frame;
-use crate::proto::manifest::{Cursor, Manifest, Span};
+use crate::proto::manifest::{Cursor, Manifest, Progress, Span};
 use crate::reconcile::reconciler::Point;
 use crate::replica::Replica;
-use crate::session::reissue::Reissue;
+use crate::replica::reissue::Reissue;
 
 /// Each head in a frame costs a signature check, and about 110 bytes.
 const MAX_SPANS_IN_A_JOB: usize = 1024;

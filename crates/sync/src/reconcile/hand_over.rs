@@ -17,30 +17,20 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use siding_store::{Dot, Fingerprint, NodeId, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
 use crate::error::{Error, Result};
 use crate::proto::manifest::Lane;
-use crate::proto::message::Body;
+use crate::proto::message::{Block, Body};
+use crate::reconcile::audit::Repair;
 use crate::reconcile::reconciler::{Point, shorten};
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
-use crate::session::sender::{Opening, Sender};
 
 /// Blocks start at multiples of this, where the store keeps summaries.
 const BLOCK_POSITIONS: u64 = 256;
 const BLOCKS_IN_AN_INVENTORY: usize = 1024;
 /// A repair that breaks off is lost, so each is about a chunk.
 const BLOCKS_IN_A_REPAIR: usize = 128;
-
-/// A stretch of a lane, and what this node has there.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Block {
-    lane: Lane,
-    first: Seq,
-    last: Seq,
-    fingerprint: u64,
-}
 
 impl Block {
     fn places(&self) -> std::ops::RangeInclusive<Dot> {
@@ -88,21 +78,22 @@ pub(crate) struct HandOver {
 }
 
 impl HandOver {
-    /// What a node that is to hold only `reads` can give to `peer`, once that shows the first batch of `opening`.
+    /// What a node that is to hold only `reads` can give to `peer`, once that has applied all of
+    /// `snapshot` in the scopes `sent`.
     pub fn plan(
-        opening: &Opening,
+        snapshot: &Snapshot,
+        sent: &ScopeSet,
         reads: &ScopeSet,
         peer: NodeId,
         earlier: Option<Bookmark>,
     ) -> Result<Option<Self>> {
-        let snapshot = &opening.compared;
         if is_within(snapshot.holdings(), reads) {
             return Ok(None);
         }
         let undelivered = snapshot
             .scopes()?
             .into_iter()
-            .filter(|scope| !opening.scopes.contains(*scope));
+            .filter(|scope| !sent.contains(*scope));
         let keep = reads.union(&ScopeSet::only(undelivered));
         if is_within(snapshot.holdings(), &keep) {
             return Ok(None);
@@ -161,8 +152,9 @@ impl HandOver {
         Ok(Some(Body::Inventory { blocks }))
     }
 
-    /// Sends the first of the blocks that the peer names. The others are listed again afterwards.
-    pub fn receive_differing(&mut self, indices: &[u16], outflow: &mut Sender) -> Result<()> {
+    /// The repair for the first of the blocks that the peer names, if it names any. The others are
+    /// listed again afterwards.
+    pub fn receive_differing(&mut self, indices: &[u16]) -> Result<Option<Repair>> {
         let Step::Listed(blocks, end) = std::mem::replace(&mut self.step, Step::Ready) else {
             return Err(UNASKED);
         };
@@ -170,7 +162,7 @@ impl HandOver {
         let differing = Vec::from_iter((0..).zip(blocks).filter(is_named).take(BLOCKS_IN_A_REPAIR));
         let Some((_, last)) = differing.last() else {
             self.reach(end);
-            return Ok(());
+            return Ok(None);
         };
         self.step = Step::Mending(if differing.len() < BLOCKS_IN_A_REPAIR {
             end
@@ -192,7 +184,10 @@ impl HandOver {
                 });
             }
         }
-        outflow.send_repair(self.delivered.clone(), points.into_iter())
+        Ok(Some(Repair {
+            snapshot: self.delivered.clone(),
+            points,
+        }))
     }
 
     pub fn receive_mended(&mut self) -> Result<()> {
