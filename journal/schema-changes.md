@@ -148,6 +148,9 @@ listed a value that a depot had computed and no client had written. The check wa
 | A depot erases the other scopes' cells when it hears of the drop | It would have to tell what it had before from what came in the same merge, and all nodes would list those rows until it had. Only reasoned about. |
 | **Refuse it, as a `USING` that rewrites is refused** | Built, for `DROP TABLE` too. |
 
+The random runs no longer excuse the other scopes' rows. With that and the section above, seeds 90000 to 90499 pass: 7,515 steps, 29,854 writes kept
+and 7,042 values listed. They never have two depots run different steps at once, or drop a foreign key across commits, so only transcripts check those.
+
 ## Row types
 
 A column of a table's row type stores that type with the names of its day. The catalog now gives it the present names, by position, since the table
