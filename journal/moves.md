@@ -118,13 +118,26 @@ key its new children. `transcripts/claimed_keys.sql` had 10 wrong answers. The o
 | Sign each key that has children | About 100 bytes for each parent, for good. It is the only one that stops altered software. |
 | Refuse a new child while its parent's key is duplicated across scopes | A statement that makes a conflict no worse must succeed, and any tablet could block a depot's inserts. |
 | Keep such a child on depots alone | The real parent's crew would not get it, which any tablet could bring about. |
-| **A key counts in the scopes that its writer holds** | Chosen (`heirs.rs`). It stores nothing, and is looked at only for orphans and duplicates. |
+| A key counts in the scopes that its writer holds | Built, and replaced. |
 
-It goes by what the writer holds now, so that a tablet which was moved to another region has no claim on the old one's orphans.
+That rule stopped plain SQL against a depot's keys, and no more. A tablet that foretold another tablet's key still won, by its clock, and altered
+software could name a depot as the writer. On running nodes the thief got all three children in `forgeries.rs`, and `transcripts/ambiguous_keys.sql` had 9
+wrong answers. So we took the first and the fourth option after all (`heirs.rs`): between two tablets' rows, nothing that a depot can check says which is real.
 
-An operator who deletes the later of two duplicates expects the earlier to keep the children, and that cannot be told from an application that
-deletes a parent whose key a thief has foretold. We kept it, but only towards the row that a new child would follow, so merely repeating a key gains
-nothing. The deleting transaction makes that move itself: afterwards only the thief's own clock could say whether the duplicate was there to be seen.
+- **Orphans.** A depot that inserts the missing parent in another scope must still draw them, and a cell cannot prove that a depot wrote it. Looking for
+  children at each insert would scan a table with no index. So the commit leaves a local record of its parents' keys, and the checker of conflicts uses
+  and deletes it. A child that arrives after that is listed.
+- **New children** of a key in several scopes live in the depots' scope, under an id that no row has. The price is the one that we had foreseen: a tablet
+  can keep them from the real crew, though not unseen, since both parents are listed.
+- **A delete is no repair.** An application that purges old rows deletes the real parent and leaves the thief's. Renumbering one of the two is deliberate, so
+  only that releases the waiting children.
+- **The same scope is not enough.** A thief can have a depot move its row into any scope, and fetch it back with whatever has come to follow it. So only a row
+  that has never moved inherits children. The others leave them unlisted until they go.
+- **Cascades and changes of rule** look a child's parent up anew, and were two more ways in.
+
+**Rows that a fleet gives scopes** stay open to every tablet. Signing their moves would not help: a late edit of the scope column must count, and fetches the row.
+Giving them new ids, as a lone node does, would lose every offline edit. That is harmless once all tablets have synced, which only the operator can decide, so
+[security.md](../docs/security.md#rows-that-change-scope) gives the statements and `forgeries.rs` runs them.
 
 ### A wrong guess
 

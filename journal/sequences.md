@@ -118,3 +118,24 @@ The widened fault run reports `SerialKeys` 95 times in 60 s on the first design.
 
 The model in `sequences/tests.rs` has six nodes take, borrow, set and restore at random. It was written after the code, found nothing, and has no clones
 and no second restore before catching up; the tests on real nodes found the mistakes above.
+
+## Against altered software
+
+Each of these was reproduced on running nodes first (`forgeries.rs`, `serial_keys.rs`).
+
+**A forged floor** at 2^31 stopped the founder with `2200H`, since only the tablet itself kept to the cap. A reader cannot tell whose an unsigned cell is. So the
+floors of nodes that may change the schema now go into a signed table, and readers cap all others. We did not put them in the schema's own table, where each
+`setval` would have rebuilt the catalog. A scope that only depots write would not have reached the tablets.
+
+**A forged mark** did the same by another way: the founder gave up its whole plain count at its next start. Only a mark's author gives values up, so a keyed hash
+is enough, at 16 bytes. Other nodes still believe marks when they redefine a sequence or dump it. Signatures would close that in part, but a thief's own marks can say anything.
+
+**A `bigserial` that had been narrow** took its old 32-bit keys for the application's, and put the narrow floor above them. When a foreign key narrowed it again, a
+tablet ran out. `setval` now asks both layouts.
+
+**Following late keys.** After a tablet had inserted 50,000 rows, another took 271,603,712 after `setval` to 623,968,079. To follow always is not possible: two nodes
+that take turns go up one round each time, and there are 256. But the eighth of the rounds is now counted from the furthest block that some node has half filled,
+which the keys themselves show. Nodes that only follow each other fill none.
+
+**Two restores of one backup** (only reasoned) start from the same bytes, so only the clock and chance tell them apart, and a disk's snapshot looks like a power cut.
+A choice by the clock, among 95 slots, collides as often as a random one. To treat each start as a copy would give up 1, 2, 3. To wait for every node is what the design avoids. So that limit stays.

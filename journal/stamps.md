@@ -90,3 +90,10 @@ clock would have tested less than the real thing. They first used libfaketime, a
 
 Reading the code for those tests also showed that skew was measured only in the greeting, so a clock that was set during a
 connection never showed. A node now tells its peers of a step the next time that the connection has work.
+
+## Forged versions outside users' rows
+
+`forgeries.rs` gives the greatest version to every definition, to floors and marks, and to all that a tablet may sign in the membership. DDL, `RESTART`, a change of scopes
+and a plain revocation all won at once. One thing failed. Of two claims to an invite the earlier wins, any node may announce a claim again, and `revoke` spared an invite that its node
+had lost. So a thief could make its own claim the later, and live on under a second key. `revoke` now spares the invite only if depots' signed times bear the loss out.
+Ordering the claims by those times alone would have left out a tablet that had joined through a mate.

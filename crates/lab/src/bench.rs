@@ -20,7 +20,7 @@ mod report;
 mod site;
 mod soak;
 mod steady_writer;
-pub(crate) mod stopped_node;
+pub mod stopped_node;
 mod strict;
 mod tablet_return;
 

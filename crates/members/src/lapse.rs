@@ -10,7 +10,7 @@
 use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet};
 
 use crate::certificate::{Certificate, InviteId};
-use crate::layout::{self, Kind, decode, invite_row, node_row};
+use crate::layout::{self, Kind, decode, invite_row, node_row, takes_schema_right};
 use crate::roster::History;
 use crate::{Member, Result, Rights, Roster};
 
@@ -128,7 +128,7 @@ impl Roster {
         member: impl Fn(NodeId) -> Option<M>,
         now: u64,
     ) -> Result<Option<M>> {
-        let may_write = |member: &Member| match item.key.table.is_schema() {
+        let may_write = |member: &Member| match takes_schema_right(item.key.table) {
             true => member.present_rights().schema,
             false => member.present_rights().members,
         };
@@ -163,7 +163,7 @@ pub(crate) fn seconds(cell: &Cell) -> u64 {
 fn guarantor(item: &Item, cell: &Cell) -> Option<NodeId> {
     let signer = cell.seal.as_ref()?.signer;
     match cell.column {
-        _ if item.key.table.is_schema() => Some(signer),
+        _ if takes_schema_right(item.key.table) => Some(signer),
         column if Kind::Witnessed.has(column) => {
             Some(decode::<Certificate>(&cell.value)?.offer().issuer)
         }

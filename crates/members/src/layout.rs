@@ -30,6 +30,10 @@ pub(crate) const NODES: TableId = TableId(8);
 pub(crate) const INVITES: TableId = TableId(9);
 pub(crate) const RELEASES: TableId = TableId(10);
 
+/// The floors of sequences that bind the whole fleet. They are no part of the membership, but are
+/// signed as it is. Writing one takes the `schema` right, with which a node could stop any sequence anyway.
+pub const SIGNED_FLOORS: TableId = TableId(11);
+
 pub(crate) const BOOKING: ColumnId = ColumnId(16);
 pub(crate) const REVOKED: ColumnId = ColumnId(17);
 /// Present once the slot that the invite wished for is its own.
@@ -94,6 +98,11 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::take_from_bytes(bytes)
         .ok()
         .and_then(|(value, rest)| rest.is_empty().then_some(value))
+}
+
+/// Whether the cells of this catalog table rest on the `schema` right, rather than on `members`.
+pub(crate) fn takes_schema_right(table: TableId) -> bool {
+    table.is_schema() || table == SIGNED_FLOORS
 }
 
 pub(crate) fn node_row(node: NodeId) -> RowKey {

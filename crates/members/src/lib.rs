@@ -31,6 +31,7 @@ pub use admission::{Admitted, Credential, Refusal};
 pub use certificate::Witness;
 pub use error::{Error, Result};
 pub use invite::Invite;
+pub use layout::SIGNED_FLOORS;
 pub use lineage::Lineage;
 pub use membership::{Caller, Membership};
 pub use review::Review;

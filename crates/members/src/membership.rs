@@ -382,11 +382,16 @@ impl Membership {
         let mut revoked = BTreeSet::new();
         for node in nodes {
             for Certificate { claim, .. } in roster.history(node)?.certificates {
-                // An invite that this node lost to another is that node's now.
-                if roster.objection(claim.invite, node)?.is_none() {
-                    change.state(invite_row(claim.invite), layout::REVOKED, &());
-                    revoked.insert(node);
-                }
+                let holder = match roster.objection(claim.invite, node)? {
+                    None => node,
+                    Some(Refusal::InviteUsed) => match roster.usurper(claim.invite, node)? {
+                        Some(usurper) => usurper,
+                        None => continue,
+                    },
+                    Some(_) => continue,
+                };
+                change.state(invite_row(claim.invite), layout::REVOKED, &());
+                revoked.insert(holder);
             }
         }
         self.commit(change)?;

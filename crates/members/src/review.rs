@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use siding_store::{Cell, ColumnId, Document, FleetId, Item, Location, NodeId, RowKey, ScopeId};
 
 use crate::certificate::{Certificate, Claim, fleet_of};
-use crate::layout::{Kind, decode, invite_row, node_row};
+use crate::layout::{Kind, decode, invite_row, node_row, takes_schema_right};
 use crate::{Error, Result, Rights, Roster};
 
 /// The membership as it will be once a batch is merged. A first copy brings the signers along with what they signed.
@@ -32,7 +32,7 @@ impl Review {
         };
         let membership = arriving
             .iter()
-            .filter(|item| item.key.table.is_catalog() && !item.key.table.is_schema());
+            .filter(|item| item.key.table.is_catalog() && !takes_schema_right(item.key.table));
         let mut waiting: Vec<_> = membership
             .flat_map(|item| item.cells.iter().map(|cell| (item.key, cell)))
             .collect();
@@ -69,7 +69,7 @@ impl Review {
     pub fn check_item(&self, item: &Item) -> Result<()> {
         for cell in &item.cells {
             if !self.allows(item.key, cell)? {
-                return Err(Error::Denied(match item.key.table.is_schema() {
+                return Err(Error::Denied(match takes_schema_right(item.key.table) {
                     true => "a change of the schema is signed by a node that may not make one",
                     false => "a change of the membership is signed by a node that may not make one",
                 }));
@@ -99,7 +99,7 @@ impl Review {
             return Ok(false);
         };
         let rights = self.rights_ever(seal.signer)?;
-        if key.table.is_schema() {
+        if takes_schema_right(key.table) {
             return Ok(rights.schema);
         }
         if cell.erased || cell.column == ColumnId::DELETED {

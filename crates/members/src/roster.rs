@@ -167,12 +167,25 @@ impl Roster {
         if document.cell(layout::REVOKED).is_some() {
             return Ok(Some(Refusal::Revoked));
         }
-        let first = Kind::Claim
-            .read::<Claim>(&document)
-            .min_by_key(|(_, cell)| cell.version);
-        Ok(first
-            .filter(|(claim, _)| claim.node != node)
-            .map(|_| Refusal::InviteUsed))
+        let is_anothers = first_claimant(&document).is_some_and(|first| first != node);
+        Ok(is_anothers.then_some(Refusal::InviteUsed))
+    }
+
+    /// The node that `node` has lost `invite` to, unless depots have vouched for both and for that
+    /// one first. Any node can put any time on a claim, so otherwise it may be a second key of the
+    /// same thief.
+    pub(crate) fn usurper(&self, invite: InviteId, node: NodeId) -> Result<Option<NodeId>> {
+        let Some(holder) = first_claimant(&self.document(invite_row(invite))?) else {
+            return Ok(None);
+        };
+        let vouched = Kind::Vouched.column(&invite);
+        let holder_vouched_at = self.history(holder)?.micros_of(vouched);
+        let node_vouched_at = self.history(node)?.micros_of(vouched);
+        let is_rightful = match (holder_vouched_at, node_vouched_at) {
+            (Some(holder), Some(node)) => holder < node,
+            _ => false,
+        };
+        Ok((!is_rightful).then_some(holder))
     }
 
     /// The certificate that counts: the newest in good standing, or else the newest.
@@ -228,6 +241,13 @@ impl Roster {
             namesakes: history.namesakes.clone(),
         }))
     }
+}
+
+/// The node that keeps an invite, given the invite's row.
+fn first_claimant(document: &Document) -> Option<NodeId> {
+    let claims = Kind::Claim.read::<Claim>(document);
+    let first = claims.min_by_key(|(_, cell)| cell.version);
+    first.map(|(claim, _)| claim.node)
 }
 
 fn releases_in(document: &Document) -> impl Iterator<Item = Release> {

@@ -9,36 +9,119 @@
 //! of scope A inserts a defect 7. If the reading followed that row, it would leave B for A.
 //! ```
 //!
-//! So a key counts in another scope only if its writer holds that scope too. A child that no such
-//! row can take is *stranded*: it stays in its scope, and is listed as `foreign_key`.
+//! A cell's writer and time are not signed, so they cannot tell the real parent from the impostor.
+//! The rules here rest only on where rows have lived, which is proven, and on what this node has
+//! done itself:
 //!
-//! A cell's writer is not signed, so this stops SQL on a stolen tablet, but not altered software.
+//! - A child never leaves its scope for a row that it was not written under. If all rows with the
+//!   key are elsewhere it is *stranded*: it stays, and is listed as `foreign_key`.
+//! - A new child of a key that rows of several scopes have is *parked* on the depots.
+//! - A row that has lived in another scope can be fetched back there. So it gets the children of
+//!   its present scope only if they are written while it alone has the key.
+//! - A depot that gives a row a key itself gives it the children that it has, wherever they are.
 
-use siding_members::Roster;
-use siding_store::{Cell, ColumnId, Document, Location, RowId, ScopeId};
+use siding_store::{
+    Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, Store, WriteSet,
+};
 use siding_values::Result;
 
-use crate::errors::{from_members, from_store};
+use crate::errors::from_store;
 use crate::keys::Link;
 use crate::snapshot::Snapshot;
+
+/// What the local keys start with that record the parents' keys which this depot has lately
+/// written. The rest is a row and a column, and the value is that of the cell.
+const OWN_KEYS: &[u8] = b"own key/";
+
+/// The row that a child is put under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Parent {
+    Row(RowId),
+    /// There is no telling which of several rows is meant, so it follows none and lives in this scope.
+    Ambiguous(ScopeId),
+}
 
 /// What becomes of a child, given the rows that have the key which it points to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Succession {
     /// It follows one of them already, or there is none.
     Unchanged,
-    /// It is to follow this one.
-    Heir(RowId),
+    /// It is to be put under this one.
+    Heir(Parent),
+    /// It may follow none of them, but is in the right scope for as long as they stay as they are.
+    Waiting,
     /// None of them may take it out of its scope.
     Stranded,
 }
 
 impl Link<'_> {
     /// The cells that hold a parent's key.
-    fn key_cells(&self) -> impl Iterator<Item = ColumnId> {
+    pub(crate) fn key_cells(&self) -> impl Iterator<Item = ColumnId> {
         let positions = self.key.parent_columns.iter();
         positions.map(|position| self.parent.columns[*position].storage.cell)
     }
+
+    /// The location of a child of [`Parent::Ambiguous`].
+    pub(crate) fn under_nobody(&self, scope: ScopeId) -> Location {
+        Location {
+            scope,
+            parent: Some(self.parent.key(nobody())),
+        }
+    }
+}
+
+/// Whether the cell records that its row has moved between scopes.
+fn is_move(cell: &Cell) -> bool {
+    siding_store::Link::of(cell).is_some()
+}
+
+/// An id that no row has, and that no tablet can give to one.
+fn nobody() -> RowId {
+    RowId(0).born_in(ScopeId::DEPOTS)
+}
+
+/// Whether this is the location of a child of [`Parent::Ambiguous`].
+pub(crate) fn is_under_nobody(location: Location) -> bool {
+    location.parent.is_some_and(|parent| parent.row == nobody())
+}
+
+/// Records with a depot's commit that it has written this cell of a parent's key. The checker of
+/// conflicts then moves the orphans that have the key, and forgets the record.
+pub(crate) fn record_own_key(
+    write_set: &mut WriteSet,
+    row: RowKey,
+    column: ColumnId,
+    value: &[u8],
+) {
+    write_set.put_local(&own_key(row, column), value);
+}
+
+fn own_key(row: RowKey, column: ColumnId) -> Vec<u8> {
+    [OWN_KEYS, &row.to_bytes(), &column.0.to_be_bytes()].concat()
+}
+
+/// What [`record_own_key`] has recorded: local keys and their values.
+pub(crate) struct OwnKeys(Vec<(Vec<u8>, Vec<u8>)>);
+
+/// The records that there are now.
+pub(crate) fn own_keys(stored: &siding_store::Snapshot) -> Result<OwnKeys> {
+    let records = stored.locals(OWN_KEYS);
+    let records = records.decoded(|key, value| Ok((key.to_vec(), value.to_vec())));
+    let records = records.collect::<siding_store::Result<_>>();
+    Ok(OwnKeys(records.map_err(from_store)?))
+}
+
+/// Deletes the records that have not been written again since they were read.
+pub(crate) fn forget_own_keys(store: &Store, records: OwnKeys) -> Result<()> {
+    let now = store.snapshot();
+    let mut write_set = store.draft(&now);
+    write_set.skip_gate();
+    for (key, value) in records.0 {
+        if now.local(&key).map_err(from_store)?.as_deref() == Some(&value) {
+            write_set.delete_local(&key);
+        }
+    }
+    store.commit(write_set).map(drop).map_err(from_store)
 }
 
 impl Snapshot {
@@ -54,8 +137,7 @@ impl Snapshot {
         let Some(location) = document.location() else {
             return Ok(Succession::Unchanged);
         };
-        let parents = self.rows_with_key(link.parent, link.index.oid, key)?;
-        let parents = parents.collect::<Result<Vec<_>>>()?;
+        let parents = self.parents(link, key)?;
         let is_followed = |parent: &RowId| location.parent == Some(link.parent.key(*parent));
         if parents.is_empty() || parents.iter().any(is_followed) {
             return Ok(Succession::Unchanged);
@@ -63,96 +145,97 @@ impl Snapshot {
 
         // Such a row is moved by the change of its table's rule, and not by anybody's key.
         let is_from_earlier_rule = location.parent.map(|row| row.table.0) != Some(link.parent.oid);
-        let mut heirs = Vec::new();
-        for parent in parents {
-            let scope = self.scope_of_parent(link, parent)?;
-            let has_lived_there = document.cells().iter().any(|it| Some(it.scope) == scope);
-            if is_from_earlier_rule
-                || has_lived_there
-                || self.key_counts_in(link, parent, &[location.scope])?
-            {
-                heirs.push(parent);
+        if is_from_earlier_rule {
+            return Ok(Succession::Heir(self.choose_parent(link, &parents)?));
+        }
+
+        let mut neighbours = Vec::new();
+        for &parent in &parents {
+            if self.has_given_key(link, parent)? {
+                return Ok(Succession::Heir(Parent::Row(parent)));
+            }
+            if self.scope_of_parent(link, parent)? == Some(location.scope) {
+                neighbours.push(parent);
             }
         }
-        let heir = self.foremost_parent(link, &heirs)?;
-        Ok(heir.map_or(Succession::Stranded, Succession::Heir))
-    }
-
-    /// The one that a child follows, of rows that have the same key. A key whose writer holds the
-    /// scopes of all of them comes before the others, and then the key that was written first.
-    pub(crate) fn foremost_parent(&self, link: &Link, rows: &[RowId]) -> Result<Option<RowId>> {
-        if rows.len() < 2 {
-            return Ok(rows.first().copied());
+        if let Some(heir) = self.first_native(link, &neighbours)? {
+            return Ok(Succession::Heir(Parent::Row(heir)));
         }
-        let ranked = self.ranks(link, rows)?.into_iter().zip(rows);
-        Ok(ranked.min().map(|(_, row)| *row))
+        if !neighbours.is_empty() || (location.scope == ScopeId::DEPOTS && parents.len() > 1) {
+            return Ok(Succession::Waiting);
+        }
+        Ok(Succession::Stranded)
     }
 
-    /// Whether `row` comes before `other` by that rule, and not just by its id.
-    pub(crate) fn has_better_claim(&self, link: &Link, row: RowId, other: RowId) -> Result<bool> {
-        let ranks = self.ranks(link, &[row, other])?;
-        Ok(ranks[0] < ranks[1])
+    /// All the rows that have the key which a child points to.
+    pub(crate) fn parents(&self, link: &Link, key: &[u8]) -> Result<Vec<RowId>> {
+        self.rows_with_key(link.parent, link.index.oid, key)?
+            .collect()
     }
 
-    /// For each row, whether its key fails to count in some of their scopes, and when it was written.
-    fn ranks(&self, link: &Link, rows: &[RowId]) -> Result<Vec<(bool, u64)>> {
+    /// Where a new child goes, of one or more rows that have its key.
+    pub(crate) fn choose_parent(&self, link: &Link, rows: &[RowId]) -> Result<Parent> {
+        assert!(!rows.is_empty(), "an orphan has no parent to choose");
+        if let [only] = rows {
+            return Ok(Parent::Row(*only));
+        }
         let mut scopes = Vec::new();
         for &row in rows {
-            scopes.extend(self.scope_of_parent(link, row)?);
+            scopes.push(self.scope_of_parent(link, row)?);
         }
-        scopes.sort_unstable();
         scopes.dedup();
-        let mut ranks = Vec::new();
-        for &row in rows {
-            let is_doubtful = scopes.len() > 1 && !self.key_counts_in(link, row, &scopes)?;
-            ranks.push((is_doubtful, self.keyed_at(link, row)?));
-        }
-        Ok(ranks)
+        let [Some(scope)] = scopes[..] else {
+            return Ok(Parent::Ambiguous(ScopeId::DEPOTS));
+        };
+        let native = self.first_native(link, rows)?;
+        Ok(native.map_or(Parent::Ambiguous(scope), Parent::Row))
     }
 
-    /// Whether this transaction has written the whole of a parent's key.
+    /// Of these rows of one scope, the one that had the key first among those that have never
+    /// lived in another. Only that scope's own nodes can have put a time on them.
+    fn first_native(&self, link: &Link, rows: &[RowId]) -> Result<Option<RowId>> {
+        let mut natives = Vec::new();
+        for &row in rows {
+            let document = self.parent_document(link, row)?;
+            // A row that this transaction inserts has no document yet, and comes last.
+            let is_born_here = document.scope().is_none_or(|scope| row.is_born_in(scope));
+            let has_moved = document.cells().iter().any(|cell| is_move(cell));
+            if is_born_here && !has_moved {
+                let columns = link.key_cells().chain([ColumnId::LOCATION]);
+                let cells = columns.filter_map(|column| document.cell(column));
+                let keyed_at = cells.map(|cell| cell.version.time.micros).max();
+                natives.push((keyed_at.unwrap_or(u64::MAX), row));
+            }
+        }
+        Ok(natives.into_iter().min().map(|(_, row)| row))
+    }
+
+    /// Whether this transaction has written a part of a parent's key.
     pub(crate) fn has_written_key(&self, link: &Link, parent: RowId) -> bool {
         let Some(write) = self.own_write(link.parent, parent) else {
             return false;
         };
         link.key_cells()
-            .all(|it| write.version.change(it).is_some())
+            .any(|it| write.version.change(it).is_some())
     }
 
-    /// Whether every node that wrote a part of this parent's key holds all of `scopes`, which this
-    /// node does.
-    fn key_counts_in(&self, link: &Link, parent: RowId, scopes: &[ScopeId]) -> Result<bool> {
+    /// Whether this node is a depot that gives the parent its key now, or has just done so.
+    fn has_given_key(&self, link: &Link, parent: RowId) -> Result<bool> {
+        if *self.stored.holdings() != ScopeSet::Everything {
+            return Ok(false);
+        }
+        if self.has_written_key(link, parent) {
+            return Ok(true);
+        }
         let document = self.parent_document(link, parent)?;
-        let own_write = self.own_write(link.parent, parent);
-        let roster = Roster::new(&self.stored);
         for column in link.key_cells() {
-            let is_own = own_write
-                .as_ref()
-                .is_some_and(|write| write.version.change(column).is_some());
-            let Some(cell) = key_cell(&document, column).filter(|_| !is_own) else {
-                continue;
-            };
-            let writer = self.stored.written_by(&document, cell);
-            let Some(writer) = writer.map_err(from_store)? else {
-                return Ok(false);
-            };
-            let Some(member) = roster.member(writer).map_err(from_members)? else {
-                return Ok(false);
-            };
-            if !scopes.iter().all(|scope| member.holdings.contains(*scope)) {
+            let recorded = self.stored.local(&own_key(link.parent.key(parent), column));
+            let value = document.value(column).unwrap_or_default();
+            if recorded.map_err(from_store)?.as_deref() != Some(value) {
                 return Ok(false);
             }
         }
         Ok(true)
-    }
-
-    /// When a parent was given its key, by its writer's clock. This transaction's new rows come last.
-    fn keyed_at(&self, link: &Link, parent: RowId) -> Result<u64> {
-        let document = self.parent_document(link, parent)?;
-        let columns = link.key_cells().chain([ColumnId::LOCATION]);
-        let cells = columns.filter_map(|column| document.cell(column));
-        let times = cells.map(|cell| cell.version.time.micros);
-        Ok(times.max().unwrap_or(u64::MAX))
     }
 
     /// `None` if it is left to this transaction's commit.
@@ -169,11 +252,4 @@ impl Snapshot {
         let document = self.stored.document(link.parent.key(parent));
         document.map_err(from_store)
     }
-}
-
-/// A column that has no cell has had its default since the insert.
-fn key_cell(document: &Document, column: ColumnId) -> Option<&Cell> {
-    document
-        .cell(column)
-        .or_else(|| document.cell(ColumnId::LOCATION))
 }

@@ -8,7 +8,8 @@ use siding_values::{Error, NoSession, Result, SqlState, Type, Value, bail, error
 
 use crate::catalog::{Catalog, Oid, ScopeRule, Table};
 use crate::errors::{concurrent, from_store};
-use crate::keys::Reference;
+use crate::heirs::{Parent, is_under_nobody};
+use crate::keys::{Link, Reference};
 use crate::layout::{CellSource, Decoder, LazyRow};
 use crate::snapshot::Snapshot;
 use crate::transaction::{KnownParents, REMEMBERED_MAX};
@@ -191,6 +192,26 @@ pub(crate) fn parent_gone(table: &Table) -> Error {
     error.with_hint("Add the foreign key again, or give the table another scope rule.")
 }
 
+/// For a child that only a depot could keep.
+fn ambiguous_parent(link: &Link) -> Error {
+    let error = error!(
+        INSUFFICIENT_PRIVILEGE,
+        "permission denied for table {}: rows of table {} in different scopes have the key of its scope parent",
+        link.child.name,
+        link.parent.name
+    );
+    error.with_hint(
+        "Renumber or delete one of those rows, which siding.conflicts lists. Until then only a depot can write their children.",
+    )
+}
+
+/// The key that a child points to.
+fn key_in(link: &Link, child: &impl CellSource) -> Result<Option<Vec<u8>>> {
+    let values = Decoder::new(link.child, &link.key.columns).row(child)?;
+    let mut key = Vec::new();
+    Ok((link.parent_key(&values, &mut key) == Reference::Key).then_some(key))
+}
+
 /// Finds the locations of the rows of one commit.
 pub(crate) struct Locator<'a> {
     catalog: &'a Catalog,
@@ -240,6 +261,10 @@ impl<'a> Locator<'a> {
     ) -> Result<Location> {
         let stored = seen.location().unwrap_or(Location::GLOBAL);
         if self.rescoped.contains(&table.oid) {
+            let is_repointed = version.change(ColumnId::LOCATION).is_some();
+            if !is_repointed && let Some(location) = self.as_it_was(table, version, stored)? {
+                return Ok(location);
+            }
             return self.by_rule(table, version, stored);
         }
         let Some(change) = version.change(ColumnId::LOCATION) else {
@@ -252,13 +277,42 @@ impl<'a> Locator<'a> {
                     .under_parent(table, version)?
                     .ok_or_else(|| parent_gone(table))?;
                 // Where the parent is the same, following it is up to the store.
-                Ok(if found.parent == stored.parent {
-                    stored
-                } else {
-                    found
-                })
+                let is_same = found.parent == stored.parent && !is_under_nobody(found);
+                Ok(if is_same { stored } else { found })
             }
         }
+    }
+
+    /// Where a change of an ancestor's rule puts a row that has been following a parent all along. It
+    /// keeps that parent, and if it has lost it, no other row's key takes it out of its scope. `None`
+    /// if the key decides.
+    pub fn as_it_was(
+        &mut self,
+        table: &Table,
+        row: &impl CellSource,
+        stored: Location,
+    ) -> Result<Option<Location>> {
+        let (Some(link), Some(followed)) = (self.scope_link(table), stored.parent) else {
+            return Ok(None);
+        };
+        // There is nobody to keep a row from if every node has it, or if there is no other node.
+        if followed.table.0 != link.parent.oid || stored.scope == ScopeId::GLOBAL || self.is_alone {
+            return Ok(None);
+        }
+        let Some(key) = key_in(&link, row)? else {
+            return Ok(None);
+        };
+        if self.snapshot.parents(&link, &key)?.contains(&followed.row) {
+            return self.under(link.parent, followed.row).map(Some);
+        }
+        Ok(Some(stored))
+    }
+
+    fn scope_link<'t>(&self, table: &'t Table) -> Option<Link<'t>>
+    where
+        'a: 't,
+    {
+        self.catalog.link(table.scope_key.as_ref()?)
     }
 
     /// Where the table's rule puts a row. One that a merge has left without a parent stays where it is `stored`.
@@ -309,20 +363,46 @@ impl<'a> Locator<'a> {
                 return Ok(Some(*location));
             }
         }
-        let parent = if has_key && self.depth < DEPTH_MAX {
-            self.snapshot.parent(&link, &key)?
-        } else {
-            None
-        };
-        let location = self.under(
-            link.parent,
-            parent.ok_or_else(|| link.missing_parent(self.catalog, &row))?,
-        )?;
+        let mut parents = Vec::new();
+        if has_key && self.depth < DEPTH_MAX {
+            parents = self.snapshot.parents(&link, &key)?;
+        }
+        if parents.is_empty() {
+            return Err(link.missing_parent(self.catalog, &row));
+        }
+        let location = self.under_any(&link, &parents)?;
         if self.known.len() > REMEMBERED_MAX {
             self.known.clear();
         }
         self.known.insert(key, Some(location));
         Ok(Some(location))
+    }
+
+    /// The location of a new child of a key that these rows have.
+    pub fn under_any(&mut self, link: &Link, parents: &[RowId]) -> Result<Location> {
+        let mut parent = self.snapshot.choose_parent(link, parents)?;
+        if parents.len() > 1 && self.rescoped.contains(&link.parent.oid) {
+            // Where they have been says nothing about where they are going.
+            let first = self.under(link.parent, parents[0])?.scope;
+            parent = Parent::Ambiguous(first);
+            for &other in &parents[1..] {
+                if self.under(link.parent, other)?.scope != first {
+                    parent = Parent::Ambiguous(ScopeId::DEPOTS);
+                }
+            }
+        }
+        self.under_chosen(link, parent)
+    }
+
+    /// The location of a child that is put under `parent`.
+    pub fn under_chosen(&mut self, link: &Link, parent: Parent) -> Result<Location> {
+        match parent {
+            Parent::Row(row) => self.under(link.parent, row),
+            Parent::Ambiguous(scope) if self.snapshot.stored.holdings().contains(scope) => {
+                Ok(link.under_nobody(scope))
+            }
+            Parent::Ambiguous(_) => Err(ambiguous_parent(link)),
+        }
     }
 
     /// The location of this row's children.

@@ -41,7 +41,6 @@ pub(crate) use self::count::Position;
 use self::layout::Layout;
 use self::loans::Request;
 pub(crate) use self::loans::has_open_request;
-use self::records::FLOORS;
 pub(crate) use self::records::LOANS;
 use self::running::{News, Next, Running};
 pub(crate) use self::setval::Keys;
@@ -374,7 +373,7 @@ impl Sequences {
                 || Roster::new(&snapshot).has_changed_since(before.snapshot)
                 || snapshot
                     .merged_since(before.snapshot)
-                    .any(|table| table == FLOORS || table == LOANS)
+                    .any(|table| records::has_floors(table) || table == LOANS)
         });
         if !has_met_itself && !may_be_low {
             return Ok(());

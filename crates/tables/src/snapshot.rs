@@ -12,6 +12,7 @@ use crate::catalog::{Catalog, Oid, Table};
 use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::errors::from_store;
+use crate::heirs::Parent;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
 use crate::keys::{self, KeyRange, Link, Reference, Span};
@@ -256,22 +257,19 @@ impl Snapshot {
 
     /// A row that has the key which a child points to.
     ///
-    /// If a merge has left several and the child takes its scope from them, `heirs.rs` chooses.
+    /// If a merge has left several and the child takes its scope from one, it is that one.
     pub(crate) fn parent(&self, link: &Link, key: &[u8]) -> Result<Option<RowId>> {
         let mut rows = self.rows_with_key(link.parent, link.index.oid, key)?;
         let Some(first) = rows.next().transpose()? else {
             return Ok(None);
         };
-        let scope_key = link.child.scope_key.as_ref();
-        if scope_key.is_none_or(|it| it.oid != link.constraint.oid) {
+        if !link.decides_scope() || rows.next().is_none() {
             return Ok(Some(first));
         }
-        let mut duplicates = rows.collect::<Result<Vec<_>>>()?;
-        if duplicates.is_empty() {
-            return Ok(Some(first));
+        match self.choose_parent(link, &self.parents(link, key)?)? {
+            Parent::Row(row) => Ok(Some(row)),
+            Parent::Ambiguous(_) => Ok(Some(first)),
         }
-        duplicates.push(first);
-        self.foremost_parent(link, &duplicates)
     }
 
     /// The rows that point to a parent with these referenced values.

@@ -49,7 +49,7 @@ pub(super) fn add_past_writers(data: &Path, count: u64) -> Result<()> {
 }
 
 /// Runs `work` on the store in `data`.
-pub(crate) fn with_store<T: Send>(
+pub fn with_store<T: Send>(
     data: &Path,
     work: impl FnOnce(&Arc<Store>) -> Result<T> + Send,
 ) -> Result<T> {

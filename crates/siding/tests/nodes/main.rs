@@ -13,6 +13,7 @@ mod delivery;
 mod durability;
 mod fallback;
 mod faults;
+mod forgeries;
 mod full_disk;
 mod http;
 mod importing;

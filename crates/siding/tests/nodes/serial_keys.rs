@@ -549,6 +549,48 @@ fn nodes_that_keep_calling_setval_with_each_others_keys_stay_low_in_the_range() 
     assert!(greatest < 600_000_000, "the keys came to {greatest}");
 }
 
+#[test]
+fn nextval_is_above_a_late_key_that_a_busy_node_has_counted_to() {
+    let fleet = fleet();
+    let founder = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, n int)");
+    // These take the larger shares, so that the tablets' are used up sooner.
+    founder.run("SELECT siding.create_invites(30, ARRAY['3'])");
+    let [busy, other] = ["busy", "other"].map(|name| enrol(&fleet, name, &founder, &["3"]));
+    busy.1.cut();
+    insert(&busy.0, 3, 50_000);
+    for node in [&other.0, &founder, &busy.0, &other.0] {
+        sync_all(&[&busy, &other]);
+        let key = node.number("SELECT setval('t_id_seq', max(id)) FROM t");
+        assert!(key > 600_000_000);
+        let next = node.number("INSERT INTO t DEFAULT VALUES RETURNING id");
+        assert!(next > key, "{} took {next} after {key}", node.name());
+    }
+}
+
+#[test]
+fn setval_on_a_bigserial_knows_the_keys_from_when_it_had_to_fit_an_integer() {
+    let fleet = fleet();
+    let narrow = "CREATE TABLE child (t int REFERENCES t)";
+    let founder = found(&fleet, "CREATE TABLE t (id bigserial PRIMARY KEY, n int)");
+    founder.run(narrow);
+    let [first, second] = ["first", "second"].map(|name| enrol(&fleet, name, &founder, &["3"]));
+    // The same key as a tablet would come to in the last round of its share.
+    let key = first.0.number("INSERT INTO t DEFAULT VALUES RETURNING id") + 255 * 7168 * 1024;
+    first.0.run(&format!("INSERT INTO t VALUES ({key})"));
+    sync_all(&[&first]);
+
+    founder.run("DROP TABLE child");
+    founder.run("SELECT setval('t_id_seq', max(id)) FROM t");
+    assert!(founder.number("SELECT nextval('t_id_seq')") > key);
+    founder.run(narrow);
+    sync_all(&[&first, &second]);
+    second.1.cut();
+    insert(&second.0, 3, 40_000);
+    second
+        .0
+        .expect("SELECT max(id) < 3e8 FROM t WHERE n = 3", &["t"]);
+}
+
 const SET_TO_MAX: &str =
     "SELECT setval('t_a_seq', max(a)), setval('t_b_seq', max(b)), setval('t_c_seq', max(c)) FROM t";
 

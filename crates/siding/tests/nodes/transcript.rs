@@ -26,6 +26,7 @@ macro_rules! transcripts {
 }
 
 transcripts!(
+    ambiguous_keys,
     carried_keys,
     checks_that_call,
     claimed_keys,

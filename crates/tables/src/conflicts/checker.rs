@@ -22,6 +22,7 @@ use super::upkeep::Upkeep;
 use super::verify::{self, Suspect};
 use crate::derive::StoredSchema;
 use crate::errors::from_store;
+use crate::heirs;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
 use crate::sequences::{LOANS, Sequences};
@@ -284,10 +285,14 @@ impl Work {
     /// Tells how long the review took, which is the part that every round repeats.
     fn round(&self) -> Result<Duration> {
         let _turn = self.turn.lock();
+        // Each orphan that was here when these keys were written is a suspect by the review.
+        let own_keys = heirs::own_keys(&self.store.snapshot())?;
         self.clear_notes()?;
         let start = Instant::now();
         self.review(self.should_review.swap(false, Ordering::Relaxed))?;
-        Ok(start.elapsed())
+        let review = start.elapsed();
+        heirs::forget_own_keys(&self.store, own_keys)?;
+        Ok(review)
     }
 
     /// Ends with the notes that there were at the start, so that a stream of merges cannot keep it going for ever.
@@ -330,7 +335,10 @@ impl Work {
         for suspect in suspects(&snapshot.stored) {
             let suspect = suspect?;
             let follower = upkeep.as_ref().zip(suspect.follower(snapshot.catalog()));
-            if (all || follower.is_some()) && verify::guilty_rows(&snapshot, &suspect)?.is_empty() {
+            if (all || follower.is_some())
+                && verify::guilty_rows(&snapshot, &suspect)?.is_empty()
+                && !verify::is_waiting(&snapshot, &suspect)?
+            {
                 follower
                     .into_iter()
                     .try_for_each(|(upkeep, key)| upkeep.settle(key, &mut draft))?;

@@ -183,6 +183,6 @@ impl Upkeep<'_> {
             return Ok(None);
         }
         let mut locator = Locator::new(catalog, self.snapshot, Default::default());
-        locator.under(link.parent, parent).map(Some)
+        locator.under_chosen(&link, parent).map(Some)
     }
 }

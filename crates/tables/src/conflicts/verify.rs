@@ -226,6 +226,24 @@ pub(super) fn guilty_rows(snapshot: &Snapshot, suspect: &Suspect) -> Result<Vec<
     }
 }
 
+/// Whether the suspect is a child that is innocent only while its would-be parents stay where they
+/// are. No note would tell of their leaving.
+pub(super) fn is_waiting(snapshot: &Snapshot, suspect: &Suspect) -> Result<bool> {
+    let Suspect::Orphan { constraint, row } = suspect else {
+        return Ok(false);
+    };
+    let link = snapshot.catalog().link_by_oid(*constraint);
+    let Some(link) = link.filter(Link::decides_scope) else {
+        return Ok(false);
+    };
+    let Some(values) = snapshot.row(link.child, *row, &link.key.columns)? else {
+        return Ok(false);
+    };
+    let mut key = Vec::new();
+    Ok(link.parent_key(&values, &mut key) == Reference::Key
+        && snapshot.succession(&link, *row, &key)? == Succession::Waiting)
+}
+
 /// A foreign key that is `NOT VALID` binds only the children whose key was written after it.
 fn must_obey(snapshot: &Snapshot, link: Link, child: RowId) -> Result<bool> {
     let Some(since) = snapshot.catalog().binding_since(link.constraint) else {

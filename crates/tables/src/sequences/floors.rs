@@ -2,13 +2,19 @@
 //!
 //! Each node has a cell of its own, and the highest floor holds. So of two nodes that load rows and
 //! call `setval` at once, neither is overruled. A depot lowers the floor by clearing the others'.
+//!
+//! A floor at the end of the range stops every node's inserts. So the floors of nodes that may change
+//! the schema are signed. Any tablet can write any of the others, and each reader caps them.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{ColumnId, Document, Location, RowKey, ScopeId, Snapshot, WriteSet};
+use siding_members::{Member, SIGNED_FLOORS};
+use siding_store::{ColumnId, Document, Location, RowKey, ScopeId, Snapshot, TableId, WriteSet};
 use siding_values::Result;
 
 use super::layout::{Layout, RANK_LIMIT, Rank};
-use super::records::{self, FLOORS};
+use super::records::{self, TABLET_FLOORS};
 use crate::catalog::stored::to_bytes;
 use crate::catalog::{Oid, Sequence};
 use crate::errors::from_store;
@@ -57,11 +63,56 @@ impl Floor {
         }
     }
 
+    fn at_most(self, rank: Rank) -> Self {
+        Self {
+            set_to: self.set_to.min(rank),
+            narrow: self.narrow.min(rank),
+            wide: self.wide.min(rank),
+        }
+    }
+
     fn is_plausible(self) -> bool {
         let ranks = [self.set_to, self.narrow, self.wide];
         ranks
             .iter()
             .all(|rank| rank.unsigned_abs() <= RANK_LIMIT as u128)
+    }
+}
+
+/// The highest floor that a tablet can set: the middle of the plain count, which is below every lane.
+pub(super) fn tablet_floor_max(sequence: &Sequence, layout: &Layout) -> Rank {
+    layout.rank(sequence.start).midpoint(layout.plain_end)
+}
+
+/// A node, as a reader and writer of one sequence's floors.
+#[derive(Clone, Copy)]
+pub(super) struct Viewpoint {
+    seat: u64,
+    /// Whether peers take its signature on a floor.
+    pub may_sign: bool,
+    /// How much of a floor counts that nobody has signed.
+    cap: Rank,
+}
+
+impl Viewpoint {
+    /// `member` is `None` in no fleet, which counts as the founder does.
+    pub fn new(sequence: &Sequence, column_max: i64, member: Option<&Member>) -> Self {
+        Self {
+            seat: member.map_or(0, |member| member.seat),
+            may_sign: member.is_none_or(|member| member.rights.schema),
+            // A sequence that cycles never runs out.
+            cap: match sequence.cycle {
+                true => RANK_LIMIT,
+                false => tablet_floor_max(sequence, &Layout::narrow(sequence, column_max)),
+            },
+        }
+    }
+
+    fn own_table(self) -> TableId {
+        match self.may_sign {
+            true => SIGNED_FLOORS,
+            false => TABLET_FLOORS,
+        }
     }
 }
 
@@ -91,22 +142,29 @@ pub(super) struct Floors {
 }
 
 impl Floors {
-    pub fn read(snapshot: &Snapshot, sequence: &Sequence, seat: u64) -> Result<Self> {
+    pub fn read(snapshot: &Snapshot, sequence: &Sequence, reader: Viewpoint) -> Result<Self> {
         let mut floors = Self {
             own: Floor::NONE,
             founders: Floor::NONE,
             others: Floor::NONE,
         };
-        for (column, stored) in records::read_all::<Stored>(&document(snapshot, sequence.oid)?) {
-            if stored.is_ascending != (sequence.increment > 0) || !stored.floor.is_plausible() {
-                continue;
-            }
-            if column == column_of(seat) {
-                floors.own = stored.floor;
-            } else if column == column_of(0) {
-                floors.founders = stored.floor;
-            } else {
-                floors.others = floors.others.max(stored.floor);
+        for table in [SIGNED_FLOORS, TABLET_FLOORS] {
+            let document = document(snapshot, table, sequence.oid)?;
+            for (column, stored) in records::read_all::<Stored>(&document) {
+                if stored.is_ascending != (sequence.increment > 0) || !stored.floor.is_plausible() {
+                    continue;
+                }
+                let floor = match table {
+                    SIGNED_FLOORS => stored.floor,
+                    _ => stored.floor.at_most(reader.cap),
+                };
+                if (table, column) == (reader.own_table(), column_of(reader.seat)) {
+                    floors.own = floor;
+                } else if is_founders(table, column) {
+                    floors.founders = floor;
+                } else {
+                    floors.others = floors.others.max(floor);
+                }
             }
         }
         Ok(floors)
@@ -166,34 +224,48 @@ impl Change {
         self,
         snapshot: &Snapshot,
         sequence: &Sequence,
-        seat: u64,
+        writer: Viewpoint,
         draft: &mut WriteSet,
     ) -> Result<()> {
         let stored = Stored {
             is_ascending: sequence.increment > 0,
-            floor: Floors::read(snapshot, sequence, seat)?.with(Some(self)).own,
+            floor: Floors::read(snapshot, sequence, writer)?
+                .with(Some(self))
+                .own,
         };
-        let seen = document(snapshot, sequence.oid)?;
-        let mut cells = vec![(column_of(seat), to_bytes(&stored))];
-        if self.replaces {
-            for (column, _) in records::read_all::<Stored>(&seen) {
-                if column != column_of(seat) && column != column_of(0) {
-                    cells.push((column, Vec::new()));
+        for table in [SIGNED_FLOORS, TABLET_FLOORS] {
+            let seen = document(snapshot, table, sequence.oid)?;
+            let mut cells = BTreeMap::new();
+            if self.replaces && (writer.may_sign || table == TABLET_FLOORS) {
+                for (column, _) in records::read_all::<Stored>(&seen) {
+                    if !is_founders(table, column) {
+                        cells.insert(column, Vec::new());
+                    }
                 }
             }
+            if table == writer.own_table() {
+                cells.insert(column_of(writer.seat), to_bytes(&stored));
+            }
+            if !cells.is_empty() {
+                draft
+                    .update(key(table, sequence.oid), &seen, Location::GLOBAL, cells)
+                    .map_err(from_store)?;
+            }
         }
-        draft
-            .update(key(sequence.oid), &seen, Location::GLOBAL, cells)
-            .map_err(from_store)
+        Ok(())
     }
 }
 
-fn key(sequence: Oid) -> RowKey {
-    records::key(FLOORS, sequence, 0, ScopeId::GLOBAL)
+fn key(table: TableId, sequence: Oid) -> RowKey {
+    records::key(table, sequence, 0, ScopeId::GLOBAL)
 }
 
-fn document(snapshot: &Snapshot, sequence: Oid) -> Result<Document> {
-    snapshot.document(key(sequence)).map_err(from_store)
+fn document(snapshot: &Snapshot, table: TableId, sequence: Oid) -> Result<Document> {
+    snapshot.document(key(table, sequence)).map_err(from_store)
+}
+
+fn is_founders(table: TableId, column: ColumnId) -> bool {
+    table == SIGNED_FLOORS && column == column_of(0)
 }
 
 fn column_of(seat: u64) -> ColumnId {

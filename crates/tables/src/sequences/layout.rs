@@ -48,6 +48,9 @@ const WIDE_MIN: i128 = 1 << 44;
 /// The fewest values that are worth setting aside for each slot.
 const SHARE_MIN: i128 = 64;
 
+/// The smallest block that takes real use to half fill.
+const TELLING_BLOCK_MIN: i128 = 512;
+
 const DEPOT_SLOTS: u16 = SLOTS / TERRITORY;
 
 /// The numbers of the lanes, in the order in which their blocks come in a round.
@@ -207,7 +210,23 @@ impl Layout {
 
     /// The rank at which the first eighth of the rounds ends.
     pub fn early_rounds_end(&self) -> Rank {
-        self.first + (self.end - self.first) / 8
+        self.first + self.eighth_of_rounds()
+    }
+
+    /// How many ranks an eighth of the rounds spans.
+    pub fn eighth_of_rounds(&self) -> Rank {
+        (self.end - self.first) / 8
+    }
+
+    /// For a rank in the second half of its block: the ranks from the block's first to the one that is
+    /// half a block before it. `None` too in a block that is so small that a few inserts fill it.
+    pub fn half_a_block_before(&self, rank: Rank) -> Option<Range<Rank>> {
+        let (lane, address) = self.address_at(rank)?;
+        let block = self.block(lane);
+        let size = block.end - block.start;
+        let offset = i128::from(address - lane.address(0)) % size;
+        let is_deep = size >= TELLING_BLOCK_MIN && offset >= size / 2;
+        is_deep.then(|| rank - offset * self.step..rank - size / 2 * self.step)
     }
 
     /// How many values a slot has that is neither roomy nor a depot's, to within a block.

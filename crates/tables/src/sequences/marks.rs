@@ -2,9 +2,12 @@
 //!
 //! A mark travels in the commit that uses the values, in each scope which that commit writes. So
 //! whichever peer brings the rows back brings the mark too, and no other node hears of it.
+//!
+//! A node gives up the values that its marks cover, and any peer in those scopes could write one. So
+//! each has a message authentication code, which only its author can make or check.
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Location, NodeId, ScopeId, Snapshot, WriteSet};
+use siding_store::{Location, NodeId, NodeKey, ScopeId, Snapshot, WriteSet};
 use siding_values::Result;
 
 use super::address_set::AddressSet;
@@ -44,6 +47,28 @@ pub(super) struct Mark {
     pub used: AddressSet,
 }
 
+/// A mark as it is stored.
+#[derive(Serialize, Deserialize)]
+struct Stored<M> {
+    mark: M,
+    code: [u8; 16],
+}
+
+/// The key of the codes on a node's marks. Copies of its directory have the same.
+#[derive(Clone)]
+pub(super) struct MarkKey([u8; 32]);
+
+impl MarkKey {
+    pub fn of(node: &NodeKey) -> Self {
+        Self(blake3::derive_key("siding sequence mark", &node.secret()))
+    }
+
+    fn code(&self, sequence: Oid, mark: &Mark) -> [u8; 16] {
+        let hash = blake3::keyed_hash(&self.0, &to_bytes(&(sequence, mark)));
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
 impl Mark {
     /// What the founder's marks are kept under.
     pub const FOUNDER: u64 = 0;
@@ -57,12 +82,37 @@ impl Mark {
         }
     }
 
-    /// The marks of one author, or of all.
+    /// The marks that are said to be of one author, or of all. Any of them may be forged.
     pub fn read_all(snapshot: &Snapshot, sequence: Oid, author: Option<u64>) -> Result<Vec<Self>> {
+        let stored = Self::read_stored(snapshot, sequence, author)?;
+        Ok(stored.into_iter().map(|stored| stored.mark).collect())
+    }
+
+    /// The marks that this node has really written.
+    pub fn read_own(
+        snapshot: &Snapshot,
+        sequence: Oid,
+        author: u64,
+        key: &MarkKey,
+    ) -> Result<Vec<Self>> {
+        let mut marks = Vec::new();
+        for Stored { mark, code } in Self::read_stored(snapshot, sequence, Some(author))? {
+            if code == key.code(sequence, &mark) {
+                marks.push(mark);
+            }
+        }
+        Ok(marks)
+    }
+
+    fn read_stored(
+        snapshot: &Snapshot,
+        sequence: Oid,
+        author: Option<u64>,
+    ) -> Result<Vec<Stored<Self>>> {
         let mut marks = Vec::new();
         for document in records::documents(snapshot, MARKS, sequence, author) {
-            let found = records::read_all::<Self>(&document?);
-            marks.extend(found.into_iter().map(|(_, mark)| mark));
+            let found = records::read_all::<Stored<Self>>(&document?);
+            marks.extend(found.into_iter().map(|(_, stored)| stored));
         }
         Ok(marks)
     }
@@ -72,6 +122,7 @@ impl Mark {
         snapshot: &Snapshot,
         sequence: Oid,
         author: u64,
+        mark_key: &MarkKey,
         scope: ScopeId,
         draft: &mut WriteSet,
     ) -> Result<()> {
@@ -79,7 +130,11 @@ impl Mark {
         let seen = snapshot.document(key).map_err(from_store)?;
         let cell = (self.run.id % CELLS, self.turns % TURN_CELLS);
         let column = records::column_for(&(self.run.directory, self.layout_id, cell));
-        let values = [(column, to_bytes(self))];
+        let stored = Stored {
+            mark: self,
+            code: mark_key.code(sequence, self),
+        };
+        let values = [(column, to_bytes(&stored))];
         draft
             .aside(|draft| draft.update(key, &seen, Location::of(scope), values))
             .map_err(from_store)

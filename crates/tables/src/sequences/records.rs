@@ -1,19 +1,21 @@
 //! Where the replicated records of sequences are stored.
 //!
 //! ```text
-//! table    row                            scope                   column
-//! FLOORS   sequence                       global                  the seat that set it
-//! MARKS    sequence, node, scope          each that it writes in  the run that wrote it
-//! LOANS    sequence, directory, scope     one of the borrower's   the request; each loan
+//! table           row                          scope                   column
+//! SIGNED_FLOORS   sequence                     global                  the seat that set it
+//! TABLET_FLOORS   sequence                     global                  the same
+//! MARKS           sequence, node, scope        each that it writes in  the run that wrote it
+//! LOANS           sequence, directory, scope   one of the borrower's   the request; each loan
 //! ```
 //!
-//! Only floors reach every node. A peer may have written anything here, and what cannot be read
-//! counts for nothing.
+//! Only floors reach every node. A peer may have written anything in the last three, and what
+//! cannot be read counts for nothing.
 
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use siding_members::SIGNED_FLOORS;
 use siding_store::{ColumnId, Document, RowId, RowKey, ScopeId, Snapshot, TableId};
 use siding_values::Result;
 
@@ -21,13 +23,18 @@ use crate::catalog::Oid;
 use crate::catalog::identity::stable_hash;
 use crate::errors::from_store;
 
-pub(super) const FLOORS: TableId = TableId(17);
+pub(super) const TABLET_FLOORS: TableId = TableId(17);
 pub(super) const MARKS: TableId = TableId(18);
 pub(crate) const LOANS: TableId = TableId(20);
 
 /// A row's id has the sequence in its upper 32 bits, and then this many each for a node and a scope.
 const PART_BITS: u32 = 48;
 const PART_MASK: u128 = (1 << PART_BITS) - 1;
+
+/// Whether this is one of the two tables of floors.
+pub(super) fn has_floors(table: TableId) -> bool {
+    table == SIGNED_FLOORS || table == TABLET_FLOORS
+}
 
 pub(super) fn key(table: TableId, sequence: Oid, node: u64, scope: ScopeId) -> RowKey {
     let first = ids(sequence, Some(node)).start().0;

@@ -5,18 +5,18 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use siding_members::{Lineage, Member, Roster};
+use siding_members::{Lineage, Member, Roster, SIGNED_FLOORS};
 use siding_store::{Location, RowKey, ScopeId, ScopeSet, Snapshot, TableId, WriteSet};
 use siding_values::{Error, Result, error};
 
 use super::Subject;
 use super::columns::Columns;
 use super::count::{Count, Position, Stretch, Terms};
-use super::floors::{Change, Floor, Floors};
+use super::floors::{Change, Floor, Floors, Viewpoint};
 use super::layout::{Lane, Layout};
 use super::loans::{self, Request};
-use super::marks::{Mark, Run};
-use super::records::{self, FLOORS, LOANS};
+use super::marks::{Mark, MarkKey, Run};
+use super::records::{self, LOANS, TABLET_FLOORS};
 use crate::catalog::stored::to_bytes;
 use crate::catalog::{Oid, Sequence};
 use crate::derive::StoredSchema;
@@ -95,6 +95,7 @@ pub(super) struct Running {
     expects_peers: bool,
     /// See [`Mark::author`].
     author: u64,
+    mark_key: MarkKey,
     run: Run,
     column_max: i64,
 
@@ -132,7 +133,8 @@ impl Running {
         let lineage = Lineage::of(subject.store).map_err(from_members)?;
         let member = Roster::new(&snapshot).local().map_err(from_members)?;
         let seat = member.as_ref().map_or(0, |member| member.seat);
-        let floors = Floors::read(&snapshot, subject.sequence, seat)?;
+        let viewpoint = Viewpoint::new(subject.sequence, column_max, member.as_ref());
+        let floors = Floors::read(&snapshot, subject.sequence, viewpoint)?;
         Ok(Self {
             count: Count::new(subject.sequence),
             terms: terms(subject.sequence, column_max, member.as_ref(), floors),
@@ -142,6 +144,7 @@ impl Running {
             lineage,
             expects_peers,
             author: Mark::author(subject.store.node(), seat),
+            mark_key: MarkKey::of(subject.store.key()),
             run: Run {
                 directory: lineage.id,
                 number: 0,
@@ -243,6 +246,10 @@ impl Running {
         is_granted && *snapshot.holdings() == ScopeSet::Everything
     }
 
+    pub fn viewpoint(&self, sequence: &Sequence) -> Viewpoint {
+        Viewpoint::new(sequence, self.column_max, self.member.as_ref())
+    }
+
     pub fn floors(&self) -> Floors {
         self.floors.with(self.floor_change)
     }
@@ -289,7 +296,7 @@ impl Running {
             snapshot.last_merge() > self.read_at
                 && snapshot.merged_since(self.read_at).any(|it| it == table)
         };
-        let has_new_floors = has_merged(FLOORS);
+        let has_new_floors = has_merged(SIGNED_FLOORS) || has_merged(TABLET_FLOORS);
         let has_new_loans = has_merged(LOANS);
         let has_new_members = Roster::new(&snapshot).has_changed_since(self.read_at);
 
@@ -301,7 +308,7 @@ impl Running {
             self.member = Roster::new(&snapshot).local().map_err(from_members)?;
         }
         if is_redefined || has_new_floors {
-            let floors = Floors::read(&snapshot, sequence, self.terms.seat)?;
+            let floors = Floors::read(&snapshot, sequence, self.viewpoint(sequence))?;
             let has_moved = floors.highest() != self.floors.highest();
             self.floors = floors;
             if has_moved {
@@ -379,7 +386,7 @@ impl Running {
         is_news: impl Fn(Run) -> bool,
     ) -> Result<()> {
         let before = self.count.clone();
-        for mut mark in Mark::read_all(snapshot, sequence, Some(self.author))? {
+        for mut mark in Mark::read_own(snapshot, sequence, self.author, &self.mark_key)? {
             if mark.layout_id != self.terms.layout_id {
                 mark.used = Default::default();
             }
@@ -666,7 +673,7 @@ impl Running {
             .floor_change
             .filter(|_| committed.sequence(sequence.oid).is_some());
         if let Some(change) = change {
-            change.write(&snapshot, sequence, self.terms.seat, &mut draft)?;
+            change.write(&snapshot, sequence, self.viewpoint(sequence), &mut draft)?;
         }
         // If the commit fails, either count may be the one on disk.
         self.saved_until = self.taken;
@@ -741,7 +748,7 @@ impl Running {
         }
         let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
         if let Some(change) = self.floor_change {
-            change.write(&snapshot, sequence, self.terms.seat, draft)?;
+            change.write(&snapshot, sequence, self.viewpoint(sequence), draft)?;
         }
         let ahead = self.affordable(MARKED_AHEAD, !self.is_alone(&snapshot));
         let count = self.count_after(sequence, &snapshot, ahead);
@@ -756,7 +763,14 @@ impl Running {
             used: share.map(|share| share.used.clone()).unwrap_or_default(),
         };
         for scope in &marked_in {
-            mark.write(&snapshot, sequence.oid, self.author, *scope, draft)?;
+            mark.write(
+                &snapshot,
+                sequence.oid,
+                self.author,
+                &self.mark_key,
+                *scope,
+                draft,
+            )?;
         }
         Ok(Some(News {
             floor_change: self.floor_change,

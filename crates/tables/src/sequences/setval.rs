@@ -8,8 +8,9 @@
 //! A tablet sees too little to tell the two apart. So its floor never passes the middle of the
 //! plain count, which is below every lane.
 //!
-//! The caller itself goes on above the value, unless that is another node's key beyond the early
-//! rounds: nodes that followed each other there would climb to the end of the range. The founder
+//! The caller itself goes on above the value, unless that is another node's key which is an eighth
+//! of the range beyond where any node has counted to: nodes that kept following each other would
+//! climb to the end of the range, where no value is greater. The founder
 //! counts on from the value, one by one, as far as no other node can have those values. Any other
 //! node goes on in its own share: it could not know how far the founder has counted meanwhile.
 
@@ -22,7 +23,7 @@ use siding_values::Result;
 use super::Subject;
 use super::address_set::AddressSet;
 use super::count::{Plain, Position, Terms};
-use super::floors::{Change, Floor};
+use super::floors::{Change, Floor, tablet_floor_max};
 use super::layout::{Lane, Layout, RANK_LIMIT, Rank, steps_within};
 use super::marks::Mark;
 use super::running::Running;
@@ -63,8 +64,32 @@ struct HandedOut {
 }
 
 impl HandedOut {
-    fn find(running: &Running, subject: Subject, snapshot: &Snapshot) -> Result<Self> {
-        let terms = &running.terms;
+    /// Under the present layout, and under the one for 32 bits if that is another: a sequence may
+    /// have had to fit an `integer` once, and may have to again.
+    fn in_each_layout(
+        running: &Running,
+        subject: Subject,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<Self>> {
+        let mut found = vec![Self::find(running, &running.terms, subject, snapshot)?];
+        let narrow = Layout::narrow(subject.sequence, running.column_max());
+        if narrow != running.terms.layout {
+            let terms = Terms {
+                layout: narrow,
+                layout_id: narrow.id(),
+                ..running.terms
+            };
+            found.push(Self::find(running, &terms, subject, snapshot)?);
+        }
+        Ok(found)
+    }
+
+    fn find(
+        running: &Running,
+        terms: &Terms,
+        subject: Subject,
+        snapshot: &Snapshot,
+    ) -> Result<Self> {
         let mut found = Self {
             layout: terms.layout,
             marked: AddressSet::default(),
@@ -124,7 +149,8 @@ impl Setting {
             return Ok(setting);
         }
         let (layout, snapshot) = (running.terms.layout, subject.store.snapshot());
-        let handed_out = HandedOut::find(running, subject, &snapshot)?;
+        let handed_out = HandedOut::in_each_layout(running, subject, &snapshot)?;
+        let is_handed_out = |rank, is_key| handed_out.iter().any(|it| it.has(rank, is_key));
         let furthest_key = |limit: Rank, accept: &dyn Fn(Rank) -> bool| {
             let found = keys.furthest(layout.value(limit), &|key| accept(layout.rank(key)))?;
             Ok::<_, siding_values::Error>(found.map(|key| layout.rank(key)))
@@ -137,8 +163,8 @@ impl Setting {
             furthest.is_some_and(|key| (key..=key + layout.step).contains(&value));
         let is_partial = !running.is_depot(&snapshot);
         let is_key = furthest.map_or(is_partial, |key| value <= key + layout.step);
-        setting.is_handed_out = handed_out.has(value, is_key)
-            || handed_out.has(value - layout.step, is_key)
+        setting.is_handed_out = is_handed_out(value, is_key)
+            || is_handed_out(value - layout.step, is_key)
             // A tablet may not have heard of the node that wrote it.
             || (is_partial && is_greatest_key && layout.address_at(value).is_some());
         let Some(furthest) = furthest else {
@@ -149,6 +175,7 @@ impl Setting {
         if is_late_key
             && (setting.is_handed_out || is_partial)
             && let Some(own) = running.count.next_stretch(&running.terms)
+            && !is_near_counted_key(&layout, value, &furthest_key)?
         {
             // If its own next value is a key already, the application has loaded keys there.
             setting.stays = furthest_key(own.first, &|_| true)? != Some(own.first);
@@ -160,7 +187,7 @@ impl Setting {
             true => Layout::narrow(subject.sequence, running.column_max()).end,
             false => layout.end,
         };
-        let is_foreign = |rank| !handed_out.has(rank, true);
+        let is_foreign = |rank| !is_handed_out(rank, true);
         let is_settled = |rank| setting.is_handed_out && rank < running.terms.floor;
         let narrow = match furthest < narrow_end && is_foreign(furthest) {
             true => Some(furthest),
@@ -176,6 +203,24 @@ impl Setting {
     }
 }
 
+/// Finds the furthest key that is not beyond a rank and that a test is true of.
+type KeySearch<'a> = dyn Fn(Rank, &dyn Fn(Rank) -> bool) -> Result<Option<Rank>> + 'a;
+
+/// Whether some node has counted its way to within an eighth of the rounds below `rank`.
+///
+/// A node that follows another's key takes the first values of a block, and goes on to the next
+/// block when it follows again. So only one that is really using values up has keys half a block apart.
+fn is_near_counted_key(layout: &Layout, rank: Rank, furthest_key: &KeySearch) -> Result<bool> {
+    let lowest = rank - layout.eighth_of_rounds();
+    let ends_search = |key| key < lowest || layout.half_a_block_before(key).is_some();
+    let deep_key = furthest_key(rank, &ends_search)?.filter(|key| *key >= lowest);
+    let Some(earlier) = deep_key.and_then(|key| layout.half_a_block_before(key)) else {
+        return Ok(false);
+    };
+    let found = furthest_key(earlier.end, &|_| true)?;
+    Ok(found.is_some_and(|key| key >= earlier.start))
+}
+
 impl Running {
     /// Does what `setting` says. Tells whether the next value is the one that PostgreSQL would give.
     pub fn set(&mut self, subject: Subject, setting: Setting) -> Result<bool> {
@@ -183,10 +228,9 @@ impl Running {
         let position = setting.position;
         let next = position.next_rank(&self.terms.layout);
         let is_depot = self.is_depot(&snapshot);
-        let may_bind_others = is_depot
-            || self.terms.is_founder()
-            || sequence.cycle
-            || next <= tablet_floor_max(sequence, &self.terms.layout);
+        let is_trusted = is_depot || (self.terms.is_founder() && self.viewpoint(sequence).may_sign);
+        let may_bind_others =
+            is_trusted || sequence.cycle || next <= tablet_floor_max(sequence, &self.terms.layout);
         let change = match setting.is_handed_out || !may_bind_others {
             true => Change::raise(setting.keys),
             false => Change {
@@ -198,7 +242,8 @@ impl Running {
             self.change_floor(sequence, change);
         }
 
-        if sequence.cycle || (self.terms.is_founder() && !setting.is_handed_out) {
+        if sequence.cycle || (self.terms.is_founder() && !setting.is_handed_out && may_bind_others)
+        {
             self.count.position = position;
             self.count.plain.position = position;
             self.count.plain.extension = 0..0;
@@ -363,11 +408,6 @@ impl Running {
         }
         Ok(position)
     }
-}
-
-/// The highest floor that a tablet's `setval` sets: the middle of the plain count.
-fn tablet_floor_max(sequence: &Sequence, layout: &Layout) -> Rank {
-    layout.rank(sequence.start).midpoint(layout.plain_end)
 }
 
 fn holds_everything(snapshot: &Snapshot) -> bool {

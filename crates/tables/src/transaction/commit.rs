@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use siding_members::Roster;
 use siding_store::{
-    Cell, CellValue, ColumnId, Document, Location, RowId, RowKey, ScopeId, TableId, WriteSet,
+    Cell, CellValue, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, TableId,
+    WriteSet,
 };
 use siding_values::Result;
 
@@ -17,6 +19,8 @@ use crate::catalog::stored::{self, Cells};
 use crate::catalog::{Catalog, Oid, Table, identity};
 use crate::conflicts;
 use crate::errors::from_store;
+use crate::heirs;
+use crate::keys::Link;
 use crate::refreshes;
 use crate::scopes::{self, Locator};
 use crate::sequences::Uses;
@@ -165,6 +169,7 @@ impl Transaction {
             definitions.entry(*oid).or_default().extend(cells.clone());
         }
         let (sweeps, dismissed) = (state.sweeps.clone(), state.dismissed.clone());
+        let may_leave_orphans = state.keeps_notes;
         drop(state);
 
         for (oid, cells) in definitions {
@@ -192,6 +197,8 @@ impl Transaction {
             locator,
             sweeps: &sweeps,
             touched: Vec::new(),
+            parent_key_cells: Vec::new(),
+            own_keys_left: own_keys_to_record(&latest, may_leave_orphans),
         };
         for oid in latest
             .writes
@@ -207,6 +214,7 @@ impl Transaction {
             if table.layout.calls_functions() {
                 writer.draft.keep_notes();
             }
+            writer.parent_key_cells = parent_key_cells(catalog, &table);
             writer.write_table(&latest, &table)?;
         }
         rescoped
@@ -333,11 +341,42 @@ impl Table {
     }
 }
 
+/// For how many parents a commit records that it has given them their keys. A bulk load is not
+/// there to repair orphans, and any that it does not draw stay listed.
+fn own_keys_to_record(latest: &Snapshot, may_leave_orphans: bool) -> usize {
+    const USUAL_MAX: usize = 2_000;
+    if *latest.stored.holdings() != ScopeSet::Everything {
+        0
+    } else if may_leave_orphans {
+        usize::MAX
+    } else if Roster::new(&latest.stored).is_larger_than(1) {
+        USUAL_MAX
+    } else {
+        0
+    }
+}
+
+/// The cells of the keys by which other tables' rows take their scope from this table's.
+fn parent_key_cells(catalog: &Catalog, table: &Table) -> Vec<ColumnId> {
+    let mut cells = Vec::new();
+    for constraint in catalog.references_to(table.oid) {
+        if let Some(link) = catalog.link(constraint).filter(Link::decides_scope) {
+            cells.extend(link.key_cells());
+        }
+    }
+    cells.sort_unstable();
+    cells.dedup();
+    cells
+}
+
 struct RowWriter<'a> {
     draft: WriteSet,
     locator: Locator<'a>,
     sweeps: &'a [(Tick, Sweep)],
     touched: Vec<RowId>,
+    /// Of the table that is being written.
+    parent_key_cells: Vec<ColumnId>,
+    own_keys_left: usize,
 }
 
 impl RowWriter<'_> {
@@ -386,11 +425,12 @@ impl RowWriter<'_> {
                 .own_write(table, key.row)
                 .is_none_or(|write| !write.deleted && write.version.changes.is_none())
             {
-                let location = self.locator.by_rule(
-                    table,
-                    &seen,
-                    seen.location().unwrap_or(Location::GLOBAL),
-                )?;
+                let stored = seen.location().unwrap_or(Location::GLOBAL);
+                let location = match self.locator.as_it_was(table, &seen, stored)? {
+                    Some(location) => location,
+                    None => self.locator.by_rule(table, &seen, stored)?,
+                };
+                self.watch_if_parentless(location);
                 let is_copied = |cell| !erased.contains(&cell);
                 let new_key = self.locator.key(key, &seen, location.scope)?;
                 if new_key != key {
@@ -408,6 +448,26 @@ impl RowWriter<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A child of an ambiguous key must become a suspect, so that it is seen to after the repair.
+    fn watch_if_parentless(&mut self, location: Location) {
+        if heirs::is_under_nobody(location) {
+            self.draft.keep_notes();
+        }
+    }
+
+    /// If the write gives a parent a key, records that this depot did so.
+    fn record_own_key(&mut self, key: RowKey, write: &Write, seen: &Document) {
+        let is_written = |cell: &ColumnId| write.version.change(*cell).is_some();
+        if self.own_keys_left == 0 || !self.parent_key_cells.iter().any(is_written) {
+            return;
+        }
+        self.own_keys_left -= 1;
+        for &cell in &self.parent_key_cells {
+            let value = write.version.change(cell).or(seen.value(cell));
+            heirs::record_own_key(&mut self.draft, key, cell, value.unwrap_or_default());
+        }
     }
 
     /// Deletes the row `key`, and gives its values to the row `new_key`, which the caller inserts.
@@ -448,6 +508,7 @@ impl RowWriter<'_> {
             return Ok(());
         }
         let location = self.locator.locate(table, &write.version, &seen)?;
+        self.watch_if_parentless(location);
         let mut converted = conversions::cells(&write.version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
         let is_copied = |cell| !erased.contains(&cell) && write.version.change(cell).is_none();
@@ -457,6 +518,7 @@ impl RowWriter<'_> {
             seen = Document::default();
         }
         key = new_key;
+        self.record_own_key(key, write, &seen);
         let is_written = |(cell, _): &(ColumnId, &[u8])| {
             cell.is_user()
                 && !erased.contains(cell)

@@ -396,12 +396,7 @@ impl Transaction {
     ) -> Result<()> {
         self.lock_table(link.child.oid, TableLock::RowShare, Wait::Block)?;
         let mut held = None;
-        while let Some(child) = self
-            .latest()
-            .children(link, referenced)?
-            .next()
-            .transpose()?
-        {
+        while let Some(child) = self.first_child(link, referenced)? {
             if held.is_none() && !restrict && self.has_other_parent(&link, referenced)? {
                 return Ok(());
             }
@@ -412,6 +407,17 @@ impl Transaction {
             self.has_other_writer(child, Wait::Block)?;
         }
         Ok(())
+    }
+
+    /// A child that keeps a parent from giving these values up.
+    fn first_child(&self, link: Link, referenced: &[Value]) -> Result<Option<RowId>> {
+        for child in self.latest().children(link, referenced)? {
+            let child = child?;
+            if !self.is_left_behind(link, &link.key_of(referenced), child)? {
+                return Ok(Some(child));
+            }
+        }
+        Ok(None)
     }
 
     /// For referential actions, after a parent with the values `parent` was deleted or its key updated: the children
@@ -436,10 +442,14 @@ impl Transaction {
         let snapshot = self.pinned().unwrap_or_else(|| latest.clone());
         let (mut children, mut child_key) = (Vec::new(), Vec::new());
         for child in latest.children(link, &referenced)? {
+            let child = child?;
+            if self.is_left_behind(link, &key, child)? {
+                continue;
+            }
             if let Locked::Same(row) | Locked::Changed(row) = self.lock_row(
                 &snapshot,
                 link.child,
-                child?,
+                child,
                 RowLock::NoKeyUpdate,
                 Wait::Block,
             )? && link.parent_key(&row.values, &mut child_key) == Reference::Key

@@ -105,52 +105,77 @@ impl Transaction {
                 .is_ok_and(|it| it != Some(false))
         });
         // A parent that another transaction has locked is still likely to stay where it is.
-        let parent = match held {
-            Some(parent) => Some(parent),
-            None => self.latest().parent(&link, &key)?,
-        };
-        let Some(parent) = parent else {
+        let latest = self.latest();
+        let parents = latest.parents(&link, &key)?;
+        if parents.is_empty() {
             return Ok(UNKNOWN);
-        };
+        }
         // If the parent has no place yet, the commit will say why.
-        let Ok(location) = Locator::new(&catalog, &self.latest(), KnownParents::default())
-            .under(link.parent, parent)
-        else {
+        let mut locator = Locator::new(&catalog, &latest, KnownParents::default());
+        let Ok(location) = locator.under_any(&link, &parents) else {
             return Ok(UNKNOWN);
         };
-        if held.is_some() {
+        if held.is_some() && parents.len() == 1 {
             self.remember_parent(key, Some(location));
         }
         Ok(location.scope)
     }
 
     /// After this transaction has taken these values from a parent, in sight of another row that has
-    /// them: moves the children that this would strand, unless their parent had the better claim.
-    /// No later upkeep could tell that the row was seen.
+    /// them: moves the children for which it has thereby said that this row is their parent. No later
+    /// upkeep could tell that it has.
+    ///
+    /// Those are all of them if it gave the row the key, and the parked ones if it has renumbered the
+    /// other row. A delete says nothing, since an application may well delete the real parent.
     pub(super) fn send_children_to_heir(&self, link: Link, referenced: &[Value]) -> Result<()> {
-        let latest = self.latest();
-        let Some(heir) = latest.parent(&link, &link.key_of(referenced))? else {
+        let (latest, key) = (self.latest(), link.key_of(referenced));
+        let [heir] = latest.parents(&link, &key)?[..] else {
             return Ok(());
         };
-        // A key that this transaction has written strands nobody, and a renumbering writes many.
-        if latest.has_written_key(&link, heir) {
+        let has_written_key = latest.has_written_key(&link, heir);
+        // A depot's upkeep sees to those, and a renumbering writes many keys.
+        if has_written_key && self.holds_everything() {
             return Ok(());
         }
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
+        let is_renumbered = |row: &RowId| {
+            let write = latest.own_write(link.parent, *row);
+            write.is_some_and(|write| !write.deleted) && *row != heir
+        };
+        if !has_written_key && !committed.parents(&link, &key)?.iter().any(is_renumbered) {
+            return Ok(());
+        }
         for child in latest.children(link, referenced)? {
             let child = child?;
             let document = latest.stored.document(link.child.key(child));
-            let location = document.map_err(from_store)?.location();
-            let Some(followed) = location.and_then(|location| location.parent) else {
-                continue;
-            };
-            if latest.own_write(link.parent, followed.row).is_some()
-                && !committed.has_better_claim(&link, followed.row, heir)?
-            {
+            let is_parked = document.map_err(from_store)?.scope() == Some(ScopeId::DEPOTS);
+            if is_parked || has_written_key {
                 self.move_if_stranded(link, child)?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a child of `key` was stranded, and this transaction has renumbered the row that it
+    /// could not follow. A cascade would hand it to that row, so it keeps its key and stays listed.
+    pub(super) fn is_left_behind(&self, link: Link, key: &[u8], child: RowId) -> Result<bool> {
+        let latest = self.latest();
+        if !link.decides_scope() || latest.own_write(link.child, child).is_some() {
+            return Ok(false);
+        }
+        let document = latest.stored.document(link.child.key(child));
+        let location = document.map_err(from_store)?.location();
+        let followed = location.and_then(|location| location.parent);
+        if followed.is_none_or(|parent| latest.own_write(link.parent, parent.row).is_some()) {
+            return Ok(false);
+        }
+        let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
+        let is_renumbered = |row: &RowId| {
+            let write = latest.own_write(link.parent, *row);
+            write.is_some_and(|write| !write.deleted)
+        };
+        Ok(committed.parents(&link, key)?.iter().any(is_renumbered)
+            && committed.succession(&link, child, key)? == Succession::Stranded)
     }
 
     /// For `siding.dismiss`: lets a stranded row go to the row that has its parent's key. False if it
