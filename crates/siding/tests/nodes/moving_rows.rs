@@ -272,13 +272,18 @@ fn a_tablet_does_not_get_the_children_of_a_row_by_repeating_its_key() {
 
     depot.run("INSERT INTO readings (defect, value) VALUES (7, 70)");
     sync(&[&owner, &thief]);
-    owner.expect("SELECT value FROM readings", &["70"]);
+    owner.expect("SELECT value FROM readings", &[]);
     thief.expect("SELECT value FROM readings", &["10"]);
 
     thief.run("DELETE FROM defects WHERE id = 7; UPDATE defects SET id = 7 WHERE id = 6");
     sync(&[&thief]);
     depot.run("INSERT INTO readings (defect, value) VALUES (7, 71)");
     sync(&[&owner, &thief]);
-    owner.expect("SELECT value FROM readings", &["70", "71"]);
+    owner.expect("SELECT value FROM readings", &[]);
+    thief.expect("SELECT value FROM readings", &["10"]);
+
+    depot.run("UPDATE defects SET id = 6 WHERE note = 'renumbered'");
+    sync(&[&owner, &thief]);
+    owner.expect("SELECT value FROM readings ORDER BY value", &["70", "71"]);
     thief.expect("SELECT value FROM readings", &["10"]);
 }

@@ -87,7 +87,11 @@ SELECT array_agg(id ORDER BY id) FROM readings;
 --> {5,6}
 -- @tablet4
 SELECT array_agg(id ORDER BY id) FROM readings;
---> {1,2,4,8,50}
+--> {1,2,4}
+-- @depot
+SELECT array_agg(id ORDER BY id) FROM readings WHERE id IN (8, 50);
+--> {8,50}
+-- @tablet4
 
 -- A depot deletes the real parents while it shows the duplicates. One was a depot's, and one had its key first.
 INSERT INTO defects VALUES (60, 4); INSERT INTO readings VALUES (60, 60);

@@ -30,7 +30,7 @@ SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM late), (SELECT cou
 SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM late), (SELECT count(*) FROM siding.conflicts);
 --> 1 | 1 | 0
 
--- Of two parents with one key, the one that a child followed is deleted.
+-- Of two parents with one key, the one that a child followed is deleted. It goes to the other only if told to.
 INSERT INTO defects VALUES (2, 4);
 -- @tablet
 INSERT INTO defects VALUES (2, 3); INSERT INTO readings VALUES (2, 2);
@@ -38,7 +38,15 @@ INSERT INTO defects VALUES (2, 3); INSERT INTO readings VALUES (2, 2);
 -- @depot
 SELECT pg_sleep(2.5);
 DELETE FROM defects WHERE id = 2 AND region = 3;
-CALL await_change('4');
+SELECT kind, row_data->>'id' FROM siding.conflicts;
+--> foreign_key | 2
+-- @sync
+-- @tablet4
+SELECT array_agg(id ORDER BY id) FROM readings;
+--> {1}
+-- @depot
+SELECT siding.dismiss(row_id) FROM siding.conflicts;
+--> t
 -- @sync
 -- @tablet4
 SELECT array_agg(id ORDER BY id) FROM readings;
