@@ -149,11 +149,14 @@ impl Snapshot {
             return Ok(Succession::Heir(self.choose_parent(link, &parents)?));
         }
 
+        if let [only] = parents[..]
+            && self.has_given_key(link, only)?
+        {
+            return Ok(Succession::Heir(Parent::Row(only)));
+        }
+
         let mut neighbours = Vec::new();
         for &parent in &parents {
-            if self.has_given_key(link, parent)? {
-                return Ok(Succession::Heir(Parent::Row(parent)));
-            }
             if self.scope_of_parent(link, parent)? == Some(location.scope) {
                 neighbours.push(parent);
             }
@@ -199,7 +202,7 @@ impl Snapshot {
             let document = self.parent_document(link, row)?;
             // A row that this transaction inserts has no document yet, and comes last.
             let is_born_here = document.scope().is_none_or(|scope| row.is_born_in(scope));
-            let has_moved = document.cells().iter().any(|cell| is_move(cell));
+            let has_moved = document.cells().iter().any(is_move);
             if is_born_here && !has_moved {
                 let columns = link.key_cells().chain([ColumnId::LOCATION]);
                 let cells = columns.filter_map(|column| document.cell(column));

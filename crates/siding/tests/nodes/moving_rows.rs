@@ -287,3 +287,32 @@ fn a_tablet_does_not_get_the_children_of_a_row_by_repeating_its_key() {
     owner.expect("SELECT value FROM readings ORDER BY value", &["70", "71"]);
     thief.expect("SELECT value FROM readings", &["10"]);
 }
+
+#[test]
+fn a_regional_depot_refuses_a_child_of_an_ambiguous_key() {
+    let fleet = fleet();
+    let depot = found(&fleet, SCOPED_SCHEMA);
+    let (regional, _link) = enrol(&fleet, "regional", &depot, &["1", "2"]);
+    let tablets = ["1", "2"].map(|region| {
+        let tablet = enrol(&fleet, &format!("tablet{region}"), &depot, &[region]);
+        tablet
+            .0
+            .run(&format!("INSERT INTO defects VALUES (7, {region})"));
+        tablet
+    });
+    sync(&[&tablets[0].0, &tablets[1].0, &regional]);
+
+    let insert = "INSERT INTO readings (defect, value) VALUES (7, 70)";
+    regional.fails(insert, "42501");
+    regional.run("UPDATE defects SET id = 8 WHERE region = 1");
+    regional.run(insert);
+
+    // Its own word moves a child, as a depot's does.
+    regional.run(
+        "WITH gone AS (DELETE FROM defects WHERE id = 7 RETURNING id)
+         INSERT INTO defects SELECT id, 1 FROM gone",
+    );
+    sync(&[&regional, &tablets[0].0]);
+    tablets[0].0.expect("SELECT value FROM readings", &["70"]);
+    depot.expect("SELECT kind FROM siding.conflicts", &[]);
+}

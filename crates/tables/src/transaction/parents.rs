@@ -17,6 +17,7 @@ use crate::errors::{concurrent, from_store};
 use crate::heirs::Succession;
 use crate::keys::{Link, Reference};
 use crate::locks::{RowLock, Subject, TableLock, Wait};
+use crate::renumbering::Parentage;
 use crate::scopes::Locator;
 use crate::snapshot::Snapshot;
 use crate::writes::push_change;
@@ -149,7 +150,9 @@ impl Transaction {
             let child = child?;
             let document = latest.stored.document(link.child.key(child));
             let is_parked = document.map_err(from_store)?.scope() == Some(ScopeId::DEPOTS);
-            if is_parked || has_written_key {
+            let is_given =
+                has_written_key && latest.parentage(&link, child, &key)? != Parentage::Wrong;
+            if is_parked || is_given {
                 self.move_if_stranded(link, child)?;
             }
         }
@@ -197,7 +200,9 @@ impl Transaction {
         let Some(key) = key_of(&latest, link, child)? else {
             return Ok(false);
         };
-        if latest.succession(&link, child, &key)? != Succession::Stranded {
+        // An heir may have lost its claim by the time that the upkeep comes to the child.
+        let succession = latest.succession(&link, child, &key)?;
+        if !matches!(succession, Succession::Stranded | Succession::Heir(_)) {
             return Ok(false);
         }
         self.lock_table(link.child.oid, TableLock::RowExclusive, Wait::Block)?;
