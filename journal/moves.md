@@ -135,6 +135,9 @@ wrong answers. So we took the first and the fourth option after all (`heirs.rs`)
   that has never moved inherits children. The others leave them unlisted until they go.
 - **Cascades and changes of rule** look a child's parent up anew, and were two more ways in.
 
+Nothing is added to a row. On a depot, with a load average of 100 and three runs each, 5,000 commits of a parent and a child took 2.41 to 2.73 CPU seconds before and 2.48 to 2.64
+after. A load of 100,000 parents and as many children took 2.66 to 3.09 before and 2.77 to 3.13 after.
+
 **Rows that a fleet gives scopes** stay open to every tablet. Signing their moves would not help: a late edit of the scope column must count, and fetches the row.
 Giving them new ids, as a lone node does, would lose every offline edit. That is harmless once all tablets have synced, which only the operator can decide, so
 [security.md](../docs/security.md#rows-that-change-scope) gives the statements and `forgeries.rs` runs them.
