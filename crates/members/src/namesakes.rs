@@ -67,7 +67,7 @@ impl Roster {
 
     /// The nodes that an administrator means by `name`: the one whose key starts with these 16
     /// hexadecimal digits, or else all the keys that one device has had under this name.
-    pub(crate) fn named(&self, name: &str) -> Result<BTreeSet<NodeId>> {
+    pub fn named(&self, name: &str) -> Result<BTreeSet<NodeId>> {
         let mut members = self.members()?;
         if let Some(member) = members.iter().find(|it| it.node.to_string() == name) {
             return Ok(BTreeSet::from([member.node]));

@@ -33,6 +33,9 @@ pub struct Config {
     pub staging_bytes_per_peer: u64,
     /// What a peer that is not a depot may send in a day, for each scope that it holds.
     pub daily_bytes_per_scope: u64,
+    /// How much the node keeps of attachments that are safe elsewhere. With none, a node that holds
+    /// everything fetches and keeps them all, and any other keeps 2,048 MB.
+    pub attachment_bytes: Option<u64>,
     /// Memory for encoded rows that several peers are likely to want.
     pub cache_bytes: usize,
     /// The time between two steps towards collecting tombstones.
@@ -54,6 +57,7 @@ impl Config {
             staging_folder: staging_folder.into(),
             staging_bytes_per_peer: 16 << 30,
             daily_bytes_per_scope: 4 << 30,
+            attachment_bytes: None,
             cache_bytes: 32 << 20,
             collection_interval: Duration::from_secs(5),
         }

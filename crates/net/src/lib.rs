@@ -14,6 +14,7 @@
 //! `partners` keeps a mesh from sending everything many times, and `catching_up` decides when a node may answer queries.
 //! `strict` holds commits back until peers have them.
 
+mod blobs;
 mod config;
 mod error;
 mod fleet;
@@ -36,5 +37,6 @@ pub use network::Network;
 pub use peer::pace::Transfer;
 pub use peer::report::PeerReport;
 pub use peer::schedule::SyncMode;
+pub use siding_sync::blobs::{Undelivered, note_backed_up};
 pub use siding_sync::strict::Strict;
 pub use strict::InDoubt;

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_members::{Membership, Refusal};
-use siding_store::{NodeId, Reached, ScopeSet, Store, Unsynced};
+use siding_store::{BlobId, NodeId, Reached, ScopeSet, Store, Unsynced};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::error::Trouble;
@@ -21,7 +21,8 @@ use crate::peer::fallback::Paths;
 use crate::strict::StrictGate;
 use crate::transport::{Listener, TcpDialler, TcpListener};
 use crate::{
-    Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, housekeeping,
+    Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, Undelivered,
+    housekeeping,
 };
 
 /// How long a publication that is under way may delay a shutdown. Cutting one short loses nothing.
@@ -121,6 +122,7 @@ impl Network {
             ));
         }
         housekeeping::start(&node);
+        crate::blobs::start(&node);
         tokio::spawn(collection::keep_collecting(
             node.clone(),
             collection_interval,
@@ -266,12 +268,40 @@ impl Network {
         self.node.store.unsynced(reached)
     }
 
-    /// Gives up waiting for what the named peer's held-back batches lack. Tells whether there were any.
+    /// This node's own attachments that no depot has, if there are any.
+    pub fn undelivered(&self) -> Result<Option<Undelivered>> {
+        if *self.node.store.snapshot().holdings() == ScopeSet::Everything
+            && self.shut_out().is_none()
+        {
+            return Ok(None);
+        }
+        Ok(self.node.replica.blobs().undelivered(Instant::now())?)
+    }
+
+    /// Fetches those of the blobs that are not here, side by side, and counts them all as just used.
+    pub fn fetch_blobs(
+        &self,
+        ids: &[BlobId],
+        cancelled: &dyn Fn() -> bool,
+    ) -> siding_store::Result<()> {
+        let fetched = self.node.fetch_blobs(ids, cancelled);
+        fetched.map_err(siding_store::Error::BlobUnavailable)?;
+        for id in ids {
+            self.node.replica.blobs().note_use(*id);
+        }
+        Ok(())
+    }
+
+    /// Gives up waiting for what the named peer's held-back batches lack, and for its attachments that
+    /// no peer can supply. Tells whether there were any.
     pub fn release(&self, name: &str) -> Result<bool> {
-        let was_held = self
+        let mut was_held = self
             .node
             .membership
             .release(name, |peer| self.node.replica.awaited(&peer))?;
+        for peer in self.node.membership.roster().named(name)? {
+            was_held |= self.node.replica.blobs().give_up(peer)?;
+        }
         self.node.wakers.wake_all();
         Ok(was_held)
     }

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use siding_members::{Invite, Lineage, Member, Membership};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
+use siding_sync::blobs::BlobConfig;
 use siding_sync::strict::Coordinator;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -116,6 +117,10 @@ impl Node {
             staging_bytes_per_peer: config.staging_bytes_per_peer,
             daily_bytes_per_scope: config.daily_bytes_per_scope,
             chunk_cache_bytes: config.cache_bytes,
+            blobs: BlobConfig {
+                attachment_bytes: config.attachment_bytes,
+                listens: config.listen.is_some(),
+            },
             ..siding_sync::Config::new(config.staging_folder)
         };
         let wake = Box::new(move || for_sync.wake_all());

@@ -13,5 +13,5 @@ mod token;
 
 pub use endpoint::{Dialler, Listener};
 pub use handshake::HANDSHAKE_LIMIT;
-pub use link::{FrameReader, FrameWriter, Lanes, Line, Link, Transport};
+pub use link::{BlobLanes, FrameReader, FrameWriter, Lanes, Line, Link, Transport};
 pub use tcp::{DialError, PeerAddress, Proxy, TcpDialler, TcpListener, Usage};

@@ -231,6 +231,7 @@ fn network_config(settings: &Settings) -> Result<siding_net::Config> {
             timeout,
         }),
         daily_bytes_per_scope: megabytes(settings.peer_quota_mb) as u64,
+        attachment_bytes: settings.attachments_mb.map(|it| megabytes(it) as u64),
         staging_bytes_per_peer: megabytes(settings.staging_mb) as u64,
         cache_bytes: megabytes(settings.cache_mb) / 8,
         collection_interval: Duration::from_millis(settings.collect_every_ms.into()),

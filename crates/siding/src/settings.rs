@@ -111,6 +111,10 @@ pub struct Settings {
     #[arg(long, env = "SIDING_CACHE_MB", value_name = "N", default_value_t = 512)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub cache_mb: u32,
+    /// How much to keep of the attachments that are safe elsewhere, the last used first. By default a node that
+    /// holds everything fetches and keeps them all, and any other keeps 2,048.
+    #[arg(long, env = "SIDING_ATTACHMENTS_MB", value_name = "N")]
+    pub attachments_mb: Option<u32>,
     /// The memory that the node can count on, which limits statements and transactions. By default, all that the system allows.
     #[arg(long, env = "SIDING_MEMORY_MB", value_name = "N", value_parser = value_parser!(u32).range(64..))]
     pub memory_mb: Option<u32>,

@@ -340,7 +340,7 @@ fn last_commit(call: &Call) -> Result<Value> {
     ))
 }
 
-/// Whether the commit with this number and all before it have; with no number, all so far.
+/// Whether the commit with this number and all before it have, with their attachments; with no number, all so far.
 fn reached_depot(call: &Call) -> Result<Value> {
     let engine = runner(call)?.engine();
     let last = engine.database.store().last_commit();
@@ -353,7 +353,13 @@ fn reached_depot(call: &Call) -> Result<Value> {
         .network
         .unsynced(Reached::Depot)
         .map_or(last + 1, |unsynced| unsynced.oldest_number);
-    Ok((commit < oldest_unsynced).into())
+    if commit >= oldest_unsynced {
+        return Ok(false.into());
+    }
+    let undelivered = engine.network.undelivered().map_err(from_network)?;
+    Ok(undelivered
+        .is_none_or(|it| commit < it.oldest_commit)
+        .into())
 }
 
 /// Of what is committed now, whatever the caller's snapshot.

@@ -33,6 +33,11 @@ const NODE: &[Metric<Report>] = &[
     ("disk_bytes", "The size of the node's folder.", |report| {
         count(report.node.disk_bytes)
     }),
+    (
+        "undelivered_attachment_bytes",
+        "The bytes of this node's attachments that no depot has.",
+        |report| count(report.attachments_on_no_depot.bytes),
+    ),
     ("sessions", "Open SQL sessions.", |report| {
         count(report.node.sessions)
     }),

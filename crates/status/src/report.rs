@@ -35,6 +35,7 @@ pub(crate) struct Report {
     pub warnings: Vec<String>,
     pub on_no_peer: Unsynced,
     pub on_no_depot: Unsynced,
+    pub attachments_on_no_depot: Undelivered,
     pub transfers: Vec<RunningTransfer>,
     /// `None` while the node is catching up, or the first is being taken.
     #[serde(flatten)]
@@ -71,6 +72,14 @@ pub(crate) struct ThisNode {
 pub(crate) struct Unsynced {
     pub commits: u64,
     pub oldest_at: Option<u64>,
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct Undelivered {
+    pub count: u64,
+    pub bytes: u64,
+    /// `None` while none is being sent.
+    pub seconds_left: Option<u64>,
 }
 
 impl Watcher {
@@ -128,12 +137,22 @@ impl Watcher {
                 oldest_at: Some(it.oldest_time / 1_000_000),
             })
         };
+        let undelivered = network.undelivered().unwrap_or_else(|error| {
+            warnings.push(format!("The attachments cannot be counted: {error}."));
+            None
+        });
+        let undelivered = undelivered.map(|it| Undelivered {
+            count: it.count,
+            bytes: it.bytes,
+            seconds_left: it.time_left.map(|time| time.as_secs() + 1),
+        });
         Report {
             now: seconds(SystemTime::now()),
             node,
             warnings,
             on_no_peer: unsynced(Reached::Peer).unwrap_or_default(),
             on_no_depot: unsynced(Reached::Depot).unwrap_or_default(),
+            attachments_on_no_depot: undelivered.unwrap_or_default(),
             transfers: nodes::transfers(&peers),
             survey,
             rows: Vec::new(),

@@ -17,6 +17,7 @@
 
 mod collect;
 mod file;
+mod lost;
 mod receive;
 mod reference;
 mod stage;
@@ -31,7 +32,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use file::{BLOB_BLOCK_BYTES, BlobSlice};
 pub(crate) use reference::derive_references;
-pub use reference::{BlobId, BlobRef};
+pub use reference::{BlobId, BlobRef, References};
 pub(crate) use stage::NewBlobs;
 pub use stage::StagedBlob;
 
@@ -79,6 +80,8 @@ impl Form {
     }
 }
 
+type Watcher = Box<dyn Fn(References) + Send + Sync>;
+
 /// One node's blobs.
 pub struct Blobs {
     root: PathBuf,
@@ -91,6 +94,7 @@ pub struct Blobs {
     /// Every snapshot that may still be in use, since each keeps the blobs that it refers to.
     snapshots: Mutex<Vec<WeakSnapshot>>,
     fetcher: RwLock<Option<Arc<dyn BlobFetcher>>>,
+    watcher: RwLock<Option<Watcher>>,
 }
 
 /// Keeps a blob from being collected or evicted, whether or not it is here yet.
@@ -128,6 +132,7 @@ impl Blobs {
             receive_locks: std::array::from_fn(|_| Mutex::default()),
             snapshots: Mutex::default(),
             fetcher: RwLock::default(),
+            watcher: RwLock::default(),
         };
         // The last run may have been killed between naming a file and syncing its directory. A
         // failing disk must not keep the node from serving reads, so errors are left to the writes.
@@ -140,6 +145,20 @@ impl Blobs {
     /// Says who gets the blobs that a read needs and this node lacks.
     pub fn set_fetcher(&self, fetcher: Arc<dyn BlobFetcher>) {
         *self.fetcher.write() = Some(fetcher);
+    }
+
+    /// Has `watcher` told of the references in each commit and merge, once they are visible and
+    /// before a commit is acknowledged.
+    pub fn set_watcher(&self, watcher: Watcher) {
+        *self.watcher.write() = Some(watcher);
+    }
+
+    pub(crate) fn announce(&self, references: References) {
+        if !references.ids.is_empty()
+            && let Some(watcher) = &*self.watcher.read()
+        {
+            watcher(references);
+        }
     }
 
     fn fetcher(&self) -> Option<Arc<dyn BlobFetcher>> {
@@ -239,8 +258,13 @@ impl Blobs {
     /// Removes the blob's bytes unless it is pinned, and tells whether it did. The caller has made
     /// sure that other nodes have them.
     pub fn evict(&self, id: &BlobId) -> Result<bool> {
+        self.evict_if(id, &|| true)
+    }
+
+    /// The same if `may_go` agrees. No commit that writes the blob can finish while that is asked.
+    pub fn evict_if(&self, id: &BlobId, may_go: &dyn Fn() -> bool) -> Result<bool> {
         let pins = self.pins.lock();
-        if pins.contains_key(id) {
+        if pins.contains_key(id) || !may_go() {
             return Ok(false);
         }
         for form in Form::ALL {

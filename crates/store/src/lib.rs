@@ -23,7 +23,8 @@ mod store;
 mod write;
 
 pub use blobs::{
-    BLOB_BLOCK_BYTES, BlobFetcher, BlobId, BlobPin, BlobRef, BlobSlice, Blobs, StagedBlob,
+    BLOB_BLOCK_BYTES, BlobFetcher, BlobId, BlobPin, BlobRef, BlobSlice, Blobs, References,
+    StagedBlob,
 };
 pub use cache::{Portion, Reader};
 pub use crdt::document::{Cell, CellValue, Document, Item};

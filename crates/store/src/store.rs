@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::blobs::{BlobPin, Blobs};
+use crate::blobs::{BlobPin, Blobs, References};
 use crate::crdt::stamp::Clock;
 use crate::read::recent::Recent;
 use crate::read::snapshot::Facts;
@@ -492,6 +492,7 @@ impl Store {
             mut changes,
             local,
             blobs,
+            references,
             unsigned,
             scopes,
             replaces,
@@ -570,11 +571,22 @@ impl Store {
             },
             listed,
             runs,
+            references,
         })
     }
 
     /// The second half.
-    pub fn decide(
+    pub fn decide(&self, mut proposal: Proposal) -> Result<Receipt> {
+        let mut references = std::mem::take(&mut proposal.references);
+        if !references.ids.is_empty() {
+            references.commit = Some(self.last_commit() + 1);
+        }
+        let receipt = self.write(proposal)?;
+        self.blobs().announce(references);
+        Ok(receipt)
+    }
+
+    fn write(
         &self,
         Proposal {
             version,
@@ -608,6 +620,7 @@ impl Store {
         Batch {
             changes: Changes::new(&self.shared),
             scopes: BTreeSet::new(),
+            references: References::default(),
             clock: self.shared.options.clock.clone(),
         }
     }
@@ -615,10 +628,15 @@ impl Store {
     /// Merges peers' changes. Returns once they are on disk and visible, all at once and with their index entries.
     /// It takes no row lock, and a small publication does not wait for a large one, unless the rows that it
     /// touches here turn out to be many or huge.
-    pub fn publish(&self, publication: Publication) -> Result<()> {
+    pub fn publish(&self, mut publication: Publication) -> Result<()> {
         let (began, first_note) = (Instant::now(), self.next_note_number());
         let returns_own_writes = self.returns_own_writes(&publication)?;
+        let mut references = References::default();
+        for batch in &mut publication.batches {
+            references.append(&mut batch.references);
+        }
         self.merge(publication)?;
+        self.blobs().announce(references);
         if returns_own_writes {
             self.own_merges.fetch_add(1, Ordering::AcqRel);
         }

@@ -37,6 +37,11 @@ pub trait Authority: Send + Sync {
     /// The members that are not shut out, each with the scopes that it is to hold. None if they cannot be read.
     fn members(&self) -> Vec<(NodeId, ScopeSet)>;
 
+    /// Whether a node is one of the [members](Self::members), rather than revoked or replaced.
+    fn is_standing(&self, node: &NodeId) -> bool {
+        self.members().iter().any(|(member, _)| member == node)
+    }
+
     /// Is shown all unpublished catalog items while a batch is held back. If they take a scope from this node, its
     /// [rights](Self::rights) must say so now: the peers no longer send that scope, so the batch waits for it to be given up.
     /// Tells whether those rights have changed.

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use crate::blobs::BlobConfig;
 use crate::proto::manifest::Manifest;
 
 /// What a [`Replica`](crate::Replica) is opened with.
@@ -17,6 +18,8 @@ pub struct Config {
     pub chunk_cache_bytes: usize,
     /// The rows in a large chunk, which the other sizes follow from. More compress better; fewer lose less when a link breaks.
     pub chunk_positions: u64,
+    /// How the node deals with attachments.
+    pub blobs: BlobConfig,
 }
 
 impl Config {
@@ -27,6 +30,7 @@ impl Config {
             daily_bytes_per_scope: 4 << 30,
             chunk_cache_bytes: 0,
             chunk_positions: 1 << 15,
+            blobs: BlobConfig::default(),
         }
     }
 

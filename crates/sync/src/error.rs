@@ -25,6 +25,10 @@ pub enum Error {
         "the peer has sent more than its quota of {0} bytes a day; the rest waits, or raise --peer-quota-mb"
     )]
     OverQuota(u64),
+    #[error(
+        "the peer's changes refer to the large value {0}, which it does not supply; if its file is damaged there, update or delete that row there"
+    )]
+    BlobWithheld(siding_store::BlobId),
     #[error(transparent)]
     Store(#[from] siding_store::Error),
 }

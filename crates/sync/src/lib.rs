@@ -18,6 +18,7 @@
 
 mod apply;
 mod authority;
+pub mod blobs;
 mod config;
 mod error;
 mod fanout;

@@ -6,7 +6,7 @@
 pub(crate) mod reissue;
 pub(crate) mod task;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
@@ -17,8 +17,9 @@ use siding_store::{Dependency, NodeId, ScopeId, Store};
 use crate::apply::readiness::Judge;
 use crate::apply::scheduler::{Scheduler, Turn};
 use crate::authority::Authority;
+use crate::blobs::{Exchange, Failure};
 use crate::config::Config;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::fanout::cache::ChunkCache;
 use crate::fanout::relay::Relays;
 use crate::gc::collector::Collector;
@@ -30,6 +31,7 @@ use crate::replica::task::{Publication, ScopeDrop, Work};
 use crate::staging::inbox::SharedInbox;
 use crate::staging::quota::Quotas;
 use crate::staging::recovery::recover_inbox;
+use crate::staging::refusal::Refusal;
 use crate::staging::shortage::{Shortages, Unfitting};
 use crate::staging::transfer::{State, Transfer};
 use crate::staging::view::InboxView;
@@ -39,6 +41,7 @@ pub struct Replica {
     pub(crate) store: Arc<Store>,
     pub(crate) authority: Arc<dyn Authority>,
     pub(crate) inbox: SharedInbox,
+    pub(crate) blobs: Arc<Exchange>,
     pub(crate) schedule: Mutex<Schedule>,
     pub(crate) quotas: Quotas,
     pub(crate) shortages: Shortages,
@@ -46,7 +49,7 @@ pub struct Replica {
     pub(crate) relays: Mutex<Relays>,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) collector: Mutex<Collector>,
-    pub(crate) wake: Box<dyn Fn() + Send + Sync>,
+    pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
     config: Config,
     is_alone: AtomicBool,
 }
@@ -61,6 +64,7 @@ pub(crate) struct Schedule {
     pub bookmark: Option<Bookmark>,
     /// The sequence of the last snapshot that the transfers were judged by.
     judged_sequence: u64,
+    refusals: BTreeMap<NodeId, Refusal>,
 }
 
 impl Replica {
@@ -74,8 +78,17 @@ impl Replica {
         now: Instant,
     ) -> Result<Arc<Replica>> {
         assert!((1..=MAX_ITEMS as u64).contains(&config.longest_chunk_positions()));
+        let wake = Arc::<dyn Fn() + Send + Sync>::from(wake);
+        let blobs = Exchange::new(
+            store.clone(),
+            authority.clone(),
+            config.blobs,
+            config.daily_bytes_per_scope,
+            wake.clone(),
+        );
         Ok(Arc::new(Self {
-            inbox: recover_inbox(&store, &*authority, &config, now)?,
+            inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
+            blobs,
             schedule: Mutex::default(),
             quotas: Quotas::new(config.daily_bytes_per_scope),
             shortages: Shortages::default(),
@@ -89,6 +102,11 @@ impl Replica {
             wake,
             config,
         }))
+    }
+
+    /// The node's dealings in large values.
+    pub fn blobs(&self) -> &Arc<Exchange> {
+        &self.blobs
     }
 
     pub(crate) fn config(&self) -> &Config {
@@ -143,9 +161,13 @@ impl Replica {
                 .take_if(|_| schedule.scheduler.is_idle());
             return Ok(due.map(|scopes| (Work::DropScopes(Box::new(scopes)), Turn::Both)));
         }
+        if self.blobs.take_news_for_rows() {
+            self.inbox.lock().mark_changed();
+        }
         let Some(mut view) = self.view_if_changed(schedule) else {
             return Ok(None);
         };
+        self.finish_unsupplied(&view, schedule);
         let some_finished = self.finish_needless(&mut view)?;
         let (authority, directory) = (&*self.authority, &self.config.staging_folder);
         let has_new_relays = self.relays.lock().review(&view, authority, directory)?;
@@ -171,6 +193,39 @@ impl Replica {
         };
         let gained = (turn == Turn::Both).then_some(group.scopes);
         Ok(Some((Work::Merge { claimed, gained }, turn)))
+    }
+
+    /// Ends the transfers whose large values will not come.
+    fn finish_unsupplied(&self, view: &InboxView, schedule: &mut Schedule) {
+        for transfer in view.transfers.iter() {
+            match transfer.blob_failure() {
+                // An honest sender has overwritten the value since, and its next batch lacks it.
+                Some(Failure::Unavailable(id)) => {
+                    let mut inbox = self.inbox.lock();
+                    if inbox.transfers.get(transfer.id).is_none() {
+                        continue;
+                    }
+                    let refusal = schedule.refusals.entry(transfer.peer).or_default();
+                    let state = if refusal.note(id, transfer.id, &inbox.transfers) {
+                        State::Failed(Error::BlobWithheld(id))
+                    } else {
+                        State::Discarded
+                    };
+                    inbox.finish(transfer.id, state);
+                    drop(inbox);
+                    (self.wake)();
+                }
+                Some(Failure::BadDisk(error)) => {
+                    let unfitting = Unfitting {
+                        peer: transfer.peer,
+                        id: Some(transfer.id),
+                        lost_bytes: 0,
+                    };
+                    self.wait_for_room(&[unfitting], &error);
+                }
+                None => {}
+            }
+        }
     }
 
     /// `None` if neither the transfers nor the store have changed since they were last judged.

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use siding_store::{NodeId, ScopeId, ScopeSet};
 
+use crate::blobs::BlobChannel;
 use crate::error::{Error, Result};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Progress, Span};
@@ -165,7 +166,11 @@ impl Session {
             let checker = Checker::new(&replica.store, &*replica.authority, transfer);
             let received = loan
                 .make_file(&replica.config().staging_folder, transfer)
-                .and_then(|()| loan.payload().receive(&checker, frame, bytes, now));
+                .and_then(|()| loan.payload().receive(&checker, frame, bytes, now))
+                .and_then(|mut addition| {
+                    addition.fetch_blobs(&replica.blobs, transfer.peer)?;
+                    Ok(addition)
+                });
             let addition = match received {
                 Ok(addition) => addition,
                 Err(error) => {
@@ -251,6 +256,20 @@ impl Session {
             state.advance(now)?;
         }
         Ok(job)
+    }
+
+    /// The next frame of the data stream of `channel`, which must be to the same peer. It reads the
+    /// disk. Attachments wait while a large batch is on its way.
+    pub fn next_blob_data(&self, channel: &BlobChannel, now: Instant) -> Result<Option<Bytes>> {
+        let is_sending_rows = self.with_sender(Sender::is_sending_rows);
+        let unacknowledged = || self.with_sender(Sender::unacknowledged_snapshots);
+        channel.next_data(is_sending_rows, &unacknowledged, now)
+    }
+
+    fn with_sender<T: Default>(&self, look: impl FnOnce(&Sender) -> T) -> T {
+        let state = self.state.lock();
+        let sender = state.round.as_ref().and_then(|it| it.outflow.as_ref());
+        sender.map(look).unwrap_or_default()
     }
 
     /// When [`Session::next_control`] will have something to do although nothing has happened.

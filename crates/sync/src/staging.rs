@@ -11,6 +11,7 @@ pub(crate) mod moves;
 pub(crate) mod payload;
 pub(crate) mod quota;
 pub(crate) mod recovery;
+pub(crate) mod refusal;
 pub(crate) mod shortage;
 pub(crate) mod transfer;
 pub(crate) mod view;

@@ -3,6 +3,7 @@
 //! ```text
 //!  writer (commit.rs)                             peer (keeper.rs)
 //!    Part ... Prepare { after } ------------------>  stores a copy, which no query sees
+//!                                                    fetches its large values
 //!                                                    waits until it shows all that came before
 //!            <------------------------------ Stored
 //!    commits: this is the decision
@@ -33,7 +34,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, NodeId, RowKey, Version};
+use siding_store::{BlobId, Dependency, Document, NodeId, RowKey, Version};
 
 pub use channel::Channel;
 use channel::Channels;
@@ -172,6 +173,13 @@ impl Coordinator {
         let reach = reach.iter().copied().filter(is_held).collect();
         channel.send(Message::Decided { id, reach });
     }
+}
+
+/// The large values that a change to a row refers to. Attachments are among them, since a strict
+/// commit must outlive its writer.
+fn blobs_in(key: RowKey, change: &Document) -> impl Iterator<Item = BlobId> {
+    let blobs = change.all_cells().filter_map(move |cell| cell.blob(key));
+    blobs.map(|(id, _)| id)
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

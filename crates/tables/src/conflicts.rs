@@ -24,7 +24,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
-use siding_store::{Direction, RowId, RowKey, TableId};
+use siding_store::{BlobId, Direction, RowId, RowKey, TableId};
 use siding_values::{Error, Json, Result, Value, timestamp_from_unix_micros};
 
 use self::describe::Describer;
@@ -40,7 +40,7 @@ pub(crate) const DISMISSED_RELEASES: TableId = TableId(16);
 #[derive(Clone, Debug, PartialEq)]
 pub struct Conflict {
     pub kind: &'static str,
-    /// `None` for `incomplete`, which is about a transaction.
+    /// `None` for an `incomplete` entry that is about a transaction.
     pub table_name: Option<String>,
     pub constraint_name: Option<String>,
     pub row_id: RowId,
@@ -79,6 +79,10 @@ impl Snapshot {
         for key in flawed_rows(&self.stored, None) {
             self.reader.interrupt.check()?;
             describer.add_flaws(key?)?;
+        }
+
+        for loss in lost_values(&self.stored)? {
+            describer.add_lost_value(loss)?;
         }
 
         let mut conflicts = describer.conflicts;
@@ -174,6 +178,22 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
         });
     }
     Ok(conflicts)
+}
+
+/// The lost large values that are listed as `incomplete`.
+pub(crate) fn lost_values(stored: &siding_store::Snapshot) -> Result<Vec<BlobId>> {
+    let mut listed = Vec::new();
+    for lost in stored.lost_blobs().map_err(from_store)? {
+        let dismissal = RowKey::new(DISMISSED_RELEASES, lost.row.row);
+        let dismissal = stored.document(dismissal).map_err(from_store)?;
+        // A cell that has been overwritten since a move stays behind in the old scope.
+        let document = stored.document(lost.row).map_err(from_store)?;
+        let mut blobs = document.columns().filter_map(|cell| cell.blob(lost.row));
+        if dismissal.is_empty() && document.is_visible() && blobs.any(|(id, _)| id == lost) {
+            listed.push(lost);
+        }
+    }
+    Ok(listed)
 }
 
 fn timestamp(unix_micros: u64) -> i64 {

@@ -27,7 +27,7 @@ use crate::peer::calls::say_last;
 use crate::peer::pace::Paces;
 use crate::peer::table::Acquaintance;
 use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
-use crate::{local, strict};
+use crate::{blobs, local, strict};
 
 /// How many frames of rows are encoded ahead of the link, side by side.
 const JOBS_AHEAD: usize = 3;
@@ -75,6 +75,7 @@ pub(crate) struct Connection {
     pub line: Line,
     pub session: Session,
     pub strict: strict::Lane,
+    pub blobs: blobs::Lane,
     /// What the peer has said, besides its batches, to find and confirm the difference.
     pub control_bytes_received: AtomicU64,
     gossips: bool,
@@ -115,6 +116,7 @@ impl Connection {
             line,
             session,
             strict: strict::Lane::new(node.clerk.clone(), peer),
+            blobs: blobs::Lane::new(node, peer),
             control_bytes_received: AtomicU64::new(0),
             gossips: node.gossips_with(peer),
             started,
@@ -142,6 +144,7 @@ impl Connection {
     pub fn wake(&self) {
         self.woken.notify_one();
         self.strict.wake();
+        self.blobs.wake();
     }
 
     /// The next frame of a lane, and leave to hold it if it is very large.
@@ -312,6 +315,7 @@ pub(crate) fn start(
         }
         connection.ended.send_replace(Some(trouble.clone()));
         node.note_connections_changed();
+        connection.blobs.channel.close();
         drop(connection);
         tokio::task::spawn_blocking(move || node.remember(peer));
         match trouble {
@@ -357,6 +361,7 @@ impl Driver<'_> {
             ending = strict::serve(self.node, self.connection, &mut ours.strict, &mut theirs.strict) => ending,
             ending = self.send_rows(&mut ours.bulk, encodings) => ending,
             ending = self.hear_rows(&mut theirs.bulk) => ending,
+            ending = blobs::serve(self.node, self.connection, &mut ours.blobs, &mut theirs.blobs) => ending,
             ending = self.send_notices(&mut ours.greeting) => ending,
         }
     }
@@ -367,11 +372,13 @@ impl Driver<'_> {
         loop {
             line.missed_heartbeat().await;
             session.set_silent(true, Instant::now());
+            self.connection.blobs.channel.set_silent(true);
             self.node.wakers.review.notify_one();
             while line.is_silent() {
                 tokio::time::sleep(SILENT_INTERVAL).await;
             }
             session.set_silent(false, Instant::now());
+            self.connection.blobs.channel.set_silent(false);
             self.connection.wake();
         }
     }

@@ -112,6 +112,7 @@ impl Node {
         if self.dialling.mode.send_replace(mode) != mode {
             tracing::info!(mode = mode.name(), "the sync mode has changed");
         }
+        self.follow_sync_mode();
         self.wakers.wake_all();
         Ok(())
     }

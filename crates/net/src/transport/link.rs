@@ -1,4 +1,4 @@
-//! One QUIC connection, as four *lanes* of frames in each direction, and the watch for its silence.
+//! One QUIC connection, as six *lanes* of frames in each direction, and the watch for its silence.
 //!
 //! Each lane is a one-way stream, so a transfer of rows never stands in front of a short message.
 //!
@@ -20,7 +20,7 @@ use s2n_quic::stream::{ReceiveStream, SendStream};
 use super::congestion::PROBE_INTERVAL;
 use super::meter::{Meter, Reading};
 
-pub const LANES: u64 = 4;
+pub const LANES: u64 = 6;
 
 /// How often the dialler of an idle connection asks for a sign of life.
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -54,8 +54,18 @@ pub struct Lanes<T> {
     pub bulk: T,
     /// Strict mode's requests and answers.
     pub strict: T,
+    /// Large values.
+    pub blobs: BlobLanes<T>,
     /// The hello, and later a farewell.
     pub greeting: T,
+}
+
+/// The lanes of one direction that are about large values.
+pub struct BlobLanes<T> {
+    /// Questions, answers and requests.
+    pub control: T,
+    /// The bytes. The receiver asks for only as many as keep the link full.
+    pub data: T,
 }
 
 /// A connection that has finished its handshake.
@@ -100,6 +110,10 @@ impl Link {
             control: open().await?,
             bulk: open().await?,
             strict: open().await?,
+            blobs: BlobLanes {
+                control: open().await?,
+                data: open().await?,
+            },
             greeting: open().await?,
         })
     }
@@ -121,6 +135,10 @@ impl Link {
             control: accept().await?,
             bulk: accept().await?,
             strict: accept().await?,
+            blobs: BlobLanes {
+                control: accept().await?,
+                data: accept().await?,
+            },
             greeting: accept().await?,
         })
     }

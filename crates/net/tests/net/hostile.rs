@@ -744,6 +744,8 @@ fn rubbish_on_any_lane_ends_only_that_connection() {
         (2, &rubbish),
         (3, &rubbish),
         (3, &oversized),
+        (4, &rubbish),
+        (5, &rubbish),
     ] {
         let reason = block_on(async {
             let mut call = scene.greet().await;
@@ -751,9 +753,17 @@ fn rubbish_on_any_lane_ends_only_that_connection() {
                 control,
                 bulk,
                 strict,
+                blobs,
                 greeting,
             } = &mut call.ours;
-            [control, bulk, strict, greeting][lane]
+            [
+                control,
+                bulk,
+                strict,
+                greeting,
+                &mut blobs.control,
+                &mut blobs.data,
+            ][lane]
                 .write(frame.clone())
                 .await
                 .unwrap();

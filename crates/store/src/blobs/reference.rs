@@ -174,6 +174,38 @@ impl Cell {
     }
 }
 
+/// The blobs that one commit or merge refers to.
+#[derive(Clone, Debug, Default)]
+pub struct References {
+    /// They may repeat.
+    pub ids: Vec<BlobId>,
+    /// Whether there were too many to list.
+    pub has_more: bool,
+    /// For a commit, a number that its own is not below: see [`Store::last_commit`](crate::Store).
+    pub commit: Option<u64>,
+}
+
+impl References {
+    const LISTED_MAX: usize = 1 << 15;
+
+    /// Adds those of one cell of `row`.
+    #[inline]
+    pub(crate) fn add(&mut self, row: RowKey, cell: &Cell) {
+        if let Some((id, _)) = cell.blob(row) {
+            if self.ids.len() < Self::LISTED_MAX {
+                self.ids.push(id);
+            } else {
+                self.has_more = true;
+            }
+        }
+    }
+
+    pub(crate) fn append(&mut self, other: &mut Self) {
+        self.ids.append(&mut other.ids);
+        self.has_more |= other.has_more;
+    }
+}
+
 /// Each blob that any cell of the document refers to, once. It counts as an attachment only if all
 /// of those cells say so.
 fn references(key: RowKey, document: &Document) -> SmallVec<[(BlobId, bool); 1]> {

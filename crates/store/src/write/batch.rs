@@ -7,8 +7,8 @@ use crate::rocks::keys;
 use crate::write::changes::Changes;
 use crate::write::write_set::LocalWrites;
 use crate::{
-    Ceiling, Cell, Document, Dot, Error, Item, LiveSet, Location, Result, RowKey, ScopeId,
-    ScopeSet, Store, VersionVector,
+    Ceiling, Cell, Document, Dot, Error, Item, LiveSet, Location, References, Result, RowKey,
+    ScopeId, ScopeSet, Store, VersionVector,
 };
 
 impl Store {
@@ -39,6 +39,7 @@ impl Store {
 pub struct Batch {
     pub(crate) changes: Changes,
     pub(crate) scopes: BTreeSet<ScopeId>,
+    pub(crate) references: References,
     pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
 }
 
@@ -61,6 +62,7 @@ impl Batch {
         for cell in &mut cells {
             (cell.scope, cell.place) = (scope, place);
             self.check_time(cell)?;
+            self.references.add(key, cell);
             if cell.column.is_location() && Location::decode(&cell.value).is_none() {
                 return Err(Error::Malformed("a row has no readable location"));
             }
@@ -81,6 +83,7 @@ impl Batch {
         }
         for cell in document.cells() {
             self.check_time(cell)?;
+            self.references.add(key, cell);
         }
         self.scopes
             .extend(document.fragments().map(|fragment| fragment[0].scope));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::store::{Size, Terms};
 use crate::write::changes::{ChangeList, Chunk, stamp};
 use crate::write::run::{Merge, Run};
-use crate::{Dependency, Document, Result, RowKey, ScopeId, Version};
+use crate::{Dependency, Document, References, Result, RowKey, ScopeId, Version};
 
 pub trait CommitHook: Send + Sync {
     /// Called before a commit that writes rows. An error, which should be [`Error::Refused`](crate::Error::Refused),
@@ -44,6 +44,7 @@ pub struct Proposal {
     pub(crate) terms: Terms,
     pub(crate) listed: ChangeList,
     pub(crate) runs: Vec<Run>,
+    pub(crate) references: References,
 }
 
 impl Proposal {

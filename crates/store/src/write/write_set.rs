@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::blobs::{BlobId, NewBlobs, StagedBlob};
+use crate::blobs::{BlobId, NewBlobs, References, StagedBlob};
 use crate::crdt::provenance::{Mover, unsigned_link};
 use crate::crdt::stamp::Clock;
 use crate::rocks::keys::{self, Sink};
@@ -57,6 +57,7 @@ pub struct WriteSet {
     pub(crate) changes: Changes,
     pub(crate) local: LocalWrites,
     pub(crate) blobs: NewBlobs,
+    pub(crate) references: References,
     /// Changes to catalog rows wait here, because they are signed once they have a version.
     pub(crate) unsigned: Vec<(RowKey, Document)>,
     pub(crate) scopes: BTreeSet<ScopeId>,
@@ -93,6 +94,7 @@ impl WriteSet {
             changes,
             local,
             blobs: NewBlobs::default(),
+            references: References::default(),
             unsigned,
             scopes,
             replaces,
@@ -381,6 +383,9 @@ impl WriteSet {
         self.scopes
             .extend(change.fragments().map(|fragment| fragment[0].scope));
         self.note_written(key);
+        for cell in change.cells() {
+            self.references.add(key, cell);
+        }
         if key.table.is_catalog() {
             self.unsigned.push((key, change));
             return Ok(());

@@ -5,9 +5,10 @@
 //! group. The group may be applied if
 //!
 //! 1. every head of every transfer's snapshot is within reach, so that the result holds each of
-//!    those snapshots whole; and
+//!    those snapshots whole;
 //! 2. every dependency of those heads is within reach, unless it is in a scope that this node does
-//!    not hold, or was released.
+//!    not hold, or was released; and
+//! 3. the ordinary large values that their rows refer to are here.
 //!
 //! A complete transfer meets the first by itself. An interrupted one meets it once another has
 //! brought the rest from a snapshot that covers its own. Two that each hold what the other depends
@@ -208,6 +209,9 @@ impl<'a> Judge<'a> {
         scopes: &ScopeSet,
         join: &mut Join,
     ) -> Result<Option<Blocker>> {
+        if self.heeds_dependencies && transfer.lacks_blobs() {
+            return Ok(Some(Blocker::Blobs));
+        }
         if let Some(after) = transfer.after
             && self.view.transfers.get(after).is_some()
             && !contains(earlier, after)

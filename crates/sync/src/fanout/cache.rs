@@ -19,6 +19,9 @@ pub(crate) struct Encoded {
     pub items: usize,
     /// Where it stops, if the rows did not all fit.
     pub cut_short_at: Option<Cursor>,
+    /// Whether it refers to an ordinary large value. It then stands in for no later chunk, since
+    /// the receiver would wait for a value that may have been overwritten and freed.
+    pub needs_blobs: bool,
 }
 
 /// The sequence of a snapshot and its chunk. Locked while that is made, so that others wait rather than make it too.
@@ -74,7 +77,7 @@ impl ChunkCache {
         *slot = encoded
             .clone()
             .ok()
-            .filter(|encoded| encoded.cut_short_at.is_none())
+            .filter(|encoded| encoded.cut_short_at.is_none() && !encoded.needs_blobs)
             .map(|encoded| (sequence, encoded));
         self.account(
             span,

@@ -124,8 +124,13 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
     // A session that has a payload could still make a file for it.
     drop(replica.inbox.lock_after_loans(|_, _| true));
 
-    let dropped = StagingFile::remove_all(&replica.config().staging_folder)
-        .and_then(|()| Ok(replica.store.drop_scopes(&scopes.keep, &scopes.delivered)?));
+    let dropped = StagingFile::remove_all(&replica.config().staging_folder).and_then(|()| {
+        let ScopeDrop {
+            keep, delivered, ..
+        } = scopes;
+        let drop_rows = || Ok(replica.store.drop_scopes(keep, delivered)?);
+        replica.blobs.keep_through_drop(delivered, keep, drop_rows)
+    });
     replica.chunks.clear(replica.store.snapshot().sequence());
     // Dropping scopes takes room too. Without a wait, each new round would hand them over and fail
     // again.

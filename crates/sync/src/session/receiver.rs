@@ -319,6 +319,11 @@ impl Receiver {
                     has_lost = true;
                 }
             }
+            // This peer may be the only one that supplies their large values.
+            if waiting.has_last_frame {
+                let mut sources = transfers.sources_lacking_blobs(waiting);
+                has_lost |= sources.any(|source| source.peer != self.peer);
+            }
         }
         Ok(inbox.is_dropping || (inbox.epoch == self.epoch && !has_lost && !self.has_gap))
     }

@@ -133,7 +133,9 @@ impl Round {
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
-            if (!will_trim || transfer.peer == *peer || is_stuck)
+            let may_count = transfer.peer == *peer || !transfer.lacks_blobs();
+            if may_count
+                && (!will_trim || transfer.peer == *peer || is_stuck)
                 && let Some(description) = inbox_view.describe(transfer, &reads)?
             {
                 counted_on.push(transfer.handle());

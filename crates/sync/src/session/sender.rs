@@ -85,6 +85,10 @@ struct Unshown {
     sequence: u64,
     /// The lanes that it brings, each with how far the peer and the earlier batches have it.
     starts: Vec<(Lane, Seq)>,
+    is_large: bool,
+    /// What it was made from. This keeps the large values that it refers to, and lets the peer
+    /// read them, however soon they are overwritten.
+    snapshot: Option<Snapshot>,
 }
 
 enum Batch {
@@ -308,7 +312,19 @@ impl Sender {
             is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
         self.started += 1;
         (self.last_start, self.pause) = (Some(now), Duration::ZERO);
-        self.unshown.push_back(Unshown { sequence, starts });
+        self.unshown.push_back(Unshown {
+            sequence,
+            starts,
+            is_large: self.replica.config().is_large(manifest),
+            snapshot: match &batch {
+                Batch::Own(snapshot, _) => Some(snapshot.clone()),
+                Batch::Relayed(_) => None,
+            },
+        });
+        // Only batches that are held back come to more, and those have had their values.
+        if let Some(old) = self.unshown.iter_mut().nth_back(WINDOW) {
+            old.snapshot = None;
+        }
         if is_large {
             self.last_large = self.started;
         }
@@ -581,6 +597,18 @@ impl Sender {
     pub fn is_idle(&self) -> bool {
         self.is_between_batches()
             && (self.shown_sequence.is_some() || self.is_held_back || !self.has_peer_room)
+    }
+
+    /// Whether many rows are on their way, so that attachments should leave the link to them.
+    pub fn is_sending_rows(&self) -> bool {
+        let is_any_large = self.unshown.iter().any(|batch| batch.is_large);
+        self.upload.is_some() || (is_any_large && !self.is_held_back)
+    }
+
+    /// The snapshots of the batches that the peer has yet to apply.
+    pub fn unacknowledged_snapshots(&self) -> Vec<Snapshot> {
+        let batches = self.unshown.iter();
+        batches.filter_map(|batch| batch.snapshot.clone()).collect()
     }
 
     pub fn progress(&self) -> Option<Progress> {

@@ -256,6 +256,7 @@ impl Cut {
 
     fn encode_spans(&self) -> Result<Encoded> {
         let (mut builder, manifest) = (Builder::default(), &self.source.manifest);
+        let mut needs_blobs = false;
         for (index, part) in manifest.between(self.start, self.end) {
             for item in self.source.items(part) {
                 let item = item?;
@@ -265,10 +266,15 @@ impl Cut {
                         Some(manifest.cursor_at(index, item.place.position - 1)),
                     );
                 }
+                let mut blobs = item.cells.iter().filter_map(|cell| cell.blob(item.key));
+                needs_blobs |= blobs.any(|(_, is_attachment)| !is_attachment);
                 builder.push(&item);
             }
         }
-        finish(builder, None)
+        Ok(Encoded {
+            needs_blobs,
+            ..finish(builder, None)?
+        })
     }
 
     /// Leaves the points that did not fit.
@@ -305,5 +311,6 @@ fn finish(builder: Builder, cut_short_at: Option<Cursor>) -> Result<Encoded> {
         chunk,
         items,
         cut_short_at,
+        needs_blobs: false,
     })
 }

@@ -48,8 +48,9 @@ pub(super) fn assert_unlocked() {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Finding {
     Plain = 0,
-    /// It has catalog rows or signed moves, whose signers have yet to be reviewed.
-    HasSigners = 1,
+    /// It has catalog rows or signed moves, whose signers have yet to be reviewed, or it refers to
+    /// ordinary large values.
+    HasRequirements = 1,
     Unchecked = 2,
 }
 
@@ -251,7 +252,7 @@ fn read_record(file: &mut impl Read) -> io::Result<Record> {
     }
     let finding = match flag {
         0 => Finding::Plain,
-        1 => Finding::HasSigners,
+        1 => Finding::HasRequirements,
         _ => Finding::Unchecked,
     };
     Ok(Record { finding, frame })

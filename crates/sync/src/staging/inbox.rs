@@ -4,7 +4,7 @@
 //! as long as a frame is written or its rows are applied. What is thrown away under the lock is set
 //! aside, and freed just after the lock is released.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::Arc;
@@ -348,14 +348,21 @@ impl Inbox {
     }
 
     /// Records which of the complete transfers of `view` cannot be applied, and why. Says whether
-    /// that changes which are held back.
+    /// that changes which are held back or wait for large values.
     pub fn mark_blocked(
         &mut self,
         view: &InboxView,
         blockers: &BTreeMap<TransferId, Blocker>,
     ) -> bool {
         let mut has_changed = false;
-        for judged in view.transfers.iter().filter(|it| it.has_last_frame) {
+        let mut peers_owing_blobs = BTreeSet::new();
+        for judged in view.transfers.iter() {
+            if blockers.get(&judged.id) == Some(&Blocker::Blobs) {
+                peers_owing_blobs.insert(judged.peer);
+            }
+            if !judged.has_last_frame {
+                continue;
+            }
             let Some(transfer) = self.transfers.get(judged.id) else {
                 continue;
             };
@@ -365,7 +372,15 @@ impl Inbox {
                 _ => continue,
             };
             let mut new = blockers.get(&judged.id).copied();
-            if new.is_some()
+            let waits_for_blobs = peers_owing_blobs.contains(&judged.peer)
+                || view
+                    .transfers
+                    .sources_lacking_blobs(judged)
+                    .next()
+                    .is_some();
+            if new.is_some() && waits_for_blobs {
+                new = Some(Blocker::Blobs);
+            } else if new.is_some()
                 && self.transfers.stuck_sources(judged).next().is_none()
                 && let Some(source) = view.transfers.running_sources(judged).next()
             {
@@ -378,7 +393,8 @@ impl Inbox {
                     .expect("it was just found");
                 let was_held_back = transfer.is_held_back();
                 transfer.set_state(new.map_or(State::Complete, State::Blocked));
-                has_changed |= transfer.is_held_back() != was_held_back;
+                has_changed |=
+                    transfer.is_held_back() != was_held_back || new == Some(Blocker::Blobs);
             }
         }
         has_changed

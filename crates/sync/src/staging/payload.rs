@@ -112,10 +112,11 @@ impl Payload {
         addition.bytes += bytes.len() as u64;
         if let Some(file) = self.file.as_mut().filter(|_| is_written) {
             let added = &addition.requirements;
-            let finding = if added.signers.is_empty() && added.catalog.is_empty() {
+            let has_signers = !added.signers.is_empty() || !added.catalog.is_empty();
+            let finding = if !has_signers && addition.blob_ids.is_empty() {
                 Finding::Plain
             } else {
-                Finding::HasSigners
+                Finding::HasRequirements
             };
             file.approve(bytes, finding)?;
             if !addition.is_last {
@@ -126,7 +127,7 @@ impl Payload {
     }
 
     /// Takes in a frame from a staging file at the start. Its rows are left there, and are read
-    /// only if they have signers or were never checked.
+    /// only if they have requirements or were never checked.
     pub fn recover(
         &mut self,
         checker: &Checker,
@@ -297,6 +298,12 @@ impl Payload {
         let bytes = 32 + cell_bytes;
         addition.items += 1;
         addition.bytes += bytes as u64;
+        for cell in &item.cells {
+            if let Some((id, false)) = cell.blob(item.key) {
+                addition.blob_ids.push(id);
+                addition.memory += KEPT_BYTES;
+            }
+        }
         if item.key.table.is_catalog() {
             let is_signed =
                 |cell: &siding_store::Cell| cell.verified_signer(store.fleet(), item.key).is_some();

@@ -6,6 +6,7 @@ use std::time::Instant;
 use siding_store::Store;
 
 use crate::authority::Authority;
+use crate::blobs::Exchange;
 use crate::config::Config;
 use crate::error::Result;
 use crate::proto::frame::Frame;
@@ -18,6 +19,7 @@ use crate::staging::transfer::{State, Transfer, TransferId};
 pub(crate) fn recover_inbox(
     store: &Store,
     authority: &dyn Authority,
+    blobs: &Exchange,
     config: &Config,
     now: Instant,
 ) -> Result<SharedInbox> {
@@ -25,7 +27,8 @@ pub(crate) fn recover_inbox(
     std::fs::create_dir_all(directory)?;
     let inbox = SharedInbox::default();
     for (id, mut file) in StagingFile::list(directory)? {
-        let Some((mut transfer, mut payload)) = read_transfer(store, authority, id, &mut file, now)
+        let Some((mut transfer, mut payload)) =
+            read_transfer(store, authority, blobs, id, &mut file, now)
         else {
             file.remove();
             continue;
@@ -41,6 +44,7 @@ pub(crate) fn recover_inbox(
 fn read_transfer(
     store: &Store,
     authority: &dyn Authority,
+    blobs: &Exchange,
     id: TransferId,
     file: &mut StagingFile,
     now: Instant,
@@ -62,6 +66,7 @@ fn read_transfer(
     {
         let mut addition = payload.recover(&checker, frame, record.finding).ok()?;
         addition.bytes += record.frame.len() as u64;
+        addition.fetch_blobs(blobs, handle.peer).ok()?;
         transfer.add(addition, now);
         file.pass(&record.frame);
     }

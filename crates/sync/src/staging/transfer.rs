@@ -16,9 +16,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet};
+use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet};
 
-use crate::error::Error;
+use crate::blobs::{Exchange, Failure, Fetch};
+use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
 use crate::staging::moves::Signers;
 
@@ -69,6 +70,8 @@ pub(crate) enum Blocker {
     Frames,
     /// Rows were trimmed from it which this transfer is still receiving.
     Source(TransferId),
+    /// Large values that it refers to are being fetched, or those of a transfer that it follows.
+    Blobs,
 }
 
 /// What must be true before a transfer is applied, besides its manifest. It grows with each frame.
@@ -82,6 +85,8 @@ pub(crate) struct Requirements {
     pub writers: BTreeSet<(NodeId, ScopeId)>,
     /// The same for the moves that have to be checked.
     pub signers: Signers,
+    /// The ordinary large values that its rows refer to. They are kept for as long as these live.
+    pub blobs: Vec<Arc<Fetch>>,
 }
 
 /// What one frame adds to a transfer.
@@ -93,10 +98,24 @@ pub(crate) struct Addition {
     pub items: u64,
     pub has_live_set: bool,
     pub requirements: Requirements,
+    /// The ordinary large values that the frame refers to, until they are asked for.
+    pub blob_ids: Vec<BlobId>,
     /// About the room that it takes, as a frame and as items.
     pub bytes: u64,
     /// The part of that which stays in memory.
     pub memory: usize,
+}
+
+impl Addition {
+    /// Starts to fetch the frame's large values from `peer`, and counts them as part of the frame.
+    pub fn fetch_blobs(&mut self, exchange: &Exchange, peer: NodeId) -> Result<()> {
+        if !self.blob_ids.is_empty() {
+            let fetch = exchange.fetch_for_rows(peer, &std::mem::take(&mut self.blob_ids))?;
+            self.bytes += fetch.missing_bytes();
+            self.requirements.blobs.push(fetch);
+        }
+        Ok(())
+    }
 }
 
 /// How a transfer is getting on. Only the choice between peers depends on it.
@@ -280,10 +299,21 @@ impl Transfer {
     /// the sender's other work may overtake it.
     pub fn is_held_back(&self) -> bool {
         match self.state {
-            State::Blocked(Blocker::Source(_)) => false,
+            State::Blocked(Blocker::Source(_) | Blocker::Blobs) => false,
             State::Blocked(_) => true,
             _ => false,
         }
+    }
+
+    /// Whether it refers to ordinary large values that are not here. No other peer's batch counts on
+    /// it then, since its sender may never supply them.
+    pub fn lacks_blobs(&self) -> bool {
+        self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
+    }
+
+    /// Why one of those values will not come, once that is known.
+    pub fn blob_failure(&self) -> Option<Failure> {
+        self.requirements.blobs.iter().find_map(|it| it.failure())
     }
 
     /// Takes in a frame that its payload has accepted. The session may have ended meanwhile.
@@ -305,6 +335,7 @@ impl Transfer {
         known.dependencies.extend(added.dependencies);
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
+        known.blobs.extend(added.blobs);
         self.memory += known.signers.merge(added.signers);
 
         if addition.is_last {
@@ -330,6 +361,7 @@ impl Transfer {
     pub fn is_plain(&self) -> bool {
         self.has_last_frame
             && self.requirements.catalog.is_empty()
+            && self.requirements.blobs.is_empty()
             && !self.has_live_set
             && !self.manifest.is_repair()
     }
@@ -394,6 +426,16 @@ impl Transfers {
     pub fn stuck_sources<'a>(&'a self, transfer: &'a Transfer) -> impl Iterator<Item = &'a Handle> {
         let sources = transfer.sources.iter();
         sources.filter(|source| self.is_stuck(source))
+    }
+
+    /// The sources of `transfer` that wait for large values.
+    pub fn sources_lacking_blobs<'a>(
+        &'a self,
+        transfer: &'a Transfer,
+    ) -> impl Iterator<Item = &'a Transfer> {
+        let sources = transfer.sources.iter();
+        let present = sources.filter_map(|source| self.get(source.id));
+        present.filter(|source| source.lacks_blobs())
     }
 
     /// The sources of `transfer` that are still receiving.

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use siding_store::{
-    Dependency, Error, NodeId, Proposal, Receipt, Result, ScopeId, Snapshot, Version,
+    BlobId, Dependency, Error, NodeId, Proposal, Receipt, Result, ScopeId, Snapshot, Version,
 };
 
 use super::channel::Channels;
-use super::{Channel, Coordinator, Message, Rows, Votes};
+use super::{Channel, Coordinator, Message, Rows, Votes, blobs_in};
+use crate::blobs::Loan;
 
 /// The shares of the time-out by which the peers must have stored a transaction, and confirmed it. The gap between them
 /// is what makes "committed but unconfirmed" rare.
@@ -82,6 +83,9 @@ pub struct Commit {
     deadline: Instant,
     /// The channels that have been sent this phase's request.
     asked: Channels,
+    /// The large values that it writes, which each peer must fetch before it answers.
+    blobs: Vec<BlobId>,
+    loans: Vec<Loan>,
 }
 
 impl Commit {
@@ -93,10 +97,8 @@ impl Commit {
         wake: Box<dyn Fn() + Send>,
         now: Instant,
     ) -> Result<Self> {
-        let ((parts, rows), id) = (
-            encode_parts(proposal, clerk.replica.config().part_bytes())?,
-            proposal.version,
-        );
+        let id = proposal.version;
+        let (parts, rows, blobs) = encode_parts(proposal, clerk.replica.config().part_bytes())?;
         let (stored, shown, without_room, enquirers, asked) = Default::default();
         clerk.undecided.lock().insert(
             id,
@@ -126,6 +128,8 @@ impl Commit {
             started: now,
             deadline,
             asked,
+            blobs,
+            loans: Vec::new(),
         })
     }
 
@@ -215,6 +219,8 @@ impl Commit {
                 let Some(after) = self.conditions(channel.peer, peer_shows, before)? else {
                     return Ok(());
                 };
+                let exchange = &self.clerk.replica.blobs;
+                self.loans.push(exchange.lend(&self.blobs, channel.peer));
                 channel.send_copy(
                     parts,
                     Message::Prepare {
@@ -298,10 +304,14 @@ impl Drop for Commit {
     }
 }
 
-/// The transaction's rows as frames, and how many rows there are.
-fn encode_parts(proposal: &Proposal, part_bytes: usize) -> Result<(Arc<[Bytes]>, u64)> {
+/// The transaction's rows as frames, how many rows there are, and the large values in them.
+fn encode_parts(
+    proposal: &Proposal,
+    part_bytes: usize,
+) -> Result<(Arc<[Bytes]>, u64, Vec<BlobId>)> {
     let (mut parts, mut open, mut count) = (Vec::new(), Rows::new(), 0);
     let (mut bytes, mut closed_bytes) = (0, 0);
+    let mut blobs = Vec::new();
     let mut close = |rows| {
         parts.push(
             Message::Part {
@@ -317,6 +327,7 @@ fn encode_parts(proposal: &Proposal, part_bytes: usize) -> Result<(Arc<[Bytes]>,
             close(std::mem::take(&mut open));
             closed_bytes = bytes;
         }
+        blobs.extend(blobs_in(key, change));
         let mut encoded = Vec::new();
         change.encode(&mut encoded);
         (bytes, count) = (bytes + encoded.len(), count + 1);
@@ -329,5 +340,5 @@ fn encode_parts(proposal: &Proposal, part_bytes: usize) -> Result<(Arc<[Bytes]>,
         }
     })?;
     close(open);
-    Ok((parts.into(), count))
+    Ok((parts.into(), count, blobs))
 }

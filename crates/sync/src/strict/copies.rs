@@ -11,12 +11,14 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    ColumnId, Dependency, Document, Dot, Item, Location, NodeId, ScopeId, ScopeSet, Snapshot, Store,
+    BlobId, ColumnId, Dependency, Document, Dot, Item, Location, NodeId, ScopeId, ScopeSet,
+    Snapshot,
 };
 use siding_store::{HybridTimestamp, Version, WriterId};
 
-use super::{Coordinator, Rows, malformed};
+use super::{Coordinator, Rows, blobs_in, malformed};
 use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
+use crate::blobs::release_holds;
 use crate::error::Result;
 use crate::replica::Replica;
 use crate::staging::moves::{self, Signers};
@@ -119,7 +121,11 @@ pub(super) fn sizes(snapshot: &Snapshot, writer: NodeId) -> Result<BTreeMap<Vers
     Ok(sizes)
 }
 
-pub(super) fn remove(store: &Store, writer: NodeId, ids: &[Version]) -> Result<()> {
+pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Result<()> {
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let store = &replica.store;
     let snapshot = store.snapshot();
     let mut draft = store.draft(&snapshot);
     for &id in ids {
@@ -128,12 +134,17 @@ pub(super) fn remove(store: &Store, writer: NodeId, ids: &[Version]) -> Result<(
             draft.delete_local(key);
         }
     }
+    let holders = Vec::from_iter(ids.iter().map(|&id| CopyKey { writer, id }.header()));
+    let blobs = release_holds(&snapshot, &mut draft, &holders)?;
     store.commit(draft)?;
+    replica.blobs.abandon(&blobs);
     Ok(())
 }
 
 /// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name.
-pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<()> {
+/// Returns the large values that they refer to.
+pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<Vec<BlobId>> {
+    let mut blobs = Vec::new();
     let mut signers = Signers::default();
     let (authority, fleet) = (&replica.authority, replica.store.fleet());
     let rights = authority
@@ -141,9 +152,9 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
         .ok_or_else(|| malformed("its writer is unknown"))?;
     let ceiling = ceiling_for(is_depot(&**authority, &writer));
     for (key, encoded) in rows {
-        let cells = Document::decode(encoded)
-            .map_err(|_| malformed("a row cannot be read"))?
-            .into_all_cells();
+        let change = Document::decode(encoded).map_err(|_| malformed("a row cannot be read"))?;
+        blobs.extend(blobs_in(*key, &change));
+        let cells = change.into_all_cells();
         for cell in &cells {
             if !rights.write.contains(cell.scope) {
                 return Err(malformed("it writes outside its writer's scopes"));
@@ -181,7 +192,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             .check(&*authority.review(&[]))
             .map_err(|why| malformed(&why))?;
     }
-    Ok(())
+    Ok(blobs)
 }
 
 /// Whether a node with these scopes can have seen the row, and leaves it within them. The store would
@@ -279,6 +290,11 @@ impl Coordinator {
                         "it reaches a row outside its writer's scopes, so it is forged",
                     ));
                 }
+                if !blobs_in(key, &change).all(|id| store.blobs().has(&id)) {
+                    return Ok(Err(
+                        "this node lacks a large value of it, so it never acknowledged it",
+                    ));
+                }
                 draft.adopt(key, change)?;
                 rows += 1;
             }
@@ -299,6 +315,6 @@ impl Coordinator {
     }
 
     pub fn discard_copy(&self, copy: &KeptCopy) -> Result<()> {
-        remove(&self.replica.store, copy.writer, &[copy.id])
+        remove(&self.replica, copy.writer, &[copy.id])
     }
 }

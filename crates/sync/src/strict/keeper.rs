@@ -11,6 +11,7 @@ use siding_store::{Dependency, Version, WriteSet};
 
 use super::copies::{self, CopyKey, Header, is_met};
 use super::{Channel, Message, Request, encode, malformed};
+use crate::blobs::{Failure, Fetch, hold};
 use crate::error::Result;
 use crate::replica::Replica;
 use crate::session::Session;
@@ -42,6 +43,19 @@ struct Open {
     wait: Wait,
     /// Whether the disk refused some of the copy. The rest is then not stored either.
     is_lost: bool,
+    /// Its large values. It is not stored until they are all here.
+    blobs: Vec<Arc<Fetch>>,
+}
+
+impl Open {
+    fn has_blobs(&self) -> bool {
+        self.blobs.iter().all(|fetch| fetch.is_done())
+    }
+
+    fn has_no_room_for_blobs(&self) -> bool {
+        let mut failures = self.blobs.iter().filter_map(|fetch| fetch.failure());
+        failures.any(|failure| matches!(failure, Failure::BadDisk(_)))
+    }
 }
 
 pub struct Participant {
@@ -125,8 +139,12 @@ impl Participant {
                 ended.push(*id);
             }
         }
+        // Their pins would keep a refused transaction's large values from being freed.
+        for id in &ended {
+            self.open.entry(*id).or_default().blobs.clear();
+        }
         let (store, writer) = (&self.replica().store, self.channel.peer);
-        let still_stored = match copies::remove(store, writer, &ended) {
+        let still_stored = match copies::remove(self.replica(), writer, &ended) {
             Ok(()) => BTreeMap::new(),
             Err(error) if error.of_bad_disk().is_some() => {
                 copies::sizes(&store.snapshot(), writer)?
@@ -179,7 +197,14 @@ impl Participant {
         let writer = self.channel.peer;
         let (id, bytes, wait) = match request {
             Message::Part { id, number, rows } => {
-                copies::check_rows(self.replica(), writer, &rows)?;
+                let blobs = copies::check_rows(self.replica(), writer, &rows)?;
+                if !blobs.is_empty() {
+                    for blob in &blobs {
+                        hold(draft, *blob, &CopyKey { writer, id }.header());
+                    }
+                    let fetch = self.replica().blobs.fetch_for_rows(writer, &blobs)?;
+                    self.open.entry(id).or_default().blobs.push(fetch);
+                }
                 let encoded = encode(&rows);
                 draft.put_local(&CopyKey { writer, id }.part(number), &encoded);
                 (id, encoded.len(), Wait::Writer)
@@ -246,7 +271,11 @@ impl Participant {
         };
         for (&id, open) in &mut self.open {
             match &open.wait {
-                Wait::Before(needs) if is_met(&snapshot, needs)? => {
+                Wait::Before(_) if open.has_no_room_for_blobs() => {
+                    self.channel.send(Message::NoRoom { id });
+                    open.wait = Wait::Writer;
+                }
+                Wait::Before(needs) if open.has_blobs() && is_met(&snapshot, needs)? => {
                     self.channel.send(Message::Stored { id });
                     open.wait = Wait::Writer;
                 }

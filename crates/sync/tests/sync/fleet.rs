@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    ColumnId, Derived, Document, Dot, FleetId, Location, NodeId, Options, RowKey, Schema, ScopeId,
-    ScopeSet, Store, TableId,
+    BlobFetcher, BlobId, ColumnId, Derived, Document, Dot, FleetId, Location, NodeId, Options,
+    RowKey, Schema, ScopeId, ScopeSet, Store, TableId,
 };
 use siding_store::{Seq, WriterId};
+use siding_sync::blobs::{BlobChannel, BlobConfig, Exchange};
 use siding_sync::strict::{Channel, Coordinator};
 use siding_sync::{Config, Publication, Replica, Result, Rights, Role, Session, Status};
 use tempfile::TempDir;
@@ -62,6 +63,23 @@ impl Schema for Keyed {
     }
 }
 
+/// What the store asks of sync about large values. Nothing waits here, since all is on one thread.
+struct Fetcher(Weak<Exchange>);
+
+impl BlobFetcher for Fetcher {
+    fn fetch(&self, _: BlobId, _: &dyn Fn() -> bool) -> std::result::Result<(), String> {
+        Err("a test fetches through the exchange".to_owned())
+    }
+
+    fn note_damage(&self, id: BlobId) {
+        self.0.upgrade().unwrap().note_damage(id);
+    }
+
+    fn must_keep(&self, id: BlobId) -> bool {
+        self.0.upgrade().unwrap().must_keep(id)
+    }
+}
+
 pub struct Node {
     /// Handed out and not yet run.
     pub publications: Vec<Publication>,
@@ -98,6 +116,8 @@ pub struct Fleet {
     pub nodes: BTreeMap<usize, Node>,
     pub roll: Roll,
     pub now: Instant,
+    /// How each node deals with attachments, from its next start on.
+    pub blob_configs: BTreeMap<usize, BlobConfig>,
     granted: Grants,
     tuning: Tuning,
     wall_clock: Arc<AtomicU64>,
@@ -125,6 +145,7 @@ impl Fleet {
             nodes,
             roll,
             now: Instant::now(),
+            blob_configs: BTreeMap::new(),
             granted: Grants::default(),
             tuning,
             wall_clock,
@@ -206,7 +227,8 @@ impl Fleet {
             chunk_cache_bytes: 4 << 20,
             chunk_positions,
             daily_bytes_per_scope,
-            staging_folder,
+            blobs: self.blob_configs.get(&node).copied().unwrap_or_default(),
+            ..Config::new(staging_folder)
         };
         let replica = Replica::open(
             store.clone(),
@@ -216,6 +238,8 @@ impl Fleet {
             self.now,
         )
         .unwrap();
+        let fetcher = Fetcher(Arc::downgrade(replica.blobs()));
+        store.blobs().set_fetcher(Arc::new(fetcher));
         self.nodes.insert(
             node,
             Node {
@@ -308,6 +332,7 @@ impl Fleet {
                 node,
                 Session::new(replica.clone(), self.id(peer), role),
                 channel,
+                BlobChannel::new(replica.blobs().clone(), self.id(peer), Box::new(|| {})),
             )
         };
         let ends = [
@@ -350,6 +375,9 @@ impl Fleet {
     /// What each node has to say at once arrives.
     pub fn exchange(&mut self) -> Result<bool> {
         let (now, mut has_moved) = (self.now, false);
+        for node in self.nodes.values() {
+            node.replica.blobs().tend(now)?;
+        }
         for steps in [&Step::SENDING[..], &Step::DELIVERING] {
             for link in self.links.values_mut() {
                 has_moved |= link.exhaust(steps, now)?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use siding_sync::blobs::BlobChannel;
 use siding_sync::strict::{Channel, Participant, Request};
 use siding_sync::{Error, Job, Result, Session};
 
@@ -19,19 +20,36 @@ pub enum Step {
     SendStrict,
     DeliverStrict,
     Keep,
+    SendBlobControl,
+    DeliverBlobControl,
+    SendBlobData,
+    DeliverBlobData,
 }
 
 impl Step {
-    pub const SENDING: [Step; 6] = [
+    pub const SENDING: [Step; 8] = [
         Step::SendControl,
         Step::TakeJob,
         Step::RunJob,
         Step::Keep,
         Step::SendControl,
         Step::SendStrict,
+        Step::SendBlobControl,
+        Step::SendBlobData,
     ];
-    pub const DELIVERING: [Step; 3] =
-        [Step::DeliverControl, Step::DeliverBulk, Step::DeliverStrict];
+    pub const DELIVERING: [Step; 5] = [
+        Step::DeliverControl,
+        Step::DeliverBulk,
+        Step::DeliverStrict,
+        Step::DeliverBlobControl,
+        Step::DeliverBlobData,
+    ];
+    pub const BLOBS: [Step; 4] = [
+        Step::SendBlobControl,
+        Step::DeliverBlobControl,
+        Step::SendBlobData,
+        Step::DeliverBlobData,
+    ];
     pub const STRICT: [Step; 3] = [Step::SendStrict, Step::DeliverStrict, Step::Keep];
     pub const SYNC: [Step; 5] = [
         Step::SendControl,
@@ -54,13 +72,17 @@ pub struct End {
     strict: VecDeque<Bytes>,
     /// What has arrived for the keeper.
     requests: Vec<Request>,
+    pub blobs: BlobChannel,
+    pub blob_control: VecDeque<Bytes>,
+    pub blob_data: VecDeque<Bytes>,
     /// Delivered so far.
+    pub blob_bytes: usize,
     pub control_bytes: usize,
     pub bulk_bytes: usize,
 }
 
 impl End {
-    pub fn new(node: usize, session: Session, channel: Arc<Channel>) -> Self {
+    pub fn new(node: usize, session: Session, channel: Arc<Channel>, blobs: BlobChannel) -> Self {
         let ((jobs, control, bulk, strict, requests), keeper) =
             (Default::default(), Participant::new(channel.clone()));
         Self {
@@ -73,6 +95,10 @@ impl End {
             keeper,
             strict,
             requests,
+            blobs,
+            blob_control: VecDeque::new(),
+            blob_data: VecDeque::new(),
+            blob_bytes: 0,
             control_bytes: 0,
             bulk_bytes: 0,
         }
@@ -148,6 +174,32 @@ impl Link {
                     return Ok(false);
                 };
                 receiver.requests.extend(receiver.channel.receive(&frame)?);
+            }
+            Step::SendBlobControl => {
+                let Some(frame) = sender.blobs.next_control(now) else {
+                    return Ok(false);
+                };
+                sender.blob_control.push_back(frame);
+            }
+            Step::DeliverBlobControl => {
+                let Some(frame) = sender.blob_control.pop_front() else {
+                    return Ok(false);
+                };
+                sender.blob_bytes += frame.len();
+                receiver.blobs.receive_control(&frame)?;
+            }
+            Step::SendBlobData => {
+                let Some(frame) = sender.session.next_blob_data(&sender.blobs, now)? else {
+                    return Ok(false);
+                };
+                sender.blob_data.push_back(frame);
+            }
+            Step::DeliverBlobData => {
+                let Some(frame) = sender.blob_data.pop_front() else {
+                    return Ok(false);
+                };
+                sender.blob_bytes += frame.len();
+                receiver.blobs.receive_data(&frame, now)?;
             }
             Step::Keep => {
                 let requests = std::mem::take(&mut sender.requests);

@@ -1,5 +1,6 @@
 //! The real protocol over real stores, with the network, the clock and the order of events in the test's hands.
 
+mod blobs;
 mod collection;
 mod costs;
 mod fleet;

@@ -8,6 +8,7 @@
 //! ```
 
 mod clocks;
+mod photos;
 mod restored;
 mod settling;
 mod strict;
@@ -79,6 +80,7 @@ struct Simulation {
     checked: BTreeMap<usize, (ScopeSet, Checked)>,
     undertaker: Option<Undertaker>,
     thief: Option<thief::Thief>,
+    photographer: Option<photos::Photographer>,
     is_traced: bool,
 }
 
@@ -140,6 +142,7 @@ impl Simulation {
             checked: BTreeMap::new(),
             undertaker: None,
             thief: None,
+            photographer: None,
             is_traced,
         }
     }
@@ -206,6 +209,7 @@ impl Simulation {
             }
             self.undertake();
             self.steal();
+            self.photograph();
         }
         self.chronicle.assert_later_writes_win();
         self.finish();
@@ -220,6 +224,7 @@ impl Simulation {
             self.collect_everything();
         }
         self.assert_converged();
+        self.assert_photos_are_safe();
         self.move_in_with_thief();
     }
 
@@ -505,6 +510,7 @@ impl Simulation {
     /// Takes in that the node has gone back to an old disk.
     fn forget(&mut self, node: usize) {
         self.checked.remove(&node);
+        self.note_restored_photographer(node);
         self.undertaker
             .iter_mut()
             .for_each(|undertaker| undertaker.forget(node));
@@ -570,6 +576,7 @@ impl Simulation {
             .filter(|_| !self.has_released);
         assert_eq!(torn, None, "on node {node}");
         self.check_causes(node);
+        self.check_large_values(node);
     }
 
     fn check_causes(&mut self, node: usize) {
@@ -764,6 +771,11 @@ fn copies_that_are_settled_late_bring_no_row_back_and_lose_none() {
 #[test]
 fn unrelated_work_reaches_a_restored_depot_while_halves_are_held_back() {
     run_seeds_with(Simulation::restoring, Simulation::run_restoring);
+}
+
+#[test]
+fn large_values_come_with_their_rows_and_no_photograph_is_lost() {
+    run_seeds(Simulation::photographing);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use siding_members::Roster;
-use siding_store::{Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, TableId};
+use siding_store::{BlobId, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, TableId};
 use siding_values::{Json, NoSession, Result, Type, Value, cell};
 
 use super::checks::Hearing;
@@ -172,6 +172,29 @@ impl<'a> Describer<'a> {
         }
         let late = Vec::from_iter(late.iter().map(|(cell, _)| *cell));
         self.add("schema", &subject, None, &late)
+    }
+
+    /// Adds the entry of a row with a large value whose bytes no node has.
+    pub fn add_lost_value(&mut self, lost: BlobId) -> Result<()> {
+        let key = lost.row;
+        let (Some(table), Some(document)) = (self.catalog.table(key.table.0), self.document(key)?)
+        else {
+            return Ok(());
+        };
+        let mut lost_cells = Vec::new();
+        for column in &table.columns {
+            let blob = document
+                .cell(column.storage.cell)
+                .and_then(|it| it.blob(key));
+            if blob.is_some_and(|(id, _)| id == lost) {
+                lost_cells.push(column.storage.cell);
+            }
+        }
+        if lost_cells.is_empty() {
+            return Ok(());
+        }
+        let subject = visible(table, key.row, document)?;
+        self.add("incomplete", &subject, None, &lost_cells)
     }
 
     fn add_loss(&mut self, key: RowKey, document: Document) -> Result<()> {

@@ -48,10 +48,13 @@ impl Transaction {
             .unwrap_or(RowKey::new(DISMISSED_RELEASES, row));
         let seen = latest.stored.document(key).map_err(from_store)?;
         let remedy = match catalog.table(key.table.0) {
-            _ if key.table == DISMISSED_RELEASES => conflicts::incomplete(&latest.stored)?
-                .iter()
-                .any(|entry| entry.row_id == row)
-                .then_some(Remedy::Record),
+            _ if key.table == DISMISSED_RELEASES => {
+                let released = conflicts::incomplete(&latest.stored)?;
+                let lost = conflicts::lost_values(&latest.stored)?;
+                let is_listed = released.iter().any(|entry| entry.row_id == row)
+                    || lost.iter().any(|blob| blob.row.row == row);
+                is_listed.then_some(Remedy::Record)
+            }
             Some(table) if seen.is_visible() => acceptance(table, &seen),
             table => Some(Remedy::Delete(
                 table.map(|table| table.key_cells()).unwrap_or_default(),

@@ -1,0 +1,225 @@
+//! Drives [the exchange of large values](siding_sync::blobs): moves its frames, does its chores, and
+//! lets queries wait for it.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use siding_store::{BlobFetcher, BlobId, NodeId};
+use siding_sync::blobs::{BlobChannel, Failure, MAX_BLOB_FRAME_BYTES};
+use tokio::sync::Notify;
+
+use crate::SyncMode;
+use crate::error::Trouble;
+use crate::node::{Node, briefly};
+use crate::peer::connection::{Connection, Ending};
+use crate::signal::Signal;
+use crate::transport::{BlobLanes, FrameReader, FrameWriter};
+
+/// A query fails when none of its blob has come for this long.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// How soon a waiting query notices that it was cancelled.
+const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
+/// The chores rest this long between turns, so that many blobs share one commit of their records.
+const CHORE_PAUSE: Duration = Duration::from_millis(20);
+/// How soon chores that have failed are tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A connection's channel, and what wakes the two loops that send for it.
+pub(crate) struct Lane {
+    pub channel: BlobChannel,
+    wakers: Arc<[Notify; 2]>,
+}
+
+impl Lane {
+    pub fn new(node: &Node, peer: NodeId) -> Self {
+        let wakers = Arc::<[Notify; 2]>::default();
+        let woken = wakers.clone();
+        let wake = Box::new(move || woken.iter().for_each(Notify::notify_one));
+        Self {
+            channel: BlobChannel::new(node.replica.blobs().clone(), peer, wake),
+            wakers,
+        }
+    }
+
+    /// Has attachments go on if they were waiting for rows.
+    pub fn wake(&self) {
+        self.wakers[1].notify_one();
+    }
+}
+
+/// Serves the lanes of a connection that carry large values, in both roles.
+pub(crate) async fn serve(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    ours: &mut BlobLanes<FrameWriter>,
+    theirs: &mut BlobLanes<FrameReader>,
+) -> Ending {
+    tokio::select! {
+        ending = send_control(&connection.blobs, &mut ours.control) => ending,
+        ending = hear_control(&connection.blobs, &mut theirs.control) => ending,
+        ending = send_data(node, connection, &mut ours.data) => ending,
+        ending = hear_data(node, connection, &mut theirs.data) => ending,
+    }
+}
+
+async fn send_control(blobs: &Lane, lane: &mut FrameWriter) -> Ending {
+    loop {
+        match briefly(|| Ok::<_, Trouble>(blobs.channel.next_control(Instant::now())))? {
+            Some(frame) => lane.write(frame).await?,
+            None => blobs.wakers[0].notified().await,
+        }
+    }
+}
+
+async fn hear_control(blobs: &Lane, lane: &mut FrameReader) -> Ending {
+    loop {
+        let frame = lane.read(MAX_BLOB_FRAME_BYTES).await?;
+        briefly(|| blobs.channel.receive_control(&frame))?;
+        // A peer that never paused could otherwise keep this thread from the other loops.
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn send_data(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    lane: &mut FrameWriter,
+) -> Ending {
+    loop {
+        let mut frame = None;
+        if connection.blobs.channel.has_data() {
+            let connection = connection.clone();
+            let next = move |_: &Arc<Node>| {
+                let channel = &connection.blobs.channel;
+                connection.session.next_blob_data(channel, Instant::now())
+            };
+            frame = node.blocking(next).await?;
+        }
+        match frame {
+            Some(frame) => lane.write(frame).await?,
+            None => connection.blobs.wakers[1].notified().await,
+        }
+    }
+}
+
+async fn hear_data(
+    node: &Arc<Node>,
+    connection: &Arc<Connection>,
+    lane: &mut FrameReader,
+) -> Ending {
+    loop {
+        let frame = lane.read(MAX_BLOB_FRAME_BYTES).await?;
+        let connection = connection.clone();
+        let receive = move |_: &Arc<Node>| {
+            let channel = &connection.blobs.channel;
+            channel.receive_data(&frame, Instant::now())
+        };
+        node.blocking(receive).await?;
+    }
+}
+
+/// Connects the exchange to the store and starts its chores. Must be called inside a Tokio runtime.
+pub(crate) fn start(node: &Arc<Node>) {
+    let fetcher = Fetcher(Arc::downgrade(node));
+    node.store.blobs().set_fetcher(Arc::new(fetcher));
+    node.follow_sync_mode();
+    tokio::spawn(tend(node.clone()));
+}
+
+async fn tend(node: Arc<Node>) {
+    let waker = Arc::<Notify>::default();
+    let woken = waker.clone();
+    let exchange = node.replica.blobs();
+    exchange.set_tender(Box::new(move || woken.notify_one()));
+    let mut has_failed = false;
+    loop {
+        let turn = |node: &Arc<Node>| node.replica.blobs().tend(Instant::now());
+        let outcome = node.blocking(turn).await;
+        if let Err(error) = &outcome
+            && !has_failed
+        {
+            tracing::warn!(%error, hint = "it is tried again; check the disk", "could not look after the attachments");
+        }
+        has_failed = outcome.is_err();
+        tokio::time::sleep(CHORE_PAUSE).await;
+        match outcome.unwrap_or_else(|_| Some(Instant::now() + RETRY_INTERVAL)) {
+            Some(due) => _ = tokio::time::timeout_at(due.into(), waker.notified()).await,
+            None => waker.notified().await,
+        }
+    }
+}
+
+impl Node {
+    /// Tells the exchange whether attachments may move in the background.
+    pub fn follow_sync_mode(&self) {
+        let is_rows_only = self.dialling.mode() == SyncMode::Rows;
+        self.replica.blobs().set_rows_only(is_rows_only);
+    }
+
+    /// Waits until the blobs are here, or says why they will not be.
+    pub fn fetch_blobs(
+        &self,
+        ids: &[BlobId],
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<(), String> {
+        let exchange = self.replica.blobs();
+        let signal = Arc::<Signal>::default();
+        let raised = signal.clone();
+        let fetch = exchange.fetch(ids, Box::new(move || raised.raise()));
+        let fetch = fetch.map_err(|error| error.to_string())?;
+        let mut progress = exchange.progress(&fetch);
+        let mut progress_at = Instant::now();
+        loop {
+            let seen = signal.count();
+            if fetch.is_done() {
+                return Ok(());
+            }
+            match fetch.failure() {
+                Some(Failure::Unavailable(_)) => {
+                    return Err("no connected peer can supply them".to_owned());
+                }
+                Some(Failure::BadDisk(error)) => return Err(error.to_string()),
+                None => {}
+            }
+            if is_cancelled() || self.is_stopping.load(Ordering::Relaxed) {
+                return Err("the wait for them was cut short".to_owned());
+            }
+            let latest = exchange.progress(&fetch);
+            if latest != progress {
+                progress = latest;
+                progress_at = Instant::now();
+            } else if progress_at.elapsed() >= PATIENCE {
+                return Err(format!("no peer has sent any of them for {PATIENCE:?}"));
+            }
+            signal.wait(seen, CANCEL_INTERVAL);
+        }
+    }
+}
+
+/// Weak, because the node holds the store, which holds this.
+struct Fetcher(Weak<Node>);
+
+impl BlobFetcher for Fetcher {
+    fn fetch(&self, id: BlobId, is_cancelled: &dyn Fn() -> bool) -> Result<(), String> {
+        let node = self.0.upgrade().ok_or("the node is stopping")?;
+        node.fetch_blobs(&[id], is_cancelled)
+    }
+
+    fn note_read(&self, id: BlobId) {
+        if let Some(node) = self.0.upgrade() {
+            node.replica.blobs().note_use(id);
+        }
+    }
+
+    fn note_damage(&self, id: BlobId) {
+        if let Some(node) = self.0.upgrade() {
+            node.replica.blobs().note_damage(id);
+        }
+    }
+
+    fn must_keep(&self, id: BlobId) -> bool {
+        let node = self.0.upgrade();
+        node.is_none_or(|node| node.replica.blobs().must_keep(id))
+    }
+}

@@ -1,0 +1,261 @@
+//! Moving large values between nodes.
+//!
+//! Batches carry only references. The bytes, a *blob*, are pulled by the node that wants them, a
+//! verified slice at a time, from whichever peer has them. One protocol serves every purpose:
+//!
+//! - A batch that refers to ordinary large values is applied only once they are here.
+//! - A query that needs an attachment waits for it, and goes ahead of everything else.
+//! - A *keeper*, which holds everything and has no limit on attachments, fetches them all in the
+//!   background, behind rows.
+//! - A damaged blob is fetched again.
+//!
+//! ```text
+//! asker                              holder
+//!   Ask      -------------------->            left out if it is known who has the blob
+//!            <--------------- Has
+//!   Read, Read, ... ------------->            as many as keep the link full
+//!            <------ Slice, Slice
+//! ```
+//!
+//! A node that lacks a blob passes the question on, and fetches the blob when it is then asked to
+//! read it. The author of an attachment *offers* it, and keeps it until it has *receipts* from two
+//! keepers, or from one that has backed it up. docs/attachments.md tells the whole story.
+//!
+//! A node has one [`Exchange`], and each connection a [`BlobChannel`]. Whoever waits for blobs holds
+//! a [`Fetch`]. Besides the channels' frames, the driver must call [`Exchange::tend`] when it is
+//! woken, and at the time that the last call returned.
+
+mod channel;
+mod custody;
+mod fetch;
+mod link;
+mod losses;
+mod message;
+mod offers;
+mod records;
+mod reference;
+mod searches;
+mod tend;
+mod wants;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use siding_store::{BlobId, BlobPin, Blobs, NodeId, References, Store};
+
+pub use channel::BlobChannel;
+pub use custody::Undelivered;
+pub use fetch::{Failure, Fetch};
+pub use message::MAX_BLOB_FRAME_BYTES;
+pub use records::note_backed_up;
+pub(crate) use records::{hold, release_holds};
+
+use crate::authority::Authority;
+use crate::staging::quota::Quotas;
+use custody::Custody;
+use link::{Link, LinkId};
+use message::{Control, Role};
+use searches::Search;
+use tend::Chores;
+use wants::Want;
+
+/// Called from any thread, perhaps with locks held, when there may be something to do.
+pub type Wake = Box<dyn Fn() + Send + Sync>;
+
+/// What a node that holds only some scopes keeps of attachments, unless it is told otherwise.
+pub const DEFAULT_ATTACHMENT_BYTES: u64 = 2048 << 20;
+
+/// How a node deals with attachments.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BlobConfig {
+    /// How much it keeps of the attachments that are safe elsewhere. With none, a node that holds
+    /// everything keeps them all, and any other keeps [`DEFAULT_ATTACHMENT_BYTES`].
+    pub attachment_bytes: Option<u64>,
+    /// Whether other nodes call this one, so that it may be their only way to a blob.
+    pub listens: bool,
+}
+
+/// A node's dealings in blobs with all of its peers.
+pub struct Exchange {
+    store: Arc<Store>,
+    authority: Arc<dyn Authority>,
+    config: BlobConfig,
+    /// For attachments. They have their own, so that they cannot use up that of the rows.
+    quotas: Quotas,
+    /// Never held while a blob is read or written, and no other lock of sync's is taken under it.
+    state: Mutex<State>,
+    /// Held throughout [`Exchange::tend`], and taken before `state`.
+    chores: Mutex<Chores>,
+    /// Set when rows that waited for blobs have got them, or never will.
+    has_news_for_rows: Arc<AtomicBool>,
+    wake_rows: Arc<dyn Fn() + Send + Sync>,
+}
+
+struct State {
+    blobs: Arc<Blobs>,
+    role: Role,
+    links: BTreeMap<LinkId, Link>,
+    wants: BTreeMap<BlobId, Want>,
+    /// The questions that were passed on for peers, by their ids.
+    searches: BTreeMap<u64, Search>,
+    /// The blobs of strict commits that no row refers to yet, and who may read each.
+    lent: BTreeSet<(BlobId, NodeId, u64)>,
+    custody: Custody,
+    /// What [`Exchange::tend`] has yet to look into.
+    events: VecDeque<Event>,
+    /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique.
+    counter: u64,
+    /// Set when the disk has refused a slice. Nothing is read in the background until then.
+    full_until: Option<Instant>,
+    wake_tender: Wake,
+}
+
+enum Event {
+    /// A change that refers to blobs has become visible.
+    Referenced(References),
+    /// The last of the blob has come from this peer. The pin keeps it until that is recorded.
+    Arrived(BlobPin, NodeId),
+    /// The blob is damaged, or a peer has said something about it.
+    Changed(BlobId),
+    /// The rows that the blob came for will not be applied.
+    Abandoned(BlobId),
+}
+
+impl Exchange {
+    pub(crate) fn new(
+        store: Arc<Store>,
+        authority: Arc<dyn Authority>,
+        config: BlobConfig,
+        daily_bytes_per_scope: u64,
+        wake_rows: Arc<dyn Fn() + Send + Sync>,
+    ) -> Arc<Self> {
+        let state = State {
+            blobs: store.blobs().clone(),
+            role: Role {
+                listens: config.listens,
+                ..Role::default()
+            },
+            links: BTreeMap::new(),
+            wants: BTreeMap::new(),
+            searches: BTreeMap::new(),
+            lent: BTreeSet::new(),
+            custody: Custody::default(),
+            events: VecDeque::new(),
+            counter: store.writers()[0].0 >> 1,
+            full_until: None,
+            wake_tender: Box::new(|| {}),
+        };
+        let exchange = Arc::new(Self {
+            store: store.clone(),
+            authority,
+            config,
+            quotas: Quotas::new(daily_bytes_per_scope),
+            state: Mutex::new(state),
+            chores: Mutex::default(),
+            has_news_for_rows: Arc::default(),
+            wake_rows,
+        });
+        let weak = Arc::downgrade(&exchange);
+        store.blobs().set_watcher(Box::new(move |references| {
+            if let Some(exchange) = weak.upgrade() {
+                exchange.state.lock().note(Event::Referenced(references));
+            }
+        }));
+        exchange
+    }
+
+    /// Says how to wake whoever calls [`Exchange::tend`].
+    pub fn set_tender(&self, wake: Wake) {
+        self.state.lock().wake_tender = wake;
+    }
+
+    /// Whether attachments are to move only when a query asks for them.
+    pub fn set_rows_only(&self, is_rows_only: bool) {
+        let mut state = self.state.lock();
+        let role = Role {
+            is_rows_only,
+            ..state.role
+        };
+        state.set_role(role);
+    }
+
+    /// Takes in that a blob has failed a check, and has it fetched again if it belongs here.
+    pub fn note_damage(&self, id: BlobId) {
+        self.state.lock().note(Event::Changed(id));
+    }
+
+    /// Frees blobs that came for rows which will not be applied, unless something else needs them.
+    pub(crate) fn abandon(&self, ids: &[BlobId]) {
+        let mut state = self.state.lock();
+        for id in ids {
+            state.note(Event::Abandoned(*id));
+        }
+    }
+
+    /// Lets `peer` read the blobs of a strict commit for as long as the result lives.
+    pub(crate) fn lend(self: &Arc<Self>, ids: &[BlobId], peer: NodeId) -> Loan {
+        let mut state = self.state.lock();
+        let number = state.next_number();
+        let entries = Vec::from_iter(ids.iter().map(|id| (*id, peer, number)));
+        state.lent.extend(&entries);
+        Loan {
+            exchange: self.clone(),
+            entries,
+        }
+    }
+}
+
+/// See [`Exchange::lend`].
+pub(crate) struct Loan {
+    exchange: Arc<Exchange>,
+    entries: Vec<(BlobId, NodeId, u64)>,
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        let mut state = self.exchange.state.lock();
+        for entry in &self.entries {
+            state.lent.remove(entry);
+        }
+    }
+}
+
+impl State {
+    fn next_number(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+
+    fn note(&mut self, event: Event) {
+        self.events.push_back(event);
+        (self.wake_tender)();
+    }
+
+    fn link(&mut self, link: LinkId) -> &mut Link {
+        let found = self.links.get_mut(&link);
+        found.expect("a link lasts as long as its channel")
+    }
+
+    fn set_role(&mut self, role: Role) {
+        if self.role == role {
+            return;
+        }
+        self.role = role;
+        for link in Vec::from_iter(self.links.keys().copied()) {
+            self.link(link).send(Control::Role(role));
+            self.meet(link);
+        }
+    }
+
+    /// Starts afresh with a peer that has just connected, or whose role or ours has changed.
+    fn meet(&mut self, link: LinkId) {
+        self.link(link).offered.clear();
+        self.ask_new_link(link);
+        self.pass_offers_to(link);
+        (self.wake_tender)();
+    }
+}

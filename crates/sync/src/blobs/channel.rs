@@ -1,0 +1,403 @@
+//! One connection's two streams of frames about blobs. Both ends ask, and both answer.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use siding_store::{BLOB_BLOCK_BYTES, BlobId, NodeId, ScopeSet, Snapshot};
+
+use super::fetch::{Fetch, Priority, Purpose};
+use super::link::{Link, LinkId, Relayed};
+use super::message::{
+    Ask, Control, Data, MAX_HOPS, MAX_READ_BYTES, News, Read, Reply, Role, decode, encode,
+};
+use super::reference::{Reference, may_read};
+use super::wants::{Answer, MAX_READS, Waiter};
+use super::{Event, Exchange, Wake};
+use crate::error::{Error, Result};
+
+/// A peer that does not read what it is sent must not make answers pile up.
+const MAX_UNSENT: usize = 1 << 19;
+/// How many blobs are fetched for one peer at a time. They are kept whatever the node's limit.
+const MAX_RELAYED: usize = 1024;
+/// How long nothing is read in the background after the disk has refused a slice.
+const FULL_DISK_PAUSE: Duration = Duration::from_secs(30);
+
+/// Drop it when the connection ends. Any error ends the connection.
+pub struct BlobChannel {
+    exchange: Arc<Exchange>,
+    id: LinkId,
+    peer: NodeId,
+}
+
+impl BlobChannel {
+    /// `peer` has proved who it is. `wake` is called when there may be a frame to send.
+    pub fn new(exchange: Arc<Exchange>, peer: NodeId, wake: Wake) -> Self {
+        let mut link = Link::new(peer, exchange.scopes_of(&peer), wake);
+        let mut state = exchange.state.lock();
+        if state.role != Role::default() {
+            link.send(Control::Role(state.role));
+        }
+        let id = LinkId(state.next_number());
+        state.links.insert(id, link);
+        state.meet(id);
+        drop(state);
+        Self { exchange, id, peer }
+    }
+
+    /// Takes in that the connection has ended, for a driver that cannot drop the channel at once.
+    pub fn close(&self) {
+        let mut state = self.exchange.state.lock();
+        let link = state.link(self.id);
+        link.is_closed = true;
+        link.is_silent = true;
+        link.offers.clear();
+        link.relayed.clear();
+        state.forget_searches_of(self.id);
+        state.rule_out_everywhere(self.id);
+        state.pass_over(self.id, true);
+    }
+
+    /// Whether the peer has missed a heartbeat, so that others should take over from it.
+    pub fn set_silent(&self, is_silent: bool) {
+        let mut state = self.exchange.state.lock();
+        state.link(self.id).is_silent = is_silent;
+        if is_silent {
+            state.pass_over(self.id, false);
+            state.rule_out_everywhere(self.id);
+        } else {
+            state.ask_new_link(self.id);
+            (state.link(self.id).wake)();
+        }
+    }
+
+    /// The next frame of the control stream. It does not read the disk.
+    pub fn next_control(&self, now: Instant) -> Option<Bytes> {
+        let mut state = self.exchange.state.lock();
+        // Reads go first, so that a query does not wait behind thousands of questions.
+        let message = match state.next_read(self.id, now) {
+            Some(read) => Control::Read(read),
+            None => state.link(self.id).unsent.pop_front()?,
+        };
+        Some(encode(&message))
+    }
+
+    /// Takes a frame from the peer's control stream. It may look a row up.
+    pub fn receive_control(&self, frame: &[u8]) -> Result<()> {
+        match decode(frame)? {
+            Control::Role(role) => {
+                let scopes = self.exchange.scopes_of(&self.peer);
+                let mut state = self.exchange.state.lock();
+                let link = state.link(self.id);
+                link.role = Role {
+                    is_keeper: role.is_keeper && scopes == ScopeSet::Everything,
+                    ..role
+                };
+                link.scopes = scopes;
+                state.meet(self.id);
+            }
+            Control::Ask(ask) => self.answer(ask)?,
+            Control::Has { blob, is_here } => {
+                let mut state = self.exchange.state.lock();
+                state.end_searches(blob, self.id);
+                state.note_answer(blob, self.id, Answer::Has { is_here });
+            }
+            Control::Lacks { blob, search } => {
+                let mut state = self.exchange.state.lock();
+                state.rule_out(search, self.id);
+                if let Some(want) = state.wants.get(&blob)
+                    && want.search == search
+                    && want.answers.get(&self.id) == Some(&Answer::Awaited)
+                {
+                    state.note_answer(blob, self.id, Answer::Lacks);
+                }
+            }
+            Control::Read(read) => self.queue(read)?,
+            Control::Offer(offer) => self.exchange.state.lock().receive_offer(self.id, offer),
+            Control::Receipt(receipt) => self.exchange.receive_receipt(receipt)?,
+        }
+        if self.exchange.state.lock().link(self.id).unsent.len() > MAX_UNSENT {
+            return Err(Error::Malformed("it asks and does not listen"));
+        }
+        Ok(())
+    }
+
+    fn answer(&self, mut ask: Ask) -> Result<()> {
+        ask.hops_left = ask.hops_left.min(MAX_HOPS);
+        let Ask { blob, search, .. } = ask;
+        let snapshot = self.exchange.store.snapshot();
+        let is_allowed = self.may_read(blob, &snapshot, &Vec::new)?;
+        let reference = Reference::find(&snapshot, blob)?;
+        let mut state = self.exchange.state.lock();
+        if state.link(self.id).role.is_keeper && ask.hops_left == MAX_HOPS {
+            state.note_lack(blob, self.peer);
+        }
+        let is_allowed = is_allowed && !(ask.is_background && state.role.is_rows_only);
+        if is_allowed && state.blobs.has(&blob) {
+            let is_here = true;
+            state.link(self.id).send(Control::Has { blob, is_here });
+        } else if is_allowed && let Some(reference) = reference {
+            state.search(self.id, ask, &reference);
+        } else {
+            state.link(self.id).send(Control::Lacks { blob, search });
+        }
+        Ok(())
+    }
+
+    fn queue(&self, read: Read) -> Result<()> {
+        let blob_length = u64::from(read.blob.length);
+        let end = read.offset.saturating_add(read.length);
+        let is_sound = (1..=MAX_READ_BYTES).contains(&read.length)
+            && read.offset.is_multiple_of(BLOB_BLOCK_BYTES)
+            && (end == blob_length || (end < blob_length && end.is_multiple_of(BLOB_BLOCK_BYTES)));
+        if !is_sound {
+            return Err(Error::Malformed("it asks for no slice of a large value"));
+        }
+        let mut state = self.exchange.state.lock();
+        let link = state.link(self.id);
+        if link.urgent_requests.len() + link.background_requests.len() >= MAX_READS {
+            return Err(Error::Malformed("it asks and does not listen"));
+        }
+        if read.is_background {
+            link.background_requests.push_back(read);
+        } else {
+            link.urgent_requests.push_back(read);
+        }
+        (link.wake)();
+        Ok(())
+    }
+
+    /// Whether [`Session::next_blob_data`](crate::Session::next_blob_data) may have a frame. It does not read the disk.
+    pub fn has_data(&self) -> bool {
+        let mut state = self.exchange.state.lock();
+        let link = state.link(self.id);
+        link.news.len() + link.urgent_requests.len() + link.background_requests.len() > 0
+    }
+
+    /// The next frame of the data stream. It reads the disk.
+    ///
+    /// Nothing goes in the background while `is_sending_rows`. `unacknowledged` gives the snapshots
+    /// of the batches that the peer has yet to apply, whose values may have been overwritten since.
+    pub(crate) fn next_data(
+        &self,
+        is_sending_rows: bool,
+        unacknowledged: &dyn Fn() -> Vec<Snapshot>,
+        now: Instant,
+    ) -> Result<Option<Bytes>> {
+        let mut state = self.exchange.state.lock();
+        let is_rows_only = state.role.is_rows_only;
+        let link = state.link(self.id);
+        if let Some((blob, news)) = link.news.pop_front() {
+            return Ok(Some(encode(&Data::News { blob, news })));
+        }
+        let mut next = link.urgent_requests.pop_front();
+        if next.is_none() && !is_sending_rows {
+            next = link.background_requests.pop_front();
+        }
+        let Some(read) = next else {
+            return Ok(None);
+        };
+        drop(state);
+        let reply = if read.is_background && is_rows_only {
+            Reply::Lacks
+        } else {
+            self.serve(&read, unacknowledged, now)?
+        };
+        let number = read.number;
+        Ok(Some(encode(&Data::Reply { number, reply })))
+    }
+
+    fn serve(
+        &self,
+        read: &Read,
+        unacknowledged: &dyn Fn() -> Vec<Snapshot>,
+        now: Instant,
+    ) -> Result<Reply<'static>> {
+        let (id, blobs) = (read.blob, self.exchange.store.blobs());
+        let pin = blobs.pin(id);
+        let snapshot = self.exchange.store.snapshot();
+        if !self.may_read(id, &snapshot, unacknowledged)? {
+            return Ok(Reply::Lacks);
+        }
+        if let Some(slice) = blobs.read_slice(&id, read.offset, read.length)? {
+            let mut state = self.exchange.state.lock();
+            let end = read.offset + read.length;
+            state.custody.note_sent(id, read.length, end, now);
+            let relayed = &mut state.link(self.id).relayed;
+            if end == u64::from(id.length) {
+                relayed.remove(&id);
+            } else if let Some(relayed) = relayed.get_mut(&id) {
+                relayed.idle_reviews = 0;
+            }
+            return Ok(Reply::of_slice(slice));
+        }
+
+        let Some(reference) = Reference::find(&snapshot, id)? else {
+            return Ok(Reply::Lacks);
+        };
+        let priority = if read.is_background {
+            Priority::Background
+        } else {
+            Priority::Query
+        };
+        let mut state = self.exchange.state.lock();
+        if blobs.has(&id) {
+            state.link(self.id).tell(id, News::Arrived);
+            return Ok(Reply::Fetching);
+        }
+        let relayed = &mut state.link(self.id).relayed;
+        let is_under_way =
+            |relayed: &Relayed| !relayed.fetch.is_done() && relayed.fetch.priority() <= priority;
+        if relayed.get(&id).is_some_and(is_under_way) {
+            return Ok(Reply::Fetching);
+        }
+        if relayed.len() >= MAX_RELAYED {
+            return Ok(Reply::Lacks);
+        }
+        let fetch = Fetch::new(Purpose::Relay(self.id, priority), Box::new(|| {}));
+        fetch.add(pin, true);
+        let waiter = Waiter::new(&fetch);
+        let idle_reviews = 0;
+        relayed.insert(
+            id,
+            Relayed {
+                fetch,
+                idle_reviews,
+            },
+        );
+        state.wait_for(id, Some(&reference), waiter);
+        Ok(Reply::Fetching)
+    }
+
+    fn may_read(
+        &self,
+        id: BlobId,
+        snapshot: &Snapshot,
+        unacknowledged: &dyn Fn() -> Vec<Snapshot>,
+    ) -> Result<bool> {
+        let Some(rights) = self.exchange.authority.rights(&self.peer) else {
+            return Ok(false);
+        };
+        if may_read(snapshot, id, &rights.read)? {
+            return Ok(true);
+        }
+        let state = self.exchange.state.lock();
+        let mut loans = state
+            .lent
+            .range((id, self.peer, 0)..=(id, self.peer, u64::MAX));
+        let dropped_scope = state.custody.dropped_scope(id);
+        if loans.next().is_some() || dropped_scope.is_some_and(|it| rights.read.contains(it)) {
+            return Ok(true);
+        }
+        drop(state);
+        for earlier in unacknowledged() {
+            if may_read(&earlier, id, &rights.read)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Takes a frame from the peer's data stream. It writes to the disk.
+    pub fn receive_data(&self, frame: &[u8], now: Instant) -> Result<()> {
+        let (number, reply) = match decode(frame)? {
+            Data::Reply { number, reply } => (number, reply),
+            Data::News { blob, news } => {
+                self.receive_news(blob, news);
+                return Ok(());
+            }
+        };
+        let mut state = self.exchange.state.lock();
+        let link = state.link(self.id);
+        let Some((read, departure)) = link.reads.remove(&number) else {
+            return Err(Error::Malformed("it answers nothing that was sent"));
+        };
+        link.replied_at = Some(now);
+        (link.wake)();
+        let (is_compressed, bytes) = match reply {
+            Reply::Slice {
+                is_compressed,
+                bytes,
+            } => (is_compressed, bytes),
+            Reply::Lacks => {
+                state.note_answer(read.blob, self.id, Answer::Lacks);
+                return Ok(());
+            }
+            Reply::Fetching => {
+                state.note_answer(read.blob, self.id, Answer::Fetching);
+                return Ok(());
+            }
+        };
+        link.window.note_arrival(departure, read.length, now);
+        if read.is_background {
+            let quotas = &self.exchange.quotas;
+            quotas.charge(self.peer, read.length, now);
+            link.is_over_quota = quotas.check(self.peer, &link.scopes, now).is_err();
+        } else {
+            link.urgent_bytes += read.length;
+        }
+        if !state.wants.contains_key(&read.blob) {
+            return Ok(());
+        }
+        drop(state);
+        let slice = read.slice(is_compressed, bytes)?;
+        self.store(&read, &slice, now)
+    }
+
+    fn store(&self, read: &Read, slice: &siding_store::BlobSlice, now: Instant) -> Result<()> {
+        let blobs = self.exchange.store.blobs();
+        let pin = blobs.pin(read.blob);
+        let written = blobs.write_slice(&read.blob, slice);
+        let mut state = self.exchange.state.lock();
+        match written {
+            Ok(received) => {
+                if received == u64::from(read.blob.length) {
+                    state.note(Event::Arrived(pin, self.peer));
+                }
+                state.note_slice(self.id, read, received);
+            }
+            Err(error) if error.is_bad_disk() => {
+                state.full_until = Some(now + FULL_DISK_PAUSE);
+                state.note_bad_disk(read.blob, &error);
+            }
+            Err(siding_store::Error::Malformed(why)) => return Err(Error::Malformed(why)),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    fn receive_news(&self, blob: BlobId, news: News) {
+        let mut state = self.exchange.state.lock();
+        let Some(want) = state.wants.get_mut(&blob) else {
+            return;
+        };
+        if want.answers.get(&self.id) != Some(&Answer::Fetching) {
+            return;
+        }
+        match news {
+            News::Progress(bytes) if want.received_by_relay < bytes => {
+                want.received_by_relay = bytes.min(blob.length.into());
+                state.report_progress(blob);
+            }
+            News::Progress(_) => {}
+            News::Arrived => state.note_answer(blob, self.id, Answer::Has { is_here: true }),
+            News::Failed => state.note_answer(blob, self.id, Answer::Lacks),
+        }
+    }
+}
+
+impl Drop for BlobChannel {
+    fn drop(&mut self) {
+        self.close();
+        self.exchange.state.lock().links.remove(&self.id);
+    }
+}
+
+impl Exchange {
+    pub(super) fn scopes_of(&self, peer: &NodeId) -> ScopeSet {
+        match self.authority.rights(peer) {
+            Some(rights) => rights.read,
+            None => ScopeSet::only([]),
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! The attachments on a node that does not keep them all: which it must keep, and which may go.
+//!
+//! An attachment that is here is in this node's *custody* unless it is known to be safe elsewhere, or
+//! was fetched from a peer. That holds whoever wrote it, so it covers a value that became an
+//! attachment later, and a depot that is given a limit or loses scopes. Only the others are evicted,
+//! the least recently used first.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use siding_store::{BlobId, ScopeId, ScopeSet, Snapshot};
+
+use super::records::{self, ARRIVED, Arrival, CUSTODY, Record, Stage, Writes};
+use super::reference::Reference;
+use super::{DEFAULT_ATTACHMENT_BYTES, Exchange};
+use crate::error::Result;
+
+/// The rate of sending is taken over this long.
+const RATE_PERIOD: Duration = Duration::from_secs(30);
+/// How long a blob that came before its row is kept for it.
+pub(super) const ARRIVAL_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Default)]
+pub(super) struct Custody {
+    records: BTreeMap<BlobId, Record>,
+    pub owed: BTreeSet<BlobId>,
+    pub reached: BTreeSet<BlobId>,
+    /// Those of `reached` whose scope has been dropped.
+    pub reached_orphans: BTreeSet<BlobId>,
+    /// By the time of their last use.
+    released: BTreeSet<(u64, BlobId)>,
+    released_bytes: u64,
+    pub total_bytes: u64,
+    /// The records that have changed since they were written.
+    unsaved: BTreeSet<BlobId>,
+    /// How far peers have read the owed ones.
+    sent: BTreeMap<BlobId, u64>,
+    /// When each recent slice of those was sent, and its length.
+    slices: VecDeque<(Instant, u64)>,
+}
+
+/// This node's own attachments that no depot has.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Undelivered {
+    /// How many there are.
+    pub count: u64,
+    /// What is still to be sent of them.
+    pub bytes: u64,
+    /// No commit with a lower number wrote one.
+    pub oldest_commit: u64,
+    /// At the present rate, if they are being sent.
+    pub time_left: Option<Duration>,
+}
+
+impl Custody {
+    pub(super) fn get(&self, id: BlobId) -> Option<Record> {
+        self.records.get(&id).copied()
+    }
+
+    pub(super) fn ids(&self) -> Vec<BlobId> {
+        self.records.keys().copied().collect()
+    }
+
+    /// Adds, changes or, with `None`, removes a record.
+    pub(super) fn set(&mut self, id: BlobId, record: Option<Record>) {
+        let length = u64::from(id.length);
+        self.unsaved.insert(id);
+        if let Some(old) = self.records.remove(&id) {
+            self.total_bytes -= length;
+            self.owed.remove(&id);
+            self.reached.remove(&id);
+            self.reached_orphans.remove(&id);
+            if self.released.remove(&(old.used_at, id)) {
+                self.released_bytes -= length;
+            }
+        }
+        if record.is_none_or(|record| record.stage != Stage::Owed) {
+            self.sent.remove(&id);
+        }
+        let Some(record) = record else {
+            return;
+        };
+        self.records.insert(id, record);
+        self.total_bytes += length;
+        match record.stage {
+            Stage::Owed => {
+                self.owed.insert(id);
+            }
+            Stage::Reached(_) => {
+                self.reached.insert(id);
+                if record.dropped_at.is_some() {
+                    self.reached_orphans.insert(id);
+                }
+            }
+            Stage::Released => {
+                self.released.insert((record.used_at, id));
+                self.released_bytes += length;
+            }
+        }
+    }
+
+    /// Moves the changes of the records to `writes`.
+    pub(super) fn save(&mut self, writes: &mut Writes) {
+        for id in std::mem::take(&mut self.unsaved) {
+            match self.records.get(&id) {
+                Some(record) => writes.put(records::key(CUSTODY, id), record),
+                None => writes.delete(records::key(CUSTODY, id)),
+            }
+        }
+    }
+
+    /// The scope of an attachment that is kept although its row has gone with that scope.
+    pub(super) fn dropped_scope(&self, id: BlobId) -> Option<ScopeId> {
+        Some(self.records.get(&id)?.dropped_at?.scope)
+    }
+
+    /// Takes in that a peer was sent `length` bytes of a blob, which end at `end`.
+    pub(super) fn note_sent(&mut self, id: BlobId, length: u64, end: u64, now: Instant) {
+        if !self.owed.contains(&id) {
+            return;
+        }
+        self.sent.insert(id, end);
+        self.slices.push_back((now, length));
+        let is_old = |(at, _): &mut (Instant, u64)| *at + RATE_PERIOD < now;
+        while self.slices.pop_front_if(is_old).is_some() {}
+    }
+
+    /// In bytes a second.
+    fn rate(&self, now: Instant) -> Option<f64> {
+        let (first, _) = self.slices.front()?;
+        let (last, _) = self.slices.back()?;
+        let elapsed = now.saturating_duration_since(*first);
+        if elapsed < Duration::from_secs(1) || *last + RATE_PERIOD < now {
+            return None;
+        }
+        let bytes: u64 = self.slices.iter().map(|(_, length)| length).sum();
+        Some(bytes as f64 / elapsed.as_secs_f64())
+    }
+
+    /// The least recently used of those that may go, as many as are over `limit`.
+    fn surplus(&self, limit: u64) -> Vec<BlobId> {
+        let mut bytes = self.released_bytes;
+        let mut surplus = Vec::new();
+        for (_, id) in &self.released {
+            if bytes <= limit {
+                break;
+            }
+            bytes -= u64::from(id.length);
+            surplus.push(*id);
+        }
+        surplus
+    }
+}
+
+impl Exchange {
+    pub(super) fn attachment_limit(&self) -> u64 {
+        let limit = self.config.attachment_bytes;
+        limit.unwrap_or(DEFAULT_ATTACHMENT_BYTES)
+    }
+
+    /// In microseconds since 1970.
+    pub(super) fn wall_clock(&self) -> u64 {
+        (self.store.options().clock)()
+    }
+
+    /// Takes in that a client has used a blob, which puts it last in line for eviction.
+    pub fn note_use(&self, id: BlobId) {
+        let mut state = self.state.lock();
+        if let Some(record) = state.custody.get(id) {
+            let used_at = self.wall_clock();
+            state.custody.set(id, Some(Record { used_at, ..record }));
+            (state.wake_tender)();
+        }
+    }
+
+    /// Whether a blob that no row here refers to must stay all the same. If in doubt, it must.
+    pub fn must_keep(&self, id: BlobId) -> bool {
+        let snapshot = self.store.snapshot();
+        let is_needed = || -> Result<bool> {
+            let record = records::read::<Record>(&snapshot, &records::key(CUSTODY, id))?;
+            let arrival = records::read(&snapshot, &records::key(ARRIVED, id))?;
+            Ok(record.is_some_and(|record| record.dropped_at.is_some())
+                || arrival.is_some_and(|arrival| !self.has_expired(arrival))
+                || records::is_held(&snapshot, id)?)
+        };
+        is_needed().unwrap_or(true)
+    }
+
+    /// Whether a blob that came before its row has waited long enough for its row.
+    pub(super) fn has_expired(&self, arrival: Arrival) -> bool {
+        Duration::from_micros(self.wall_clock().saturating_sub(arrival.at)) > ARRIVAL_LIFE
+    }
+
+    /// This node's own attachments that no depot has, if there are any. It covers every commit that
+    /// has been acknowledged.
+    pub fn undelivered(&self, now: Instant) -> Result<Option<Undelivered>> {
+        self.catch_up()?;
+        let owed = self.state.lock().custody.owed.clone();
+        let snapshot = self.store.snapshot();
+        let mut undelivered = Undelivered {
+            oldest_commit: u64::MAX,
+            ..Undelivered::default()
+        };
+        for id in owed {
+            let is_referenced = snapshot.refers_to(&id)?;
+            let state = self.state.lock();
+            if let Some(record) = state.custody.get(id)
+                && let Some(commit) = record.commit
+                && (is_referenced || record.dropped_at.is_some())
+            {
+                let sent = state.custody.sent.get(&id).copied().unwrap_or(0);
+                undelivered.count += 1;
+                undelivered.bytes += (u64::from(id.length) - sent).max(1);
+                undelivered.oldest_commit = undelivered.oldest_commit.min(commit);
+            }
+        }
+        if let Some(rate) = self.state.lock().custody.rate(now) {
+            let seconds = undelivered.bytes as f64 / rate;
+            undelivered.time_left = Duration::try_from_secs_f64(seconds).ok();
+        }
+        Ok((undelivered.count > 0).then_some(undelivered))
+    }
+
+    /// Evicts what is over the limit. Tells whether something had to stay, since it is in use.
+    pub(super) fn evict(&self) -> Result<bool> {
+        let surplus = self.state.lock().custody.surplus(self.attachment_limit());
+        let mut is_any_in_use = false;
+        for id in surplus {
+            let Some(record) = self.state.lock().custody.get(id) else {
+                continue;
+            };
+            // The same value may just have been written again, and nobody may have that write.
+            let is_unchanged = || {
+                let reference = Reference::find(&self.store.snapshot(), id);
+                reference.is_ok_and(|reference| {
+                    reference.is_none_or(|it| it.is_attachment && it.version == record.version)
+                })
+            };
+            assert_eq!(record.stage, Stage::Released, "only what is safe may go");
+            if self.store.blobs().evict_if(&id, &is_unchanged)? {
+                self.state.lock().custody.set(id, None);
+            } else {
+                is_any_in_use = true;
+            }
+        }
+        Ok(is_any_in_use)
+    }
+
+    /// Drops scopes by `drop_scopes`, but keeps the attachments there that are in this node's
+    /// custody. `before` is the store as it is, and `keep` the scopes that stay.
+    pub(crate) fn keep_through_drop(
+        &self,
+        before: &Snapshot,
+        keep: &ScopeSet,
+        drop_scopes: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        // A commit that is in `before` may not have been announced yet.
+        self.chores.lock().restart_scan();
+        self.catch_up()?;
+        let mut chores = self.chores.lock();
+        let ids = self.state.lock().custody.ids();
+        for id in ids {
+            let Some(reference) = Reference::find(before, id)? else {
+                continue;
+            };
+            let mut state = self.state.lock();
+            if let Some(record) = state.custody.get(id)
+                && record.stage != Stage::Released
+                && !reference.scopes.iter().any(|scope| keep.contains(*scope))
+            {
+                let dropped_at = Some(reference.dot);
+                let orphan = Record {
+                    dropped_at,
+                    ..record
+                };
+                state.custody.set(id, Some(orphan));
+            }
+        }
+        self.state.lock().custody.save(&mut chores.writes);
+        chores.writes.commit(&self.store)?;
+        let dropped = drop_scopes();
+        // If the scopes are still here, this takes the marks off again.
+        chores.restart_scan();
+        (self.state.lock().wake_tender)();
+        dropped
+    }
+}

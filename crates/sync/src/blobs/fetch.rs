@@ -1,0 +1,194 @@
+//! Waiting for blobs: for a batch, a strict transaction, a query or a peer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
+use siding_store::{BlobId, BlobPin, NodeId};
+
+use super::link::LinkId;
+use super::records::{self, ARRIVED, Arrival};
+use super::reference::{Reference, may_read};
+use super::wants::{Answer, Waiter};
+use super::{Exchange, Wake};
+use crate::error::Result;
+
+/// The order in which blobs are read, first to last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// A client is waiting.
+    Query,
+    /// Rows are waiting, or an ordinary value has to be mended.
+    Rows,
+    Background,
+}
+
+/// Whom a fetch is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Query,
+    /// The rows that this peer has sent, which must supply their blobs too.
+    RowsOf(NodeId),
+    /// The peer on this link, with this priority.
+    Relay(LinkId, Priority),
+}
+
+/// Why a [`Fetch`] will not finish.
+#[derive(Clone, Debug)]
+pub enum Failure {
+    /// No connected peer can supply this blob, or the one that had to has said that it cannot.
+    Unavailable(BlobId),
+    /// This node's disk has not taken a blob.
+    BadDisk(siding_store::Error),
+}
+
+/// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives.
+pub struct Fetch {
+    pub(super) purpose: Purpose,
+    progress: Mutex<Progress>,
+    wake: Wake,
+}
+
+#[derive(Default)]
+struct Progress {
+    pins: Vec<BlobPin>,
+    missing: BTreeSet<BlobId>,
+    failure: Option<Failure>,
+}
+
+impl Fetch {
+    pub(super) fn new(purpose: Purpose, wake: Wake) -> Arc<Self> {
+        Arc::new(Self {
+            purpose,
+            progress: Mutex::default(),
+            wake,
+        })
+    }
+
+    /// Whether all of the blobs are here.
+    pub fn is_done(&self) -> bool {
+        let progress = self.progress.lock();
+        progress.missing.is_empty() && progress.failure.is_none()
+    }
+
+    /// Why it will not finish, once that is known.
+    pub fn failure(&self) -> Option<Failure> {
+        self.progress.lock().failure.clone()
+    }
+
+    /// The size of the blobs that are not here.
+    pub(crate) fn missing_bytes(&self) -> u64 {
+        let progress = self.progress.lock();
+        progress.missing.iter().map(|id| u64::from(id.length)).sum()
+    }
+
+    pub(super) fn priority(&self) -> Priority {
+        match self.purpose {
+            Purpose::Query => Priority::Query,
+            Purpose::RowsOf(_) => Priority::Rows,
+            Purpose::Relay(_, priority) => priority,
+        }
+    }
+
+    /// Keeps a blob, and waits for it if it is missing. False if it is waited for already.
+    pub(super) fn add(&self, pin: BlobPin, is_missing: bool) -> bool {
+        let mut progress = self.progress.lock();
+        let is_new = is_missing && progress.missing.insert(pin.id());
+        progress.pins.push(pin);
+        is_new
+    }
+
+    pub(super) fn note_arrival(&self, id: BlobId) {
+        let mut progress = self.progress.lock();
+        progress.missing.remove(&id);
+        if progress.missing.is_empty() {
+            drop(progress);
+            (self.wake)();
+        }
+    }
+
+    /// Lets go of the blobs, and returns them.
+    pub(super) fn fail(&self, failure: Failure) -> Vec<BlobId> {
+        let mut progress = self.progress.lock();
+        progress.failure.get_or_insert(failure);
+        let pins = std::mem::take(&mut progress.pins);
+        drop(progress);
+        (self.wake)();
+        pins.iter().map(BlobPin::id).collect()
+    }
+}
+
+impl Exchange {
+    /// Starts to fetch blobs for a client, ahead of all others. `wake` is called when they are all
+    /// here, or one will not come.
+    pub fn fetch(&self, ids: &[BlobId], wake: Wake) -> Result<Arc<Fetch>> {
+        let fetch = Fetch::new(Purpose::Query, wake);
+        let snapshot = self.store.snapshot();
+        for &id in ids {
+            let reference = Reference::find(&snapshot, id)?;
+            let mut state = self.state.lock();
+            if fetch.add(state.blobs.pin(id), !state.blobs.has(&id)) {
+                state.wait_for(id, reference.as_ref(), Waiter::new(&fetch));
+            }
+        }
+        Ok(fetch)
+    }
+
+    /// Whether rows that waited for blobs have got them, or never will, since the last call.
+    pub(crate) fn take_news_for_rows(&self) -> bool {
+        self.has_news_for_rows.swap(false, Ordering::SeqCst)
+    }
+
+    /// Starts to fetch from `peer` the blobs that its rows refer to.
+    pub(crate) fn fetch_for_rows(&self, peer: NodeId, ids: &[BlobId]) -> Result<Arc<Fetch>> {
+        let (has_news, wake) = (self.has_news_for_rows.clone(), self.wake_rows.clone());
+        let wake = Box::new(move || {
+            has_news.store(true, Ordering::SeqCst);
+            wake();
+        });
+        let fetch = Fetch::new(Purpose::RowsOf(peer), wake);
+        let rights = self.authority.rights(&peer);
+        let snapshot = self.store.snapshot();
+        for &id in ids {
+            let pin = self.store.blobs().pin(id);
+            // A row that has left a scope can still be written there. A tablet that had learnt the
+            // hash of a later value could so put a reference in its own scope, and be sent the bytes.
+            let mut needs_proof = false;
+            let arrival = records::read::<Arrival>(&snapshot, &records::key(ARRIVED, id))?;
+            let is_its_own = arrival.is_some_and(|arrival| arrival.from == peer);
+            if !is_its_own && (snapshot.refers_to(&id)? || self.store.blobs().has(&id)) {
+                needs_proof = match &rights {
+                    Some(rights) => !may_read(&snapshot, id, &rights.write)?,
+                    None => true,
+                };
+            }
+            let mut state = self.state.lock();
+            if fetch.add(pin, needs_proof || !state.blobs.has(&id)) {
+                let waiter = Waiter {
+                    needs_proof,
+                    ..Waiter::new(&fetch)
+                };
+                state.wait_for(id, None, waiter);
+            }
+        }
+        Ok(fetch)
+    }
+
+    /// A number that changes whenever the fetch gets nearer to its end. Urgent blobs that are ahead
+    /// of it on a link count too.
+    pub fn progress(&self, fetch: &Fetch) -> u64 {
+        let missing = fetch.progress.lock().missing.clone();
+        let state = self.state.lock();
+        let mut progress = missing.len() as u64;
+        for want in missing.iter().filter_map(|id| state.wants.get(id)) {
+            progress += want.received + want.received_by_relay;
+            for (link, answer) in &want.answers {
+                if matches!(answer, Answer::Has { .. }) {
+                    progress += state.links[link].urgent_bytes;
+                }
+            }
+        }
+        progress
+    }
+}

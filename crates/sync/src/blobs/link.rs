@@ -1,0 +1,124 @@
+//! What the exchange knows of one connection.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use siding_store::{BlobId, NodeId, ScopeSet};
+
+use super::Wake;
+use super::fetch::{Fetch, Priority};
+use super::message::{Control, News, Offer, Read, Role};
+use super::offers::HeldOffer;
+use super::window::{Departure, Window};
+
+/// When a peer has answered no read for this long, another may take its blobs over. Nothing fails
+/// for it, so a link that is only very slow loses nothing.
+const STALL: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LinkId(pub u64);
+
+pub(super) struct Link {
+    pub peer: NodeId,
+    /// As of the last review. It says whom to ask, and never who may read.
+    pub scopes: ScopeSet,
+    pub role: Role,
+    pub is_silent: bool,
+    /// Its connection has ended, although its channel has yet to be dropped.
+    pub is_closed: bool,
+    /// Whether it has sent its share of attachments for today.
+    pub is_over_quota: bool,
+    pub unsent: VecDeque<Control>,
+    pub wake: Wake,
+
+    // As the one who asks.
+    /// The blobs that the peer can supply, in the order in which to read them.
+    pub queue: BTreeSet<(Priority, u64, BlobId)>,
+    /// The reads that have no reply yet, by their numbers.
+    pub reads: BTreeMap<u64, (Read, Departure)>,
+    pub reads_sent: u64,
+    pub window: Window,
+    /// When it last replied, or was first asked after a pause.
+    pub replied_at: Option<Instant>,
+    /// What has come from it that was not in the background.
+    pub urgent_bytes: u64,
+
+    // As the one who is asked.
+    pub urgent_requests: VecDeque<Read>,
+    pub background_requests: VecDeque<Read>,
+    /// The blobs that are being fetched for the peer, or wait for it to read them.
+    pub relayed: BTreeMap<BlobId, Relayed>,
+    pub news: VecDeque<(BlobId, News)>,
+
+    // Custody.
+    /// What the peer has offered.
+    pub offers: BTreeMap<BlobId, HeldOffer>,
+    /// What it has been offered of this node's own.
+    pub offered: BTreeMap<BlobId, Offer>,
+}
+
+pub(super) struct Relayed {
+    /// It also keeps the blob from being evicted.
+    pub fetch: Arc<Fetch>,
+    /// How many reviews have found that it is here and that the peer is not reading it.
+    pub idle_reviews: u32,
+}
+
+impl Link {
+    pub(super) fn new(peer: NodeId, scopes: ScopeSet, wake: Wake) -> Self {
+        Self {
+            peer,
+            scopes,
+            role: Role::default(),
+            is_silent: false,
+            is_closed: false,
+            is_over_quota: false,
+            unsent: VecDeque::new(),
+            wake,
+            queue: BTreeSet::new(),
+            reads: BTreeMap::new(),
+            reads_sent: 0,
+            window: Window::default(),
+            replied_at: None,
+            urgent_bytes: 0,
+            urgent_requests: VecDeque::new(),
+            background_requests: VecDeque::new(),
+            relayed: BTreeMap::new(),
+            news: VecDeque::new(),
+            offers: BTreeMap::new(),
+            offered: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn send(&mut self, message: Control) {
+        self.unsent.push_back(message);
+        (self.wake)();
+    }
+
+    pub(super) fn tell(&mut self, blob: BlobId, news: News) {
+        self.news.push_back((blob, news));
+        (self.wake)();
+    }
+
+    pub(super) fn holds_everything(&self) -> bool {
+        self.scopes == ScopeSet::Everything
+    }
+
+    /// Whether the peer may have, or lead to, blobs that it did not write.
+    pub(super) fn is_hub(&self) -> bool {
+        self.role.listens || self.holds_everything()
+    }
+
+    pub(super) fn is_stalled(&self, now: Instant) -> bool {
+        let is_overdue = self.replied_at.is_some_and(|at| now >= at + STALL);
+        self.is_silent || (!self.reads.is_empty() && is_overdue)
+    }
+
+    /// The bytes that have been asked for and have not come, in the background or otherwise.
+    pub(super) fn in_flight(&self, is_background: bool) -> u64 {
+        let reads = self.reads.values().map(|(read, _)| read);
+        let alike = reads.filter(|read| read.is_background == is_background);
+        alike.map(|read| read.length).sum()
+    }
+}

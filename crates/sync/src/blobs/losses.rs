@@ -1,0 +1,91 @@
+//! Listing the attachments whose bytes are lost for good.
+//!
+//! A keeper gives an attachment up when its author has said that it lacks it, or is no longer a
+//! member, and the other depots lack it too. It then writes a row that replicates, so that
+//! `siding.conflicts` is the same everywhere. It goes on asking all the same, and any keeper that has
+//! the bytes takes the entry back.
+
+use std::collections::BTreeSet;
+
+use siding_store::{BlobId, NodeId, ScopeSet};
+
+use super::Exchange;
+use super::wants::{Answer, Want};
+use crate::error::Result;
+
+/// After this many reviews, ten minutes, the depots that have not answered are not waited for.
+const PATIENCE_REVIEWS: u32 = 120;
+
+impl Exchange {
+    /// Lists those of the `hopeless` wants that are lost, and takes back the entries of blobs that
+    /// are here.
+    pub(super) fn review_losses(&self, hopeless: &[BlobId]) -> Result<()> {
+        let mut found = Vec::new();
+        for id in self.store.snapshot().lost_blobs()? {
+            if self.store.blobs().has(&id) {
+                found.push(id);
+            }
+        }
+        self.store.note_found_blobs(&found)?;
+        if hopeless.is_empty() {
+            return Ok(());
+        }
+
+        let members = self.authority.members();
+        let standing = BTreeSet::from_iter(members.iter().map(|(node, _)| *node));
+        if !standing.contains(&self.store.node()) {
+            return Ok(());
+        }
+        let mut depots = Vec::new();
+        for (node, scopes) in &members {
+            if *scopes == ScopeSet::Everything && *node != self.store.node() {
+                depots.push(*node);
+            }
+        }
+        let mut lost = Vec::new();
+        let mut state = self.state.lock();
+        for id in hopeless {
+            let Some(want) = state.wants.get_mut(id) else {
+                continue;
+            };
+            let is_gone = want.author.is_none_or(|author| !standing.contains(&author));
+            if std::mem::replace(&mut want.is_author_gone, is_gone) != is_gone {
+                state.advance(*id);
+                continue;
+            }
+            let want = &state.wants[id];
+            let has_denied = |node: &NodeId| {
+                let mut answers = want.answers.iter();
+                answers.any(|(link, answer)| {
+                    let link = &state.links[link];
+                    link.peer == *node && *answer == Answer::Lacks && !link.role.is_rows_only
+                })
+            };
+            let is_denied_by_author = |want: &Want| {
+                let mut author = want.author.iter();
+                author.any(|author| *author == self.store.node() || has_denied(author))
+            };
+            let has_asked_enough =
+                depots.iter().all(has_denied) || want.hopeless_reviews >= PATIENCE_REVIEWS;
+            if (is_gone || is_denied_by_author(want)) && has_asked_enough && !want.has_hope(None) {
+                lost.push(*id);
+            }
+        }
+        drop(state);
+        Ok(self.store.note_lost_blobs(&lost)?)
+    }
+
+    /// Gives up the attachments of `author` that no connected peer can supply, as `siding.release`
+    /// does for its rows. Tells whether there were any.
+    pub fn give_up(&self, author: NodeId) -> Result<bool> {
+        self.catch_up()?;
+        let mut lost = Vec::new();
+        for (id, want) in &self.state.lock().wants {
+            if want.own_priority.is_some() && want.author == Some(author) && !want.has_hope(None) {
+                lost.push(*id);
+            }
+        }
+        self.store.note_lost_blobs(&lost)?;
+        Ok(!lost.is_empty())
+    }
+}

@@ -1,0 +1,211 @@
+//! What peers say about blobs. Each frame is one message in postcard's encoding.
+//!
+//! There are two ordered streams each way, so that a request never waits behind bytes that are going
+//! the same way. The frames need no checksum, since a slice carries its own proof.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siding_store::{BlobId, BlobSlice, Dependency, FleetId, NodeId, Signature, Store, Version};
+
+use crate::error::{Error, Result};
+
+/// The most that one [`Read`] may ask for.
+pub(super) const MAX_READ_BYTES: u64 = 256 << 10;
+/// The largest frame on either stream: a slice, with room for its proof.
+pub const MAX_BLOB_FRAME_BYTES: usize = MAX_READ_BYTES as usize + (16 << 10);
+/// How often a question or an offer is passed on at most. That takes it from a tablet through its
+/// regional depot and two others to a tablet behind another regional depot.
+pub(super) const MAX_HOPS: u8 = 4;
+
+/// How a node deals with attachments. It is the default until the node says otherwise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Role {
+    /// It fetches and keeps every attachment.
+    pub is_keeper: bool,
+    /// It takes calls, and so may stand between this node and another.
+    pub listens: bool,
+    /// It moves attachments only for queries.
+    pub is_rows_only: bool,
+}
+
+/// A frame of the control stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Control {
+    Role(Role),
+    Ask(Ask),
+    /// Answers an [`Ask`]. A keeper also says it unasked to other keepers, of each new blob.
+    Has {
+        blob: BlobId,
+        /// If not, a node behind the speaker has it.
+        is_here: bool,
+    },
+    Lacks {
+        blob: BlobId,
+        search: u64,
+    },
+    Read(Read),
+    Offer(Offer),
+    Receipt(Receipt),
+}
+
+/// Can you supply this blob?
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Ask {
+    pub blob: BlobId,
+    /// The same wherever the question is passed on, so that no node deals with it twice.
+    pub search: u64,
+    pub hops_left: u8,
+    pub is_background: bool,
+}
+
+/// Asks for one slice. Each gets one [`Data::Reply`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Read {
+    /// Counts the connection's reads.
+    pub number: u64,
+    pub blob: BlobId,
+    pub offset: u64,
+    pub length: u64,
+    pub is_background: bool,
+}
+
+/// An attachment that a node keeps until others have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub blob: BlobId,
+    /// Of the write. A row can get the same value twice, and a keeper may free it in between.
+    pub version: Version,
+    /// Where that write was, if its scope has been dropped, so that its author cannot tell when it
+    /// is overwritten.
+    pub dropped_at: Option<Dependency>,
+    /// The keeper that has given a receipt, if it is a second one that is wanted.
+    pub first_keeper: Option<NodeId>,
+    pub hops_left: u8,
+    pub has_passed_keeper: bool,
+}
+
+/// What a keeper says of an [`Offer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Finding {
+    Stored,
+    /// It is in the keeper's last backup too.
+    BackedUp,
+    /// The keeper has seen the write at this place, and it has been overwritten or deleted.
+    Obsolete(Dependency),
+}
+
+/// A keeper's word, signed so that the nodes which pass it on cannot make an author let go.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub blob: BlobId,
+    pub version: Version,
+    pub finding: Finding,
+    pub keeper: NodeId,
+    signature: Signature,
+}
+
+impl Receipt {
+    pub(super) fn new(store: &Store, offer: &Offer, finding: Finding) -> Self {
+        let message = signed_message(store.fleet(), offer.blob, offer.version, finding);
+        Self {
+            blob: offer.blob,
+            version: offer.version,
+            finding,
+            keeper: store.node(),
+            signature: store.key().sign(&message),
+        }
+    }
+
+    pub(super) fn is_authentic(&self, fleet: FleetId) -> bool {
+        let message = signed_message(fleet, self.blob, self.version, self.finding);
+        self.signature.is_by(self.keeper, &message)
+    }
+}
+
+fn signed_message(fleet: FleetId, blob: BlobId, version: Version, finding: Finding) -> [u8; 32] {
+    let statement = encode(&(fleet.0, blob, version, finding));
+    blake3::derive_key("siding attachment receipt", &statement)
+}
+
+/// A frame of the data stream.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Data<'a> {
+    Reply {
+        number: u64,
+        #[serde(borrow)]
+        reply: Reply<'a>,
+    },
+    /// How a blob that was said to be [on its way](Reply::Fetching) is getting on. It is on this
+    /// stream so that it cannot overtake that reply.
+    News { blob: BlobId, news: News },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply<'a> {
+    Slice {
+        is_compressed: bool,
+        #[serde(borrow, serialize_with = "as_bytes")]
+        bytes: Cow<'a, [u8]>,
+    },
+    /// It is not here, or is not for you. The two are not told apart.
+    Lacks,
+    /// It is being fetched for you.
+    Fetching,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum News {
+    /// So many bytes have come.
+    Progress(u64),
+    Arrived,
+    Failed,
+}
+
+fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl Reply<'_> {
+    /// A photograph does not shrink, and zstd finds that out at about the speed of a copy.
+    pub(super) fn of_slice(slice: BlobSlice) -> Self {
+        match zstd::bulk::compress(&slice.bytes, 3) {
+            Ok(compressed) if compressed.len() < slice.bytes.len() => Self::Slice {
+                is_compressed: true,
+                bytes: compressed.into(),
+            },
+            _ => Self::Slice {
+                is_compressed: false,
+                bytes: slice.bytes.into(),
+            },
+        }
+    }
+}
+
+impl Read {
+    /// The slice that a reply to this read stands for. It has yet to be verified.
+    pub(super) fn slice(&self, is_compressed: bool, bytes: Cow<'_, [u8]>) -> Result<BlobSlice> {
+        let bytes = if is_compressed {
+            zstd::bulk::decompress(&bytes, MAX_BLOB_FRAME_BYTES)
+                .map_err(|_| Error::Malformed("a large value is badly compressed"))?
+        } else {
+            bytes.into_owned()
+        };
+        Ok(BlobSlice {
+            offset: self.offset,
+            length: self.length,
+            bytes,
+        })
+    }
+}
+
+pub(super) fn encode(message: &impl Serialize) -> Bytes {
+    let encoded = postcard::to_stdvec(message);
+    encoded.expect("the messages about blobs serialise").into()
+}
+
+pub(super) fn decode<'a, T: Deserialize<'a>>(frame: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(frame)
+        .map_err(|_| Error::Malformed("a message about a large value cannot be read"))
+}

@@ -1,0 +1,283 @@
+//! How the holder of an attachment learns that it is safe to let go.
+//!
+//! It *offers* the attachment to the peers that are keepers or may lead to one. An offer is passed on,
+//! and each node remembers where it came from. So a keeper knows from whom to read the blob, and its
+//! signed *receipt* finds the way back. The first receipt means that the attachment has reached a
+//! depot. A second, from another keeper or for a backup, ends the custody. That one is asked for only
+//! when the room is needed, so a fleet with one depot is not offered the same blobs for ever.
+
+use std::collections::BTreeSet;
+
+use siding_store::{BlobId, NodeId, ScopeSet, Snapshot};
+
+use super::link::{Link, LinkId};
+use super::message::{Control, Finding, MAX_HOPS, Offer, Receipt};
+use super::records::{self, BACKUP, Record, Stage};
+use super::reference::Reference;
+use super::wants::Answer;
+use super::{Event, Exchange, State};
+use crate::error::{Error, Result};
+
+/// How many attachments a node offers at a time for a first receipt, and how many for a second.
+const OFFERS_AT_A_TIME: usize = 512;
+/// How many of one peer's offers are remembered. A regional depot passes on those of its tablets.
+const MAX_HELD_OFFERS: usize = 1 << 15;
+
+/// A peer's offer.
+pub(super) struct HeldOffer {
+    pub offer: Offer,
+    is_passed_on: bool,
+    /// The keepers whose plain receipts the peer has or has been sent.
+    keepers: BTreeSet<NodeId>,
+}
+
+/// Whether an offer that this node has should go to a peer.
+fn is_for(offer: &Offer, link: &Link) -> bool {
+    let may_help = if offer.has_passed_keeper {
+        link.holds_everything()
+    } else {
+        link.is_hub()
+    };
+    may_help && !link.role.is_rows_only
+}
+
+impl State {
+    /// Offers this node's own attachments that are due. `needs_room` says whether it is over its limit.
+    pub(super) fn make_offers(&mut self, needs_room: bool) {
+        let custody = &self.custody;
+        let mut due = Vec::from_iter(custody.owed.iter().take(OFFERS_AT_A_TIME));
+        if needs_room {
+            due.extend(custody.reached.iter().take(OFFERS_AT_A_TIME));
+        }
+        due.extend(custody.reached_orphans.iter().take(OFFERS_AT_A_TIME));
+        let offer_of = |id: BlobId| {
+            let record = custody.get(id)?;
+            let first_keeper = match record.stage {
+                Stage::Owed => None,
+                Stage::Reached(keeper) => Some(keeper),
+                Stage::Released => return None,
+            };
+            Some(Offer {
+                blob: id,
+                version: record.version,
+                dropped_at: record.dropped_at,
+                first_keeper,
+                hops_left: MAX_HOPS,
+                has_passed_keeper: false,
+            })
+        };
+        let offers = Vec::from_iter(due.into_iter().filter_map(|id| offer_of(*id)));
+        for link in self.links.values_mut() {
+            link.offered
+                .retain(|id, offer| offer_of(*id) == Some(*offer));
+            for offer in &offers {
+                if !self.role.is_rows_only
+                    && is_for(offer, link)
+                    && link.offered.insert(offer.blob, *offer).is_none()
+                {
+                    link.send(Control::Offer(*offer));
+                }
+            }
+        }
+    }
+
+    pub(super) fn receive_offer(&mut self, from: LinkId, mut offer: Offer) {
+        offer.hops_left = offer.hops_left.min(MAX_HOPS);
+        let peer = self.links[&from].peer;
+        // In a mesh the same offer comes by many ways, and only the shortest is passed on.
+        let has_come_before = self.links.values().any(|link| {
+            let held = link.offers.get(&offer.blob);
+            let earlier = held.filter(|held| held.is_passed_on && link.peer != peer);
+            earlier.is_some_and(|held| {
+                let hops_left = held.offer.hops_left;
+                hops_left >= offer.hops_left && held.offer == Offer { hops_left, ..offer }
+            })
+        });
+        let held = HeldOffer {
+            offer,
+            is_passed_on: has_come_before,
+            keepers: offer.first_keeper.into_iter().collect(),
+        };
+        let offers = &mut self.link(from).offers;
+        if offers.len() >= MAX_HELD_OFFERS {
+            offers.pop_first();
+        }
+        offers.insert(offer.blob, held);
+        let is_here = offer.hops_left == MAX_HOPS;
+        self.note_answer(offer.blob, from, Answer::Has { is_here });
+        if self.role.is_keeper {
+            self.note(Event::Changed(offer.blob));
+        } else {
+            self.pass_on(from, offer.blob);
+        }
+    }
+
+    /// Passes a peer's offer on, unless that has been done.
+    fn pass_on(&mut self, from: LinkId, id: BlobId) {
+        let Some(held) = self.link(from).offers.get_mut(&id) else {
+            return;
+        };
+        if std::mem::replace(&mut held.is_passed_on, true) {
+            return;
+        }
+        let offer = held.offer;
+        let peer = self.links[&from].peer;
+        let Some(next) = self.next_hop(offer) else {
+            return;
+        };
+        for link in self.links.values_mut() {
+            if link.peer != peer && is_for(&next, link) {
+                link.send(Control::Offer(next));
+            }
+        }
+    }
+
+    /// Sends a new peer the offers that the others have been passed.
+    pub(super) fn pass_offers_to(&mut self, to: LinkId) {
+        let peer = self.links[&to].peer;
+        let mut offers = Vec::new();
+        for link in self.links.values().filter(|link| link.peer != peer) {
+            for held in link.offers.values().filter(|held| held.is_passed_on) {
+                offers.extend(self.next_hop(held.offer));
+            }
+        }
+        let link = self.link(to);
+        for offer in offers {
+            if is_for(&offer, link) {
+                link.send(Control::Offer(offer));
+            }
+        }
+    }
+
+    /// The offer as this node would pass it on. One keeper asks the others for a second receipt.
+    fn next_hop(&self, offer: Offer) -> Option<Offer> {
+        let ends_here = offer.first_keeper.is_none() || offer.has_passed_keeper;
+        if self.role.is_rows_only || (self.role.is_keeper && ends_here) {
+            return None;
+        }
+        Some(Offer {
+            hops_left: offer.hops_left.checked_sub(1)?,
+            has_passed_keeper: offer.has_passed_keeper || self.role.is_keeper,
+            ..offer
+        })
+    }
+
+    /// Sends a receipt to the peers that wait for it, and forgets the offers that it settles.
+    fn return_receipt(&mut self, receipt: Receipt) {
+        for link in self.links.values_mut() {
+            let Some(held) = link.offers.get_mut(&receipt.blob) else {
+                continue;
+            };
+            let is_plain = receipt.finding == Finding::Stored;
+            if held.offer.version != receipt.version
+                || (is_plain && !held.keepers.insert(receipt.keeper))
+            {
+                continue;
+            }
+            link.offers.remove(&receipt.blob);
+            link.send(Control::Receipt(receipt));
+        }
+    }
+
+    /// Takes in that a keeper has asked for an attachment. If it once had it, it has lost it.
+    pub(super) fn note_lack(&mut self, id: BlobId, keeper: NodeId) {
+        if let Some(record) = self.custody.get(id)
+            && record.stage == Stage::Reached(keeper)
+        {
+            let stage = Stage::Owed;
+            self.custody.set(id, Some(Record { stage, ..record }));
+            (self.wake_tender)();
+        }
+    }
+}
+
+impl Exchange {
+    /// A keeper's part: gives the receipts that are due for a blob.
+    pub(super) fn answer_offers(
+        &self,
+        snapshot: &Snapshot,
+        id: BlobId,
+        reference: Option<&Reference>,
+    ) -> Result<()> {
+        let mut offers = Vec::new();
+        for (link_id, link) in &self.state.lock().links {
+            offers.extend(link.offers.get(&id).map(|held| (*link_id, held.offer)));
+        }
+        for (link, offer) in offers {
+            let Some(finding) = self.finding(snapshot, &offer, reference)? else {
+                continue;
+            };
+            let is_news =
+                finding != Finding::Stored || offer.first_keeper != Some(self.store.node());
+            let receipt = is_news.then(|| Receipt::new(&self.store, &offer, finding));
+            let mut state = self.state.lock();
+            match receipt {
+                Some(receipt) => state.return_receipt(receipt),
+                None if state.links.contains_key(&link) => state.pass_on(link, id),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn finding(
+        &self,
+        snapshot: &Snapshot,
+        offer: &Offer,
+        reference: Option<&Reference>,
+    ) -> Result<Option<Finding>> {
+        if let Some(reference) = reference {
+            if reference.version < offer.version || !self.store.blobs().has(&offer.blob) {
+                return Ok(None);
+            }
+            return Ok(Some(
+                match snapshot.local(&records::key(BACKUP, offer.blob))? {
+                    Some(_) => Finding::BackedUp,
+                    None => Finding::Stored,
+                },
+            ));
+        }
+        // The receipt names the place, since a node on the way could have changed it.
+        let Some(dot) = offer.dropped_at else {
+            return Ok(None);
+        };
+        let head = snapshot.head(dot.scope, dot.writer)?;
+        let has_seen_write = head.is_some_and(|head| head.position >= dot.position);
+        Ok(has_seen_write.then_some(Finding::Obsolete(dot)))
+    }
+
+    pub(super) fn receive_receipt(&self, receipt: Receipt) -> Result<()> {
+        if !receipt.is_authentic(self.store.fleet()) {
+            return Err(Error::Forbidden(
+                "a receipt for an attachment has no good signature".into(),
+            ));
+        }
+        if self.scopes_of(&receipt.keeper) != ScopeSet::Everything {
+            return Ok(());
+        }
+        let mut state = self.state.lock();
+        state.return_receipt(receipt);
+        let Some(record) = state.custody.get(receipt.blob) else {
+            return Ok(());
+        };
+        if record.version != receipt.version {
+            return Ok(());
+        }
+        let stage = match (receipt.finding, record.stage) {
+            (_, Stage::Released) => return Ok(()),
+            (Finding::Obsolete(dot), _) if record.dropped_at != Some(dot) => return Ok(()),
+            (Finding::Obsolete(_) | Finding::BackedUp, _) => Stage::Released,
+            (Finding::Stored, Stage::Reached(first))
+                if first != receipt.keeper && self.authority.is_standing(&first) =>
+            {
+                Stage::Released
+            }
+            (Finding::Stored, _) => Stage::Reached(receipt.keeper),
+        };
+        let is_done_with = stage == Stage::Released && record.dropped_at.is_some();
+        let record = (!is_done_with).then_some(Record { stage, ..record });
+        state.custody.set(receipt.blob, record);
+        (state.wake_tender)();
+        Ok(())
+    }
+}

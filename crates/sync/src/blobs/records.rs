@@ -1,0 +1,181 @@
+//! What the exchange keeps on disk, in the store's local key space.
+//!
+//! ```text
+//! blobs/custody/ | blob     Record     how far an attachment has come, on a node that is no keeper
+//! blobs/arrived/ | blob     Arrival    it came before its row, and stays until that is applied
+//! blobs/held/ | blob | holder  -        a strict writer's prepared transaction refers to it
+//! blobs/backup/  | blob     -          the last backup has it
+//! blobs/backups             u64        counts the backups
+//! ```
+//!
+//! Losing a record costs only time or room: an attachment without one is kept, and offered again.
+
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use siding_store::{BlobId, Dependency, NodeId, Snapshot, Store, Version, WriteSet};
+
+use super::message::encode;
+use crate::error::Result;
+
+pub(super) const CUSTODY: &[u8] = b"blobs/custody/";
+pub(super) const ARRIVED: &[u8] = b"blobs/arrived/";
+pub(super) const HELD: &[u8] = b"blobs/held/";
+pub(super) const BACKUP: &[u8] = b"blobs/backup/";
+pub(super) const BACKUPS: &[u8] = b"blobs/backups";
+
+/// So many records go in one commit, which keeps it small enough for a group commit.
+const RECORDS_IN_A_COMMIT: usize = 4096;
+
+/// An attachment on a node that does not keep them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Record {
+    /// The write that the rest is true of.
+    pub version: Version,
+    pub stage: Stage,
+    /// No client's commit with a lower number wrote it. `None` if it is not this node's own.
+    pub commit: Option<u64>,
+    /// Where the write was, if its scope has been dropped.
+    pub dropped_at: Option<Dependency>,
+    /// In microseconds since 1970.
+    pub used_at: u64,
+}
+
+/// How far an attachment has come towards safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Stage {
+    /// No keeper is known to have it.
+    Owed,
+    /// This keeper has it.
+    Reached(NodeId),
+    /// It is safe elsewhere, or another node answers for it. It may be evicted.
+    Released,
+}
+
+/// A blob that came before its row.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Arrival {
+    /// In microseconds since 1970.
+    pub at: u64,
+    /// The peer that supplied it, and so need not prove again that it has it.
+    pub from: NodeId,
+}
+
+/// Keeps a blob, whether or not a row refers to it, until the holds of `holder` are released.
+pub(crate) fn hold(write_set: &mut WriteSet, id: BlobId, holder: &[u8]) {
+    write_set.put_local(&[&key(HELD, id), holder].concat(), &[]);
+}
+
+/// Ends the holds of `holders`, and returns their blobs.
+pub(crate) fn release_holds(
+    snapshot: &Snapshot,
+    write_set: &mut WriteSet,
+    holders: &[Vec<u8>],
+) -> Result<Vec<BlobId>> {
+    let mut released = Vec::new();
+    let mut cursor = snapshot.locals(HELD);
+    while let Some((key, _)) = cursor.advance()? {
+        if let Some((id, holder)) = key[HELD.len()..].split_at_checked(BlobId::LEN)
+            && holders.iter().any(|it| it == holder)
+        {
+            write_set.delete_local(key);
+            released.extend(BlobId::from_bytes(id));
+        }
+    }
+    Ok(released)
+}
+
+pub(super) fn is_held(snapshot: &Snapshot, id: BlobId) -> Result<bool> {
+    Ok(snapshot.locals(&key(HELD, id)).advance()?.is_some())
+}
+
+pub(super) fn key(prefix: &[u8], id: BlobId) -> Vec<u8> {
+    [prefix, &id.to_bytes()].concat()
+}
+
+/// A record that cannot be read counts as missing.
+pub(super) fn read<T: DeserializeOwned>(snapshot: &Snapshot, key: &[u8]) -> Result<Option<T>> {
+    let bytes = snapshot.local(key)?;
+    Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()))
+}
+
+/// The blobs that have a record of one kind.
+pub(super) fn list(snapshot: &Snapshot, prefix: &[u8]) -> Result<Vec<BlobId>> {
+    let mut ids = Vec::new();
+    let mut cursor = snapshot.locals(prefix);
+    while let Some((key, _)) = cursor.advance()? {
+        ids.extend(key.strip_prefix(prefix).and_then(BlobId::from_bytes));
+    }
+    Ok(ids)
+}
+
+/// Changes to records that are yet to be committed.
+#[derive(Default)]
+pub(super) struct Writes(BTreeMap<Vec<u8>, Option<Vec<u8>>>);
+
+impl Writes {
+    pub(super) fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
+        self.0.insert(key, Some(encode(value).into()));
+    }
+
+    pub(super) fn delete(&mut self, key: Vec<u8>) {
+        self.0.insert(key, None);
+    }
+
+    /// Commits those that change anything. After an error, the rest are still to be written.
+    pub(super) fn commit(&mut self, store: &Store) -> Result<()> {
+        while !self.0.is_empty() {
+            let snapshot = store.snapshot();
+            let mut write_set = store.draft(&snapshot);
+            for (key, value) in self.0.iter().take(RECORDS_IN_A_COMMIT) {
+                if snapshot.local(key)? == *value {
+                    continue;
+                }
+                match value {
+                    Some(value) => write_set.put_local(key, value),
+                    None => write_set.delete_local(key),
+                }
+            }
+            store.commit(write_set)?;
+            for _ in 0..RECORDS_IN_A_COMMIT {
+                self.0.pop_first();
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Records which attachments a finished backup of this node has, in place of those of the last.
+/// `saved` is the snapshot that it was made from, and `has_blob` says whether it has the bytes.
+pub fn note_backed_up(
+    store: &Store,
+    saved: &Snapshot,
+    has_blob: &dyn Fn(BlobId) -> bool,
+) -> Result<()> {
+    let mut writes = Writes::default();
+    let mut cursor = saved.locals(BACKUP);
+    while let Some((key, _)) = cursor.advance()? {
+        let id = key.strip_prefix(BACKUP).and_then(BlobId::from_bytes);
+        if id.is_none() || id.is_some_and(|id| !has_blob(id)) {
+            writes.delete(key.to_vec());
+        }
+    }
+    let mut has_any = false;
+    for blob in saved.blobs(None) {
+        let (id, is_attachment) = blob?;
+        if is_attachment && has_blob(id) {
+            writes.put(key(BACKUP, id), &());
+            has_any = true;
+        }
+        if writes.0.len() >= RECORDS_IN_A_COMMIT {
+            writes.commit(store)?;
+        }
+    }
+    writes.commit(store)?;
+    if has_any {
+        let count: u64 = read(&store.snapshot(), BACKUPS)?.unwrap_or(0);
+        writes.put(BACKUPS.to_vec(), &(count + 1));
+    }
+    writes.commit(store)
+}

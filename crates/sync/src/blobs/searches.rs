@@ -1,0 +1,105 @@
+//! Answering a peer that asks for a blob which is not here, by asking others.
+//!
+//! The question spreads as a tree: a node that has seen it says no at once, so no two nodes wait for
+//! each other. Nothing is fetched until the asker chooses this way and reads.
+
+use std::collections::BTreeSet;
+
+use siding_store::BlobId;
+
+use super::State;
+use super::link::{Link, LinkId};
+use super::message::{Ask, Control};
+use super::reference::Reference;
+
+/// More than the wants that a node has in the background, so that only a hostile peer meets it.
+const MAX_SEARCHES: usize = 1 << 18;
+
+pub(super) struct Search {
+    blob: BlobId,
+    asker: LinkId,
+    awaited: BTreeSet<LinkId>,
+}
+
+impl State {
+    /// Deals with a question about a blob that the asker may have and this node lacks.
+    pub(super) fn search(&mut self, asker: LinkId, ask: Ask, reference: &Reference) {
+        let Ask { blob, search, .. } = ask;
+        let is_own = self.wants.get(&blob).is_some_and(|it| it.search == search);
+        // A keeper tells the other keepers by itself when it gets the blob.
+        let is_between_keepers = self.role.is_keeper && self.links[&asker].role.is_keeper;
+        let is_pointless = is_own
+            || self.searches.contains_key(&search)
+            || self.searches.len() >= MAX_SEARCHES
+            || ask.hops_left == 0
+            || (ask.is_background && is_between_keepers);
+        let asker_id = self.links[&asker].peer;
+        let is_lead = |link: &Link| {
+            let holds_row = reference.scopes.iter().any(|it| link.scopes.contains(*it));
+            let is_needless = is_between_keepers && link.role.is_keeper;
+            let may_have = reference.author == Some(link.peer)
+                || link.offers.contains_key(&blob)
+                || (holds_row && link.is_hub() && !is_needless);
+            may_have && link.peer != asker_id && !link.is_silent
+        };
+        let mut awaited = BTreeSet::new();
+        for (id, link) in &mut self.links {
+            if !is_pointless && is_lead(link) {
+                awaited.insert(*id);
+                link.send(Control::Ask(Ask {
+                    hops_left: ask.hops_left - 1,
+                    ..ask
+                }));
+            }
+        }
+        if awaited.is_empty() {
+            self.link(asker).send(Control::Lacks { blob, search });
+            return;
+        }
+        let pending = Search {
+            blob,
+            asker,
+            awaited,
+        };
+        self.searches.insert(search, pending);
+    }
+
+    /// Answers the searches for a blob that the peer on `link` can supply.
+    pub(super) fn end_searches(&mut self, blob: BlobId, link: LinkId) {
+        let is_answered =
+            |_: &u64, search: &mut Search| search.blob == blob && search.awaited.contains(&link);
+        for (_, search) in self.searches.extract_if(.., is_answered) {
+            if let Some(asker) = self.links.get_mut(&search.asker) {
+                let is_here = false;
+                asker.send(Control::Has { blob, is_here });
+            }
+        }
+    }
+
+    /// Takes in that the peer on `link` cannot help with a search.
+    pub(super) fn rule_out(&mut self, search: u64, link: LinkId) {
+        let Some(pending) = self.searches.get_mut(&search) else {
+            return;
+        };
+        pending.awaited.remove(&link);
+        if pending.awaited.is_empty() {
+            let blob = pending.blob;
+            if let Some(asker) = self.links.get_mut(&pending.asker) {
+                asker.send(Control::Lacks { blob, search });
+            }
+            self.searches.remove(&search);
+        }
+    }
+
+    /// The same for every search, when the link has fallen silent or closed.
+    pub(super) fn rule_out_everywhere(&mut self, link: LinkId) {
+        for search in Vec::from_iter(self.searches.keys().copied()) {
+            self.rule_out(search, link);
+        }
+    }
+
+    /// Forgets the questions of a peer that has gone.
+    pub(super) fn forget_searches_of(&mut self, asker: LinkId) {
+        self.searches.retain(|_, search| search.asker != asker);
+    }
+}

@@ -1,0 +1,424 @@
+//! The exchange's own work: finding out which blobs this node lacks, owes or may evict.
+//!
+//! Everything follows from one step, [`Exchange::examine`], which looks at one blob and its row. It is
+//! taken for each blob that a change refers to, and for all of them after a start. So nothing in
+//! memory has to survive a crash.
+
+use std::time::{Duration, Instant};
+
+use siding_store::{BlobId, NodeId, ScopeSet, Snapshot};
+
+use super::fetch::Priority;
+use super::message::{Control, Role};
+use super::records::{self, ARRIVED, Arrival, BACKUPS, CUSTODY, Record, Stage, Writes};
+use super::reference::Reference;
+use super::wants::Answer;
+use super::{Event, Exchange};
+use crate::error::Result;
+
+/// How many blobs are examined in one call, so that offers are answered during a long scan.
+const SCAN_STEP: usize = 2048;
+/// A node that lacks more blobs than this finds the others in a later scan.
+const MAX_WANTS: usize = 1 << 15;
+/// While anything is wanted or offered, it is looked over this often.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
+/// The longest that a blob which nobody could supply goes without being asked for again.
+const LONGEST_REST_REVIEWS: u32 = 128;
+/// A blob that was fetched for a peer is kept for it for this many reviews.
+const RELAY_LIFE_REVIEWS: u32 = 12;
+/// How soon it is tried again to evict a blob that was in use.
+const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Chores {
+    scan: Scan,
+    /// Whether a scan has passed over blobs that it had no room for.
+    has_skipped: bool,
+    pub writes: Writes,
+    reviewed_at: Option<Instant>,
+    reviews: u32,
+    /// The count of backups when the offers were last answered.
+    backups: u64,
+    /// Whether a blob has arrived since the last review, which may then have to take back a loss.
+    has_arrivals: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Scan {
+    #[default]
+    Due,
+    After(Option<BlobId>),
+    Done,
+}
+
+/// Why a blob is examined.
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    /// A client's commit, with this number or a higher one, refers to it.
+    Committed(u64),
+    /// A peer's batch refers to it.
+    Merged,
+    Arrived(NodeId),
+    Other,
+}
+
+impl Chores {
+    pub(super) fn restart_scan(&mut self) {
+        self.scan = Scan::Due;
+    }
+}
+
+impl Exchange {
+    /// Does what is due, which may take a while, and says when to call it again if nothing wakes it.
+    pub fn tend(&self, now: Instant) -> Result<Option<Instant>> {
+        let mut chores = self.chores.lock();
+        self.examine_news(&mut chores)?;
+        let is_due = chores
+            .reviewed_at
+            .is_none_or(|at| now >= at + REVIEW_INTERVAL);
+        if is_due {
+            chores.reviewed_at = Some(now);
+            self.review(&mut chores, now)?;
+        }
+        let is_any_in_use = self.evict()?;
+
+        let mut state = self.state.lock();
+        let needs_room = state.custody.total_bytes > self.attachment_limit();
+        state.make_offers(needs_room);
+        state.custody.save(&mut chores.writes);
+        let mut links = state.links.values();
+        let is_busy = !state.wants.is_empty()
+            || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
+        drop(state);
+        chores.writes.commit(&self.store)?;
+
+        Ok(if chores.scan != Scan::Done {
+            Some(now)
+        } else if is_any_in_use {
+            Some(now + EVICTION_INTERVAL)
+        } else if is_busy || chores.has_arrivals || chores.has_skipped {
+            chores.reviewed_at.map(|at| at + REVIEW_INTERVAL)
+        } else {
+            None
+        })
+    }
+
+    /// Returns once every attachment that is in this node's custody is known to be.
+    pub(super) fn catch_up(&self) -> Result<()> {
+        let mut chores = self.chores.lock();
+        loop {
+            self.examine_news(&mut chores)?;
+            if chores.scan == Scan::Done || self.state.lock().role.is_keeper {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Deals with all events, and takes a step of the scan.
+    fn examine_news(&self, chores: &mut Chores) -> Result<()> {
+        let holds_everything = self.scopes_of(&self.store.node()) == ScopeSet::Everything;
+        let is_keeper = holds_everything && self.config.attachment_bytes.is_none();
+        let mut state = self.state.lock();
+        if state.role.is_keeper != is_keeper {
+            let role = Role {
+                is_keeper,
+                ..state.role
+            };
+            state.set_role(role);
+            chores.scan = Scan::Due;
+        }
+        let events = std::mem::take(&mut state.events);
+        drop(state);
+
+        // After an error some events are lost, and a scan makes up for them.
+        let scan = std::mem::replace(&mut chores.scan, Scan::Due);
+        let mut has_overflowed = false;
+        let mut arrivals = Vec::new();
+        for event in events {
+            match event {
+                Event::Referenced(references) => {
+                    let cause = references.commit.map_or(Cause::Merged, Cause::Committed);
+                    for id in references.ids {
+                        self.examine(chores, id, cause)?;
+                    }
+                    has_overflowed |= references.has_more;
+                }
+                Event::Arrived(pin, peer) => {
+                    self.examine(chores, pin.id(), Cause::Arrived(peer))?;
+                    arrivals.push(pin);
+                }
+                Event::Changed(id) => self.examine(chores, id, Cause::Other)?,
+                Event::Abandoned(id) => {
+                    self.state.lock().advance(id);
+                    chores.writes.delete(records::key(ARRIVED, id));
+                    let is_unused = || {
+                        let snapshot = self.store.snapshot();
+                        snapshot.refers_to(&id).is_ok_and(|it| !it)
+                            && records::is_held(&snapshot, id).is_ok_and(|it| !it)
+                            && matches!(snapshot.local(&records::key(CUSTODY, id)), Ok(None))
+                    };
+                    self.store.blobs().evict_if(&id, &is_unused)?;
+                }
+            }
+        }
+        let scan = self.scan(chores, scan)?;
+        if !has_overflowed {
+            chores.scan = scan;
+        }
+        if !arrivals.is_empty() {
+            chores.has_arrivals = true;
+            // Before their pins go. A full disk must not keep `undelivered` from answering.
+            _ = chores.writes.commit(&self.store);
+        }
+        Ok(())
+    }
+
+    /// Takes a step of the scan, and says how it then stands.
+    fn scan(&self, chores: &mut Chores, scan: Scan) -> Result<Scan> {
+        let snapshot = self.store.snapshot();
+        match scan {
+            Scan::Due => {
+                chores.has_skipped = false;
+                let mut recorded = records::list(&snapshot, CUSTODY)?;
+                recorded.extend(records::list(&snapshot, ARRIVED)?);
+                for id in recorded {
+                    self.examine(chores, id, Cause::Other)?;
+                }
+                self.scan(chores, Scan::After(None))
+            }
+            Scan::After(start) => {
+                let is_keeper = self.state.lock().role.is_keeper;
+                let mut last = None;
+                for (index, blob) in snapshot.blobs(start).enumerate() {
+                    if index == SCAN_STEP {
+                        return Ok(Scan::After(last));
+                    }
+                    let (id, is_attachment) = blob?;
+                    last = Some(id);
+                    // Most are as they should be, and their rows need not be read.
+                    let belongs_here = is_keeper || !is_attachment;
+                    if self.store.blobs().has(&id) != belongs_here {
+                        self.examine(chores, id, Cause::Other)?;
+                    }
+                }
+                Ok(Scan::Done)
+            }
+            Scan::Done => Ok(Scan::Done),
+        }
+    }
+
+    /// Brings all that is known of one blob into line with the store.
+    fn examine(&self, chores: &mut Chores, id: BlobId, cause: Cause) -> Result<()> {
+        let snapshot = self.store.snapshot();
+        let reference = Reference::find(&snapshot, id)?;
+        let reference = reference.as_ref();
+        self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
+        let stored = records::read::<Record>(&snapshot, &records::key(CUSTODY, id))?;
+
+        let mut state = self.state.lock();
+        let is_here = state.blobs.has(&id);
+        let is_keeper = state.role.is_keeper;
+        let known = state.custody.get(id).or(stored);
+        let record = match reference {
+            Some(reference) if reference.is_attachment && !is_keeper => {
+                self.record_for(reference, known, is_here, cause)
+            }
+            Some(_) => None,
+            None => known.filter(|record| record.dropped_at.is_some() && is_here),
+        };
+        if record.is_some() || known.is_some() {
+            state.custody.set(id, record);
+        }
+
+        let priority = match reference {
+            Some(reference) if !reference.is_attachment => Some(Priority::Rows),
+            Some(_) if is_keeper || record.is_some() => Some(Priority::Background),
+            _ => None,
+        };
+        // What a change has just brought goes ahead of what a scan may find again.
+        let room = if cause == Cause::Other { 1 } else { 2 } * MAX_WANTS;
+        if is_here {
+            state.finish(id, None);
+        } else if state.wants.contains_key(&id) || (priority.is_some() && state.wants.len() < room)
+        {
+            state.want(id, reference).own_priority = priority;
+            state.advance(id);
+        } else if priority.is_some() {
+            chores.has_skipped = true;
+        }
+        if !is_keeper {
+            return Ok(());
+        }
+        if matches!(cause, Cause::Arrived(_)) && reference.is_some() && is_here {
+            for link in state.links.values_mut().filter(|link| link.role.is_keeper) {
+                link.send(Control::Has { blob: id, is_here });
+            }
+        }
+        drop(state);
+        self.answer_offers(&snapshot, id, reference)
+    }
+
+    /// Keeps a blob that came before its row through restarts and new rounds, until the row is here.
+    fn record_arrival(
+        &self,
+        chores: &mut Chores,
+        snapshot: &Snapshot,
+        id: BlobId,
+        is_referenced: bool,
+        cause: Cause,
+    ) -> Result<()> {
+        let key = records::key(ARRIVED, id);
+        let arrival = records::read(snapshot, &key)?;
+        if is_referenced || cause == Cause::Merged {
+            chores.writes.delete(key);
+        } else if let Cause::Arrived(from) = cause {
+            let at = self.wall_clock();
+            chores.writes.put(key, &Arrival { at, from });
+        } else if arrival.is_some_and(|arrival| self.has_expired(arrival)) {
+            chores.writes.delete(key);
+        }
+        Ok(())
+    }
+
+    /// The record that an attachment should have on a node that is no keeper.
+    fn record_for(
+        &self,
+        reference: &Reference,
+        known: Option<Record>,
+        is_here: bool,
+        cause: Cause,
+    ) -> Option<Record> {
+        let commit = match cause {
+            Cause::Committed(number) => Some(number),
+            _ if reference.author == Some(self.store.node()) => Some(0),
+            _ => None,
+        };
+        match known {
+            // One that was damaged while in custody is still owed.
+            Some(record) if !is_here && record.stage == Stage::Released => None,
+            Some(record) if record.version == reference.version => Some(Record {
+                dropped_at: None,
+                ..record
+            }),
+            None if !is_here => None,
+            _ => {
+                let was_fetched = matches!(cause, Cause::Arrived(_)) && known.is_none();
+                let owed_before = known.filter(|record| record.stage == Stage::Owed);
+                Some(Record {
+                    version: reference.version,
+                    stage: if was_fetched {
+                        Stage::Released
+                    } else {
+                        Stage::Owed
+                    },
+                    commit: owed_before.and_then(|record| record.commit).or(commit),
+                    dropped_at: None,
+                    used_at: self.wall_clock(),
+                })
+            }
+        }
+    }
+
+    /// Looks over what no event tells of: deleted rows, stalled links, backups and changed rights.
+    fn review(&self, chores: &mut Chores, now: Instant) -> Result<()> {
+        chores.reviews = chores.reviews.wrapping_add(1);
+        let snapshot = self.store.snapshot();
+        let backups = records::read(&snapshot, BACKUPS)?.unwrap_or(0);
+        let has_new_backup = std::mem::replace(&mut chores.backups, backups) != backups;
+        let mut doubtful = self.review_links(has_new_backup, now);
+
+        let mut state = self.state.lock();
+        let mut candidates = Vec::from_iter(state.custody.owed.iter().copied());
+        if chores.reviews.is_multiple_of(LONGEST_REST_REVIEWS) {
+            candidates = state.custody.ids();
+        }
+        let mut hopeless = Vec::new();
+        for id in Vec::from_iter(state.wants.keys().copied()) {
+            let want = state.wants.get_mut(&id).expect("only this one is changed");
+            if want.own_priority.is_none() {
+                state.advance(id);
+            } else if want.has_hope(None) {
+                want.hopeless_reviews = 0;
+            } else {
+                want.hopeless_reviews += 1;
+                hopeless.push(id);
+            }
+        }
+        let is_keeper = state.role.is_keeper;
+        let has_room = state.wants.len() < MAX_WANTS / 2;
+        drop(state);
+
+        candidates.extend(&hopeless);
+        for id in candidates {
+            if !snapshot.refers_to(&id)? {
+                doubtful.push(id);
+            }
+        }
+        for id in doubtful {
+            self.examine(chores, id, Cause::Other)?;
+        }
+        if chores.has_skipped && has_room && chores.scan == Scan::Done {
+            chores.scan = Scan::Due;
+        }
+        chores.has_arrivals = false;
+        if is_keeper {
+            self.review_losses(&hopeless)?;
+        }
+        self.ask_again(&hopeless);
+        Ok(())
+    }
+
+    /// Returns the offered blobs that may have a receipt due.
+    fn review_links(&self, has_new_backup: bool, now: Instant) -> Vec<BlobId> {
+        let mut state = self.state.lock();
+        let mut offered = Vec::new();
+        for id in Vec::from_iter(state.links.keys().copied()) {
+            let link = state.link(id);
+            let scopes = self.scopes_of(&link.peer);
+            let has_new_scopes = std::mem::replace(&mut link.scopes, scopes) != link.scopes;
+            link.is_over_quota = self.quotas.check(link.peer, &link.scopes, now).is_err();
+            link.relayed.retain(|_, relayed| {
+                relayed.idle_reviews += u32::from(relayed.fetch.is_done());
+                relayed.idle_reviews < RELAY_LIFE_REVIEWS
+            });
+            for (blob, held) in &link.offers {
+                if has_new_backup || held.offer.dropped_at.is_some() {
+                    offered.push(*blob);
+                }
+            }
+            if !link.queue.is_empty() {
+                (link.wake)();
+            }
+            if link.is_stalled(now) {
+                state.pass_over(id, false);
+            }
+            if has_new_scopes {
+                state.meet(id);
+            }
+        }
+        offered
+    }
+
+    /// Asks again, less and less often, for blobs that nobody could supply. The peer may not have had
+    /// the row yet, or may since have met a node that has the blob. Keepers say when they get one.
+    fn ask_again(&self, hopeless: &[BlobId]) {
+        let state = &mut *self.state.lock();
+        for id in hopeless {
+            let search = state.next_number();
+            let Some(want) = state.wants.get_mut(id) else {
+                continue;
+            };
+            let reviews = want.hopeless_reviews;
+            let is_due = reviews.is_power_of_two() || reviews.is_multiple_of(LONGEST_REST_REVIEWS);
+            if !is_due || want.has_hope(None) {
+                continue;
+            }
+            want.search = search;
+            want.answers.retain(|link, answer| {
+                let will_tell = state.role.is_keeper && state.links[link].role.is_keeper;
+                *answer != Answer::Lacks || will_tell
+            });
+            state.advance(*id);
+        }
+    }
+}

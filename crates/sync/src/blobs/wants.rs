@@ -1,0 +1,505 @@
+//! The blobs that this node wants, who can supply each, and what to read next.
+//!
+//! A wanted blob is queued on every link whose peer can supply it, and the first with room in its
+//! window *claims* it. So each is read once, faster links take more of the work, and a blob whose
+//! link has stalled goes on over another from where it broke off.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Instant;
+
+use siding_store::{BLOB_BLOCK_BYTES, BlobId, BlobPin, NodeId, ScopeId};
+
+use super::fetch::{Failure, Fetch, Priority, Purpose};
+use super::link::{Link, LinkId};
+use super::message::{Ask, Control, MAX_HOPS, News, Read};
+use super::reference::Reference;
+use super::{Event, State};
+
+/// So many reads may be outstanding on a link, however small they are.
+pub(super) const MAX_READS: usize = 512;
+
+pub(super) struct Want {
+    _pin: BlobPin,
+    /// Wants of one priority are read in this order.
+    number: u64,
+    waiters: Vec<Waiter>,
+    /// Set if the node wants the blob for itself, whether or not anybody waits.
+    pub own_priority: Option<Priority>,
+    /// The most urgent of that and the waiters', when they were last looked at.
+    priority: Priority,
+    /// A peer that holds none of these cannot have it. Empty if they are not known.
+    scopes: Vec<ScopeId>,
+    pub author: Option<NodeId>,
+    /// Whether the author will never answer, so that any tablet's copy is worth asking for.
+    pub is_author_gone: bool,
+    /// The id of this node's latest question.
+    pub search: u64,
+    pub answers: BTreeMap<LinkId, Answer>,
+    claim: Option<LinkId>,
+    /// Where the claimant's next read begins.
+    requested: u64,
+    pub received: u64,
+    /// How far a peer that is fetching it for this node has come.
+    pub received_by_relay: u64,
+    /// How many reviews in a row have found that nobody can supply it.
+    pub hopeless_reviews: u32,
+}
+
+/// What a peer has said of a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Answer {
+    /// Nothing yet.
+    Awaited,
+    Has {
+        is_here: bool,
+    },
+    /// It is fetching the blob for this node.
+    Fetching,
+    Lacks,
+}
+
+#[derive(Clone)]
+pub(super) struct Waiter {
+    pub fetch: Weak<Fetch>,
+    /// Whether the sender of the rows must supply a slice, even if the blob is here.
+    pub needs_proof: bool,
+}
+
+impl Waiter {
+    pub(super) fn new(fetch: &Arc<Fetch>) -> Self {
+        Self {
+            fetch: Arc::downgrade(fetch),
+            needs_proof: false,
+        }
+    }
+
+    fn live(&self) -> Option<Arc<Fetch>> {
+        let fetch = self.fetch.upgrade();
+        fetch.filter(|fetch| fetch.failure().is_none())
+    }
+}
+
+impl Want {
+    fn fetches(&self) -> Vec<Arc<Fetch>> {
+        self.waiters.iter().filter_map(Waiter::live).collect()
+    }
+
+    /// `None` if nobody wants it any more.
+    fn current_priority(&self) -> Option<Priority> {
+        let fetches = self.fetches();
+        let priorities = fetches.iter().map(|fetch| fetch.priority());
+        priorities.chain(self.own_priority).min()
+    }
+
+    /// Whether a peer, other than the one on `except`, may yet supply it.
+    pub(super) fn has_hope(&self, except: Option<LinkId>) -> bool {
+        let mut answers = self.answers.iter();
+        answers.any(|(link, answer)| Some(*link) != except && *answer != Answer::Lacks)
+    }
+
+    fn release_claim(&mut self, link: LinkId) {
+        if self.claim == Some(link) {
+            self.claim = None;
+        }
+    }
+
+    /// What is known of a peer without asking it.
+    fn foresee(&self, id: BlobId, link: &Link) -> Option<Answer> {
+        let sends_rows = |fetch: &Arc<Fetch>| fetch.purpose == Purpose::RowsOf(link.peer);
+        if self.fetches().iter().any(sends_rows) {
+            return Some(Answer::Has { is_here: true });
+        }
+        let offer = &link.offers.get(&id)?.offer;
+        let is_here = offer.hops_left == MAX_HOPS;
+        Some(Answer::Has { is_here })
+    }
+
+    fn is_worth_asking(&self, link_id: LinkId, link: &Link) -> bool {
+        let holds_row = self.scopes.iter().any(|scope| link.scopes.contains(*scope));
+        let is_author = self.author == Some(link.peer);
+        let is_likely = is_author || (holds_row && (link.is_hub() || self.is_author_gone));
+        let is_possible = is_author || holds_row || self.scopes.is_empty();
+        for fetch in self.fetches() {
+            match fetch.purpose {
+                Purpose::Query if is_possible => return true,
+                Purpose::Relay(asker, _) if asker != link_id && is_likely => return true,
+                _ => {}
+            }
+        }
+        match self.own_priority {
+            Some(Priority::Background) => is_likely,
+            Some(_) => is_possible,
+            None => false,
+        }
+    }
+}
+
+impl State {
+    /// Has `waiter` wait for a blob.
+    pub(super) fn wait_for(&mut self, id: BlobId, reference: Option<&Reference>, waiter: Waiter) {
+        let search = self.next_number();
+        let want = self.want(id, reference);
+        want.waiters.push(waiter);
+        // What the peers said before may be out of date, or have been said to a lazier question.
+        want.search = search;
+        want.answers
+            .retain(|_, answer| matches!(answer, Answer::Has { .. } | Answer::Fetching));
+        self.advance(id);
+        (self.wake_tender)();
+    }
+
+    /// The want of a blob, which is made if there is none. [`State::advance`] must follow.
+    pub(super) fn want(&mut self, id: BlobId, reference: Option<&Reference>) -> &mut Want {
+        let number = self.next_number();
+        let want = self.wants.entry(id).or_insert_with(|| Want {
+            _pin: self.blobs.pin(id),
+            number,
+            waiters: Vec::new(),
+            own_priority: None,
+            priority: Priority::Background,
+            scopes: Vec::new(),
+            author: None,
+            is_author_gone: false,
+            search: number,
+            answers: BTreeMap::new(),
+            claim: None,
+            requested: 0,
+            received: self.blobs.received(&id),
+            received_by_relay: 0,
+            hopeless_reviews: 0,
+        });
+        if let Some(reference) = reference {
+            want.scopes.clone_from(&reference.scopes);
+            want.author = reference.author;
+        }
+        want
+    }
+
+    /// Does what follows from any change to a want: asks peers, queues it, fails its waiters or
+    /// forgets it.
+    pub(super) fn advance(&mut self, id: BlobId) {
+        let Some(want) = self.wants.get_mut(&id) else {
+            return;
+        };
+        want.waiters.retain(|waiter| waiter.live().is_some());
+        let Some(priority) = want.current_priority() else {
+            self.forget(id);
+            return;
+        };
+        if priority != want.priority {
+            // Reads in the background may be paused, and urgent ones would pass them and leave a gap.
+            if want.priority == Priority::Background {
+                want.claim = None;
+            }
+            for link in want.answers.keys() {
+                if let Some(link) = self.links.get_mut(link) {
+                    link.queue.remove(&(want.priority, want.number, id));
+                }
+            }
+            want.priority = priority;
+        }
+        for link in Vec::from_iter(self.links.keys().copied()) {
+            self.consider(id, link);
+        }
+        self.fail_hopeless_waiters(id);
+    }
+
+    fn forget(&mut self, id: BlobId) {
+        let Some(want) = self.wants.remove(&id) else {
+            return;
+        };
+        for link in self.links.values_mut() {
+            link.queue.remove(&(want.priority, want.number, id));
+        }
+    }
+
+    /// Asks one peer for the blob, or queues it there, if either is due.
+    fn consider(&mut self, id: BlobId, link_id: LinkId) {
+        let (Some(want), Some(link)) = (self.wants.get_mut(&id), self.links.get_mut(&link_id))
+        else {
+            return;
+        };
+        let is_background = want.priority == Priority::Background;
+        let is_rows_only = self.role.is_rows_only || link.role.is_rows_only;
+        if link.is_closed || (is_background && is_rows_only) {
+            return;
+        }
+        if !want.answers.contains_key(&link_id) {
+            if let Some(answer) = want.foresee(id, link) {
+                want.answers.insert(link_id, answer);
+            } else if want.is_worth_asking(link_id, link) {
+                want.answers.insert(link_id, Answer::Awaited);
+                link.send(Control::Ask(Ask {
+                    blob: id,
+                    search: want.search,
+                    hops_left: MAX_HOPS,
+                    is_background,
+                }));
+            }
+        }
+        if let Some(Answer::Has { .. }) = want.answers.get(&link_id)
+            && link.queue.insert((want.priority, want.number, id))
+        {
+            (link.wake)();
+        }
+    }
+
+    fn fail_hopeless_waiters(&mut self, id: BlobId) {
+        let want = &self.wants[&id];
+        let mut failed = Vec::new();
+        for fetch in want.fetches() {
+            let is_hopeless = match fetch.purpose {
+                Purpose::Query => !want.has_hope(None),
+                Purpose::Relay(asker, _) => !want.has_hope(Some(asker)),
+                // Rows wait for as long as their sender is away.
+                Purpose::RowsOf(peer) => {
+                    let answers = want.answers.iter();
+                    let mut senders = answers.filter(|(link, _)| self.links[link].peer == peer);
+                    let lacks = |(_, answer): (_, &Answer)| *answer == Answer::Lacks;
+                    senders.next().is_some_and(lacks) && senders.all(lacks)
+                }
+            };
+            if is_hopeless {
+                failed.push(fetch);
+            }
+        }
+        for fetch in &failed {
+            self.fail(id, fetch, Failure::Unavailable(id));
+        }
+        if !failed.is_empty() && self.wants[&id].current_priority().is_none() {
+            self.forget(id);
+        }
+    }
+
+    fn fail(&mut self, id: BlobId, fetch: &Fetch, failure: Failure) {
+        let is_bad_disk = matches!(failure, Failure::BadDisk(_));
+        let blobs = fetch.fail(failure);
+        match fetch.purpose {
+            Purpose::Relay(asker, _) => {
+                if let Some(link) = self.links.get_mut(&asker) {
+                    link.relayed.remove(&id);
+                    link.tell(id, News::Failed);
+                }
+            }
+            Purpose::RowsOf(_) if is_bad_disk => {
+                for blob in blobs {
+                    self.note(Event::Abandoned(blob));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Fails all who wait for a blob that the disk has not taken.
+    pub(super) fn note_bad_disk(&mut self, id: BlobId, error: &siding_store::Error) {
+        let Some(want) = self.wants.get_mut(&id) else {
+            return;
+        };
+        want.claim = None;
+        for fetch in want.fetches() {
+            self.fail(id, &fetch, Failure::BadDisk(error.clone()));
+        }
+        self.advance(id);
+    }
+
+    pub(super) fn note_answer(&mut self, id: BlobId, link: LinkId, answer: Answer) {
+        let Some(want) = self.wants.get_mut(&id) else {
+            return;
+        };
+        if self.links[&link].is_closed {
+            return;
+        }
+        want.answers.insert(link, answer);
+        if matches!(answer, Answer::Has { .. }) {
+            self.consider(id, link);
+        } else {
+            want.release_claim(link);
+            self.advance(id);
+        }
+    }
+
+    pub(super) fn ask_new_link(&mut self, link: LinkId) {
+        for id in Vec::from_iter(self.wants.keys().copied()) {
+            if let Some(want) = self.wants.get_mut(&id)
+                && want.answers.get(&link) == Some(&Answer::Lacks)
+            {
+                want.answers.remove(&link);
+            }
+            self.consider(id, link);
+        }
+    }
+
+    /// Lets the other links take over from one that has stalled, or `is_closed`.
+    pub(super) fn pass_over(&mut self, link: LinkId, is_closed: bool) {
+        let mut concerned = Vec::new();
+        for (id, want) in &mut self.wants {
+            if want.answers.contains_key(&link) {
+                concerned.push(*id);
+            }
+            if is_closed {
+                want.answers.remove(&link);
+                want.release_claim(link);
+            }
+        }
+        for id in concerned {
+            self.advance(id);
+        }
+    }
+
+    /// The next read to send on a link, if its window has room.
+    pub(super) fn next_read(&mut self, link_id: LinkId, now: Instant) -> Option<Read> {
+        loop {
+            let link = &self.links[&link_id];
+            let entry @ (priority, _, id) = *link.queue.first()?;
+            if !self.has_room(link, priority, now) {
+                return None;
+            }
+            if !self.may_claim(id, link_id, now) {
+                // Whatever changes that queues it again.
+                self.link(link_id).queue.remove(&entry);
+                continue;
+            }
+            if self.wants[&id].current_priority() != Some(priority) {
+                self.link(link_id).queue.remove(&entry);
+                self.advance(id);
+                continue;
+            }
+            let want = self.wants.get_mut(&id).expect("it may be claimed");
+            let link = self.links.get_mut(&link_id).expect("it was there just now");
+            let blob_length = u64::from(id.length);
+            let is_proof = want.received == blob_length;
+            if want.claim.replace(link_id) != Some(link_id) {
+                want.requested = want.received;
+                if is_proof {
+                    want.requested = (blob_length - 1) / BLOB_BLOCK_BYTES * BLOB_BLOCK_BYTES;
+                }
+            }
+            let length = link.window.read_bytes().min(blob_length - want.requested);
+            if length == 0 {
+                link.queue.remove(&entry);
+                continue;
+            }
+            link.reads_sent += 1;
+            let read = Read {
+                number: link.reads_sent,
+                blob: id,
+                offset: want.requested,
+                length,
+                is_background: priority == Priority::Background,
+            };
+            want.requested += length;
+            if link.reads.is_empty() {
+                link.replied_at = Some(now);
+            }
+            let departure = link.window.depart(link.in_flight(read.is_background), now);
+            link.reads.insert(read.number, (read, departure));
+            return Some(read);
+        }
+    }
+
+    fn has_room(&self, link: &Link, priority: Priority, now: Instant) -> bool {
+        if link.is_silent {
+            return false;
+        }
+        if priority != Priority::Background {
+            return link.reads.len() < MAX_READS && link.in_flight(false) < link.window.bytes();
+        }
+        let is_paused = self.role.is_rows_only
+            || link.role.is_rows_only
+            || link.is_over_quota
+            || self.full_until.is_some_and(|until| now < until);
+        !is_paused
+            && link.reads.len() < MAX_READS / 2
+            && link.in_flight(false) == 0
+            && link.in_flight(true) < link.window.bytes()
+    }
+
+    fn may_claim(&self, id: BlobId, link: LinkId, now: Instant) -> bool {
+        let Some(want) = self.wants.get(&id) else {
+            return false;
+        };
+        let Some(Answer::Has { is_here }) = want.answers.get(&link) else {
+            return false;
+        };
+        if let Some(claimant) = want.claim {
+            if claimant == link {
+                return true;
+            }
+            if !self.links[&claimant].is_stalled(now) {
+                return false;
+            }
+        }
+        if want.received == u64::from(id.length) {
+            let purpose = Purpose::RowsOf(self.links[&link].peer);
+            return want.fetches().iter().any(|fetch| fetch.purpose == purpose);
+        }
+        // A peer that would have to fetch the blob is spared that while there is a direct way.
+        let is_direct = |(other, answer): (&LinkId, &Answer)| {
+            let other = &self.links[other];
+            let is_sure = *answer == Answer::Has { is_here: true }
+                || (*answer == Answer::Awaited && want.author == Some(other.peer));
+            is_sure && !other.is_stalled(now) && !other.role.is_rows_only
+        };
+        *is_here || !want.answers.iter().any(is_direct)
+    }
+
+    /// Takes in that a read's slice was verified, and that `received` bytes of the blob are now here.
+    pub(super) fn note_slice(&mut self, link: LinkId, read: &Read, received: u64) {
+        let id = read.blob;
+        let Some(want) = self.wants.get_mut(&id) else {
+            return;
+        };
+        want.received = received;
+        if received == u64::from(id.length) {
+            let peer = self.links[&link].peer;
+            self.finish(id, Some(peer));
+        } else if received < read.offset + read.length {
+            // It left a gap, or what came before it turned out to be damaged.
+            want.release_claim(link);
+            self.advance(id);
+        } else {
+            self.report_progress(id);
+        }
+    }
+
+    /// Tells the peers for which a blob is being fetched how far it has come.
+    pub(super) fn report_progress(&mut self, id: BlobId) {
+        let want = &self.wants[&id];
+        let bytes = want.received.max(want.received_by_relay);
+        for fetch in want.fetches() {
+            if let Purpose::Relay(asker, Priority::Query) = fetch.purpose
+                && let Some(link) = self.links.get_mut(&asker)
+                && link.news.is_empty()
+            {
+                link.tell(id, News::Progress(bytes));
+            }
+        }
+    }
+
+    /// Tells those who wait that a blob is here. `supplier` sent the last of it.
+    pub(super) fn finish(&mut self, id: BlobId, supplier: Option<NodeId>) {
+        let Some(want) = self.wants.get_mut(&id) else {
+            return;
+        };
+        want.own_priority = None;
+        want.claim = None;
+        want.received = id.length.into();
+        for waiter in std::mem::take(&mut want.waiters) {
+            let Some(fetch) = waiter.live() else {
+                continue;
+            };
+            if waiter.needs_proof && Some(fetch.purpose) != supplier.map(Purpose::RowsOf) {
+                want.waiters.push(waiter);
+                continue;
+            }
+            fetch.note_arrival(id);
+            if let Purpose::Relay(asker, _) = fetch.purpose
+                && let Some(link) = self.links.get_mut(&asker)
+            {
+                link.tell(id, News::Arrived);
+            }
+        }
+        self.advance(id);
+    }
+}
