@@ -21,6 +21,8 @@ const RESTING_DELAY: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// How often a node with nothing to do looks for abandoned staging.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
+const BLOB_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+const BLOB_COLLECTION_INTERVAL_MAX: Duration = Duration::from_secs(3600);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// A node that has just started is likely to have a week to sync, and the scrub can wait for that.
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(3600);
@@ -31,6 +33,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     tokio::spawn(review(node.clone()));
     tokio::spawn(visit_resting_links(node.clone()));
     tokio::spawn(scrub(node.clone()));
+    tokio::spawn(collect_blobs(node.clone()));
     tokio::spawn(last_seen::keep_saving(node.clone()));
 }
 
@@ -126,6 +129,21 @@ async fn scrub(node: Arc<Node>) {
     }
 }
 
+/// Frees the large values that nothing refers to any more.
+async fn collect_blobs(node: Arc<Node>) {
+    let mut pause = BLOB_COLLECTION_INTERVAL;
+    loop {
+        sleep(pause).await;
+        let began = Instant::now();
+        if let Err(error) = node.blocking(|node| node.store.collect_blobs()).await {
+            tracing::warn!(%error, hint = "it is tried again; check the disk", "could not free deleted large values");
+        }
+        // Each pass looks at every blob, so a node that has millions makes fewer.
+        pause =
+            (200 * began.elapsed()).clamp(BLOB_COLLECTION_INTERVAL, BLOB_COLLECTION_INTERVAL_MAX);
+    }
+}
+
 impl Node {
     /// Returns the number of connections.
     pub fn review(&self) -> Result<usize> {
@@ -212,6 +230,7 @@ impl Node {
                 "mended index entries or fingerprints that disagreed with the rows"
             ),
         }
+        self.store.scrub_blobs()?;
         local::write(&self.store, local::SCRUBBED, &SystemTime::now())
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! One rule keeps that sound: an operator that puts saved values into its input's slots, as a sort does, must put
 //! back what the input last wrote before it asks for another row, since a loop within may still be reading it.
+//!
+//! A slot may hold a large value that has not been loaded. Expressions load what they need, so only an
+//! operator that compares or hashes slots themselves has to.
 
 mod aggregate;
 mod buffer;
@@ -27,7 +30,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use siding_tables::{Oid, Snapshot};
-use siding_values::{Context, Expr, Result, Value, error};
+use siding_values::{Context, Expr, Result, Value, error, load_row};
 
 use buffer::{Buffer, Memory};
 pub use effects::Loader;
@@ -314,6 +317,18 @@ fn evaluate_into<'e>(
     frame: &[Value],
     run: &Run,
 ) -> Result<()> {
+    evaluate_lazily_into(values, all, frame, run)?;
+    load_row(values, run)
+}
+
+/// The same for values that are only passed on, so that large ones need not be loaded.
+#[inline]
+fn evaluate_lazily_into<'e>(
+    values: &mut Vec<Value>,
+    all: impl IntoIterator<Item = &'e Expr>,
+    frame: &[Value],
+    run: &Run,
+) -> Result<()> {
     let mut count = 0;
     for expr in all {
         if count == values.len() {
@@ -416,7 +431,7 @@ impl<'p> Execution<'p> {
         let run = &Run::new(host, &self.shared);
         match &self.phase {
             Phase::Streaming if self.root.next(run, &mut self.frame)? => {
-                evaluate_into(row, &self.shared.plan.outputs, &self.frame, run)?;
+                evaluate_lazily_into(row, &self.shared.plan.outputs, &self.frame, run)?;
             }
             Phase::Buffered(rows) if (self.returned as usize) < rows.len() => {
                 row.clear();
@@ -446,7 +461,7 @@ impl<'p> Execution<'p> {
         );
         self.root.open(run, &mut self.frame)?;
         while self.root.next(run, &mut self.frame)? {
-            evaluate_into(&mut row, &plan.outputs, &self.frame, run)?;
+            evaluate_lazily_into(&mut row, &plan.outputs, &self.frame, run)?;
             rows.push(row.drain(..))?;
         }
         writing().try_for_each(|id| common::run_to_end(run, id))?;

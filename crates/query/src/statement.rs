@@ -214,6 +214,7 @@ impl Prepared {
     }
 
     /// The value of an [`expression`](Self::expression), once it is locked. Only a subquery makes it take a snapshot.
+    /// It may be [lazy](Value::is_lazy).
     pub fn evaluate(
         &self,
         host: &dyn Host,
@@ -227,7 +228,7 @@ impl Prepared {
             plan.subqueries.as_slice(),
         ) {
             crate::check_stack()?;
-            return value.eval(
+            return value.eval_lazily(
                 &[],
                 &WithParameters {
                     host,
@@ -305,6 +306,7 @@ pub struct Rows {
 
 impl Rows {
     /// The next row. A write does all of its work, triggers and constraint checks included, in the first call.
+    /// Its values may be [lazy](Value::is_lazy).
     pub fn next(&mut self, host: &dyn Host) -> Result<Option<&[Value]>> {
         let found = self
             .running

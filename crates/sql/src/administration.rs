@@ -1,9 +1,11 @@
 //! The `siding` schema: the functions and relations with which a fleet is run.
 //!
-//! Setting a scope and dismissing a conflict are part of the caller's transaction. Inviting, revoking and the like
+//! Setting a rule and dismissing a conflict are part of the caller's transaction. Inviting, revoking and the like
 //! commit at once and by themselves, since they must reach the fleet whatever the session does next.
 
+mod attachments;
 mod relations;
+mod rules;
 
 use std::time::Duration;
 
@@ -70,6 +72,19 @@ pub fn declare(library: &mut Library) {
         "siding.set_scope_parent(table_name regclass, column_name text) -> void",
         Body::Scalar(set_scope_parent),
     );
+    command(
+        "siding.set_attachment(table_name regclass, column_name text) -> void",
+        Body::Scalar(attachments::set_attachment),
+    );
+    library
+        .scalar(
+            "siding.read_attachment(row_id uuid, blake3 text) -> bytea",
+            attachments::read_attachment,
+        )
+        .volatile();
+    library
+        .scalar("siding.dump_rules() -> text", rules::dump)
+        .volatile();
     library
         .scalar("siding.dismiss(row_id uuid) -> bool", dismiss)
         .volatile();

@@ -104,6 +104,7 @@ pub fn call_as_query(call: &ast::Call) -> DataStatement {
 
 /// Converts a value as PL/pgSQL does: by an assignment cast if there is one, and otherwise through its text.
 fn convert(runner: &Runner, value: Value, from: &Type, to: &Type) -> Result<Value> {
+    let value = with_fields(runner, value, from)?;
     match (&value, to.fields()) {
         _ if from == to || (to.is(&Type::RECORD) && to.fields().is_none()) => Ok(value),
         (Value::Null, _) => crate::copy::read_value(runner, None, to, crate::Format::Text),
@@ -116,7 +117,15 @@ fn convert(runner: &Runner, value: Value, from: &Type, to: &Type) -> Result<Valu
         _ if siding_values::can_coerce(from, to, Coercion::Assignment) => {
             value.cast(from, to, Coercion::Assignment, runner)
         }
-        _ => Value::from_text(&value.to_text(from, runner), to, runner),
+        _ => Value::from_text(&value.loaded(runner)?.to_text(from, runner), to, runner),
+    }
+}
+
+/// Loads a composite value that is large as a whole, so that its fields can be reached.
+fn with_fields(runner: &Runner, value: Value, ty: &Type) -> Result<Value> {
+    match &value {
+        Value::Large(large) if ty.is_record() => large.load(runner),
+        _ => Ok(value),
     }
 }
 
@@ -433,7 +442,7 @@ impl Runner {
                         is_output(parameter),
                     );
                 }
-                frame.run()
+                frame.run()?.loaded(self)
             }
         })
     }

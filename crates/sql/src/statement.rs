@@ -354,6 +354,17 @@ impl Runner {
         target: Option<&Type>,
         inputs: Inputs,
     ) -> Result<(Value, Type)> {
+        let (value, ty) = self.evaluate_lazily(expression, target, inputs)?;
+        Ok((value.loaded(self)?, ty))
+    }
+
+    /// The same, but the value may be [lazy](Value::is_lazy).
+    pub fn evaluate_lazily(
+        &self,
+        expression: &ast::Expr,
+        target: Option<&Type>,
+        inputs: Inputs,
+    ) -> Result<(Value, Type)> {
         let plan = self.locked_plan(inputs, |parameters| {
             Prepared::expression(self, expression, parameters, target)
         })?;
@@ -375,7 +386,8 @@ fn command_name(command: Command) -> &'static str {
     }
 }
 
-/// What a statement gives: rows, if it has columns, and then a command tag.
+/// What a statement gives: rows, if it has columns, and then a command tag. The rows may have
+/// [lazy](Value::is_lazy) values, so that those which are kept take little memory.
 pub enum Results {
     Running {
         plan: Rc<Prepared>,

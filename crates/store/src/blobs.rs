@@ -97,6 +97,12 @@ pub struct Blobs {
     watcher: RwLock<Option<Watcher>>,
 }
 
+impl std::fmt::Debug for Blobs {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "the blobs in {}", self.root.display())
+    }
+}
+
 /// Keeps a blob from being collected or evicted, whether or not it is here yet.
 pub struct BlobPin {
     blobs: Arc<Blobs>,

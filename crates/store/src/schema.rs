@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::bytes::put_sized;
 use crate::rocks::keys::{self, Sink};
-use crate::{ColumnId, Document, RowKey, TableId};
+use crate::{Blobs, ColumnId, Document, RowKey, TableId};
 
 /// The stack for any thread that may call a [`Schema`]. Values and expressions nest a thousand deep, a peer can send
 /// either, and an overflow ends the process. Only the pages that are touched take memory.
@@ -27,6 +27,11 @@ pub trait Schema: Any + Send + Sync {
 
     /// The tables for which this schema derives other entries than `earlier` did, or whose rows need noting again.
     fn stale_tables(&self, earlier: &dyn Schema) -> Vec<TableId>;
+
+    /// The schema of no documents for a store that has these blobs, or `None` if it never reads any.
+    fn with_blobs(&self, _blobs: &Arc<Blobs>) -> Option<Arc<dyn Schema>> {
+        None
+    }
 
     /// The columns whose values a deleted row of `table` keeps.
     fn key_columns(&self, _table: TableId) -> Vec<ColumnId> {

@@ -44,7 +44,7 @@ pub(crate) fn load(
         sequence: 0,
         last_merge: 0,
         last_collection: 0,
-        schema,
+        schema: schema.with_blobs(&engine.blobs).unwrap_or(schema),
         holdings,
         row_counts,
         has_wanderers: false,

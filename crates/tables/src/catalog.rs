@@ -55,6 +55,8 @@ pub struct Catalog {
     relation_names: Names<Oid>,
     type_names: Names<Oid>,
     function_names: Names<Vec<Arc<Function>>>,
+    /// Where the tables' large values are, once a store has opened with this schema.
+    pub(crate) blobs: Option<Arc<siding_store::Blobs>>,
 }
 
 /// By schema and name.

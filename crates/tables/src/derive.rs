@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Derived, Document, RowKey, TableId};
+use siding_store::{BlobRef, Blobs, ColumnId, Derived, Document, RowKey, TableId};
 use siding_values::Value;
 
 use crate::catalog::identity::stable_hash;
@@ -96,6 +96,19 @@ impl siding_store::Schema for StoredSchema {
         out: &mut Derived<'_>,
     ) {
         self.derive_change(key, (Self::catalog_of(earlier), document), document, out);
+    }
+
+    fn with_blobs(&self, blobs: &Arc<Blobs>) -> Option<Arc<dyn siding_store::Schema>> {
+        let mut catalog = Catalog::clone(&self.catalog);
+        assert!(
+            catalog.tables().next().is_none(),
+            "a store opens with an empty schema"
+        );
+        catalog.blobs = Some(Arc::clone(blobs));
+        Some(Arc::new(Self {
+            catalog: Arc::new(catalog),
+            ..Self::empty()
+        }))
     }
 
     fn key_columns(&self, table: TableId) -> Vec<ColumnId> {
@@ -248,15 +261,17 @@ struct Side<'a> {
 
 impl<'a> Side<'a> {
     fn new(
-        table: TableId,
+        key: RowKey,
         (catalog, document): (&'a Catalog, &'a Document),
         buffers: &'a mut RowBuffers,
     ) -> Option<Self> {
-        let table = catalog.table(table.0).filter(|_| document.is_visible())?;
+        let table = catalog
+            .table(key.table.0)
+            .filter(|_| document.is_visible())?;
         Some(Self {
             catalog,
             table,
-            row: LazyRow::new(table, document, buffers),
+            row: LazyRow::new(table, key.row, document, buffers),
         })
     }
 
@@ -305,8 +320,8 @@ impl StoredSchema {
              }| {
                 let mut change = Change {
                     key,
-                    old: Side::new(key.table, old, old_row),
-                    new: Side::new(key.table, new, new_row),
+                    old: Side::new(key, old, old_row),
+                    new: Side::new(key, new, new_row),
                     keys,
                     out,
                 };
@@ -324,6 +339,9 @@ impl StoredSchema {
                     if change.note_unsettled() {
                         *self.last_unsettled.lock() = Some(Instant::now());
                     }
+                }
+                if change.has_the_same_flaws_in_large_values() {
+                    return;
                 }
                 let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
                     Some(side) => !flaws::in_row(&mut side.row).is_empty(),
@@ -359,6 +377,30 @@ impl Change<'_, '_> {
         if new.is_some_and(refreshes::is_placeholder) {
             self.new = None;
         }
+    }
+
+    /// Whether the row keeps a large value, and has no flaw on either side that depends on anything
+    /// which changes. It is then as flawed as it was, which is known without reading the value.
+    fn has_the_same_flaws_in_large_values(&mut self) -> bool {
+        let (Some(old), Some(new)) = (&mut self.old, &mut self.new) else {
+            return false;
+        };
+        let (table, before, after) = (new.table, old.row.document, new.row.document);
+        let is_large = |bytes: &[u8]| BlobRef::decode(bytes).is_some();
+        if !after.cells().iter().any(|cell| is_large(&cell.value))
+            || !std::ptr::eq(old.table, table)
+        {
+            return false;
+        }
+        let is_unchanged = |positions: &[usize]| {
+            positions.iter().all(|position| {
+                let column = &table.columns[*position];
+                let cell = column.storage.cell;
+                column.generated.is_none() && before.value(cell) == after.value(cell)
+            })
+        };
+        flaws::in_row_except(&mut new.row, &is_unchanged).is_empty()
+            && flaws::in_row_except(&mut old.row, &is_unchanged).is_empty()
     }
 
     fn derive_indexes(&mut self) {

@@ -60,6 +60,8 @@ impl Violation<'_> {
         let shown = row.iter().zip(&self.table.columns).map(|(value, column)| {
             let text = if value.is_null() {
                 "null".to_owned()
+            } else if let Value::Large(large) = value {
+                format!("{} bytes", large.length)
             } else {
                 value.to_text(&column.data_type, context)
             };

@@ -7,14 +7,15 @@
 
 use std::sync::Arc;
 
-use siding_store::{CellValue, ColumnId, Document, Record};
+use siding_store::{BlobRef, Blobs, CellValue, ColumnId, Document, Record, RowId};
 use siding_values::cell::Shortcut;
-use siding_values::{Body, Expr, ExprKind, NoSession, Result, Value, Volatility, cell};
+use siding_values::{Body, Error, Expr, ExprKind, NoSession, Result, Value, Volatility, cell};
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Index, KeySource, Table};
 use crate::conflicts::checks::RowCheck;
+use crate::large::{self, ByteUse, HeldBlob, Owner};
 use crate::read_marks::DroppedInput;
 use crate::renumbering::DroppedKey;
 use crate::witness::Witness;
@@ -39,6 +40,8 @@ pub(crate) struct Layout {
     /// One for each of the table's indexes.
     pub indexes: Vec<IndexLayout>,
     pub checks: Vec<RowCheck>,
+    /// Read it through [`Table::blobs`].
+    pub blobs: Option<Arc<Blobs>>,
 }
 
 /// A cell that no column reads any more.
@@ -64,6 +67,7 @@ impl Layout {
         checks: Vec<RowCheck>,
         dropped_keys: Vec<DroppedKey>,
         columns_ever: impl Iterator<Item = (&'a Column, bool)>,
+        blobs: Option<Arc<Blobs>>,
     ) -> Self {
         let stored = columns
             .iter()
@@ -105,6 +109,7 @@ impl Layout {
                 .map(|index| IndexLayout::new(index, columns))
                 .collect(),
             checks,
+            blobs,
         }
     }
 
@@ -180,7 +185,12 @@ impl Column {
     pub(crate) fn signature(&self, columns: &[Column]) -> u128 {
         let own = |column: &Column| {
             let storage = &column.storage;
-            let derived = (storage.cell, &storage.history, storage.retyped);
+            let derived = (
+                storage.cell,
+                &storage.history,
+                storage.retyped,
+                column.may_lack_bytes(),
+            );
             stable_hash(&(&column.data_type, storage, derived))
         };
         let generated = self.generated.as_ref().map(|generated| {
@@ -191,14 +201,19 @@ impl Column {
         stable_hash(&(own(self), generated))
     }
 
-    /// Appends the cell that holds this value.
+    /// Appends the cell for a value that was read from this very cell, or is to stay in its row
+    /// whatever its size. A statement's writes go through [`Self::store`].
     #[inline]
     pub(crate) fn encode(&self, value: &Value, out: &mut Vec<u8>) {
         cell::write_conversion(self.storage.history.current(), out);
-        cell::encode(value, out);
+        match value {
+            Value::Large(large) => large::write_reference(large, out),
+            _ => cell::encode(value, out),
+        }
     }
 
-    /// The value of a cell, or an error if it does not fit the column. An erased cell is NULL.
+    /// The value of a cell that is no reference, or an error if it does not fit the column. An
+    /// erased cell is NULL.
     #[inline]
     pub(crate) fn try_read(&self, bytes: &[u8]) -> Result<Value> {
         let history = &self.storage.history;
@@ -212,9 +227,21 @@ impl Column {
         }
     }
 
+    /// The value of any cell, or `None` if it does not fit the column. A large one is loaded if the
+    /// column's [`ByteUse`] is at least `loads_from`. The only errors are those of loading.
     #[inline]
-    pub(crate) fn read(&self, bytes: &[u8]) -> Value {
-        self.try_read(bytes).unwrap_or_default()
+    pub(crate) fn read(
+        &self,
+        owner: &Owner,
+        bytes: &[u8],
+        loads_from: ByteUse,
+    ) -> Result<Option<Value>> {
+        match BlobRef::decode(bytes) {
+            None => Ok(self.try_read(bytes).ok()),
+            Some(reference) => {
+                self.read_large(owner, reference, bytes, self.storage.byte_use >= loads_from)
+            }
+        }
     }
 
     /// The value of a row that has no cell, or `None` if there is no right one.
@@ -230,6 +257,22 @@ impl Column {
 pub(crate) trait CellSource {
     /// Calls `visit` with each cell, at least up to `last`. Of two calls for one column, the later counts.
     fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()>;
+
+    /// The blobs that a transaction holds for the row.
+    fn held_blobs(&self) -> &[Arc<HeldBlob>] {
+        &[]
+    }
+
+    /// Where the blobs of these cells are, if they are those of `row`.
+    #[inline]
+    fn owner<'a>(&'a self, table: &'a Table, row: RowId) -> Owner<'a> {
+        Owner {
+            table,
+            row,
+            held: self.held_blobs(),
+            may_fetch: true,
+        }
+    }
 
     /// One cell, if the row has it.
     fn cell_value(&self, wanted: ColumnId) -> Result<Option<CellValue>> {
@@ -271,6 +314,8 @@ pub(crate) struct Decoder {
     /// One for each of `stored`, once it has been seen that there are many rows.
     shortcuts: Vec<Shortcut>,
     rows: u8,
+    /// Large values are loaded in the columns whose [`ByteUse`] is at least this.
+    loads_from: ByteUse,
 }
 
 /// So many rows are decoded the plain way first.
@@ -283,6 +328,7 @@ struct Generated {
 }
 
 impl Decoder {
+    /// It loads the large values that the table's indexes and constraints need, and no others.
     pub fn new(table: &Arc<Table>, wanted: &[usize]) -> Self {
         let inputs = |position: &usize| {
             table.columns[*position]
@@ -313,7 +359,14 @@ impl Decoder {
             generated,
             shortcuts: Vec::new(),
             rows: 0,
+            loads_from: ByteUse::Expression,
         }
+    }
+
+    /// For a reader that evaluates expressions only where it can report an error. They load what
+    /// they need themselves.
+    pub fn make_lazy(&mut self) {
+        self.loads_from = ByteUse::Always;
     }
 
     pub fn all(table: &Arc<Table>) -> Self {
@@ -341,11 +394,18 @@ impl Decoder {
 
     /// Writes the wanted columns to their positions in `row`.
     #[inline]
-    pub fn decode(&mut self, source: &impl CellSource, row: &mut [Value]) -> Result<()> {
+    pub fn decode(&mut self, id: RowId, source: &impl CellSource, row: &mut [Value]) -> Result<()> {
+        let owner = source.owner(&self.table, id);
         let Some(generated) = &mut self.generated else {
-            return decode_stored(&self.table, &self.stored, source, row);
+            return decode_stored(&owner, &self.stored, source, row, self.loads_from);
         };
-        decode_stored(&self.table, &self.stored, source, &mut generated.row)?;
+        decode_stored(
+            &owner,
+            &self.stored,
+            source,
+            &mut generated.row,
+            self.loads_from,
+        )?;
         for &position in &generated.wanted {
             row[position] = match &self.table.columns[position].generated {
                 Some(expression) => expression
@@ -360,25 +420,31 @@ impl Decoder {
 
     /// The same for a stored row, and several times quicker.
     #[inline]
-    pub fn decode_record(&mut self, record: Record, row: &mut [Value]) -> Result<()> {
+    pub fn decode_record(&mut self, id: RowId, record: Record, row: &mut [Value]) -> Result<()> {
         if self.rows < FEW_ROWS {
             self.warm_up();
         }
         let Some(mut cells) = record.cells().filter(|_| !self.shortcuts.is_empty()) else {
-            return self.decode(&record, row);
+            return self.decode(id, &record, row);
         };
         let mut next = Some((ColumnId::LOCATION, &[][..]));
         for (&(wanted, position), shortcut) in self.stored.iter().zip(&self.shortcuts) {
             while next.is_some_and(|(cell, _)| cell < wanted) {
                 next = match cells.next() {
-                    Some(None) => return decode_stored(&self.table, &self.stored, &record, row),
+                    Some(None) => {
+                        let owner = record.owner(&self.table, id);
+                        return decode_stored(&owner, &self.stored, &record, row, self.loads_from);
+                    }
                     cell => cell.flatten(),
                 };
             }
             match next {
                 Some((cell, bytes)) if cell == wanted => {
                     if !shortcut.read(bytes, &mut row[position]) {
-                        row[position] = self.table.columns[position].read(bytes);
+                        let owner = record.owner(&self.table, id);
+                        let value =
+                            self.table.columns[position].read(&owner, bytes, self.loads_from)?;
+                        row[position] = value.unwrap_or_default();
                     }
                 }
                 _ => row[position].set_to(&self.table.layout.missing[position]),
@@ -410,42 +476,69 @@ impl Decoder {
     }
 
     /// A new row with the wanted columns, and NULL for the others.
-    pub fn row(&mut self, source: &impl CellSource) -> Result<Vec<Value>> {
+    pub fn row(&mut self, id: RowId, source: &impl CellSource) -> Result<Vec<Value>> {
         let mut row = vec![Value::Null; self.table.columns.len()];
-        self.decode(source, &mut row)?;
+        self.decode(id, source, &mut row)?;
         Ok(row)
     }
 }
 
 #[inline]
 fn decode_stored(
-    table: &Table,
+    owner: &Owner,
     stored: &[(ColumnId, usize)],
     source: &impl CellSource,
     row: &mut [Value],
+    loads_from: ByteUse,
 ) -> Result<()> {
+    let table = owner.table;
     let Some(&(last, _)) = stored.last() else {
         return Ok(());
     };
     for &(_, position) in stored {
         row[position] = table.layout.missing[position].clone();
     }
+    // A later call can replace a reference, so none is read before the end.
+    let mut references = SmallVec::<[(usize, CellValue); 1]>::new();
     source.visit_cells(last, &mut |cell, bytes| {
         if let Some(&(_, position)) = stored
             .iter()
             .find(|(wanted, _)| *wanted >= cell)
             .filter(|(wanted, _)| *wanted == cell)
         {
-            row[position] = table.columns[position].read(bytes);
+            references.retain(|(replaced, _)| *replaced != position);
+            if BlobRef::decode(bytes).is_some() {
+                references.push((position, CellValue::from_slice(bytes)));
+            } else {
+                row[position] = table.columns[position].try_read(bytes).unwrap_or_default();
+            }
         }
-    })
+    })?;
+    for (position, bytes) in references {
+        let value = table.columns[position].read(owner, &bytes, loads_from)?;
+        row[position] = value.unwrap_or_default();
+    }
+    Ok(())
 }
 
 /// A document whose columns are decoded as they are asked for. It borrows its buffers, to allocate nothing.
 pub(crate) struct LazyRow<'a> {
     pub table: &'a Table,
     pub document: &'a Document,
+    id: RowId,
     buffers: &'a mut RowBuffers,
+    /// Whether the buffers have a large value, which must not outlive this.
+    has_large_value: bool,
+    /// Why a large value could not be read, if one could not. It was taken for NULL.
+    pub failure: Option<Error>,
+}
+
+impl Drop for LazyRow<'_> {
+    fn drop(&mut self) {
+        if self.has_large_value {
+            self.buffers.values.fill(Value::Null);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -455,7 +548,12 @@ pub(crate) struct RowBuffers {
 }
 
 impl<'a> LazyRow<'a> {
-    pub fn new(table: &'a Table, document: &'a Document, buffers: &'a mut RowBuffers) -> Self {
+    pub fn new(
+        table: &'a Table,
+        id: RowId,
+        document: &'a Document,
+        buffers: &'a mut RowBuffers,
+    ) -> Self {
         if buffers.values.len() < table.columns.len() {
             buffers.values.resize(table.columns.len(), Value::Null);
         }
@@ -464,8 +562,22 @@ impl<'a> LazyRow<'a> {
         Self {
             table,
             document,
+            id,
             buffers,
+            has_large_value: false,
+            failure: None,
         }
+    }
+
+    /// The value of one of the row's cells, or `None` if it does not fit. It never waits for a peer.
+    #[inline]
+    pub fn read(&mut self, column: &Column, bytes: &[u8], loads_from: ByteUse) -> Option<Value> {
+        self.has_large_value |= BlobRef::decode(bytes).is_some();
+        let read = column.read(&Owner::local(self.table, self.id), bytes, loads_from);
+        read.unwrap_or_else(|error| {
+            self.failure = Some(error);
+            Some(Value::Null)
+        })
     }
 
     /// A row in which these columns are right.
@@ -482,7 +594,9 @@ impl<'a> LazyRow<'a> {
                         .bound
                         .eval(self.with(&it.bound.columns()), &NoSession)
                         .unwrap_or_default(),
-                    (None, Some(bytes)) => column.read(bytes),
+                    (None, Some(bytes)) => self
+                        .read(column, bytes, ByteUse::Expression)
+                        .unwrap_or_default(),
                     (None, None) => self.table.layout.missing[position].clone(),
                 };
         }

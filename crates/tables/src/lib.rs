@@ -11,6 +11,7 @@ pub mod catalog;
 mod conflicts;
 mod derive;
 mod keys;
+mod large;
 mod layout;
 mod read_marks;
 mod refreshes;
@@ -44,9 +45,12 @@ pub use errors::{from_coded, from_members, from_store};
 pub use interpreter::{Interpreter, Judge};
 pub use interrupt::Interrupt;
 pub use keys::KeyRange;
+pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES};
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
-pub use transaction::{Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction, Using};
+pub use transaction::{
+    Attachment, Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction, Using,
+};

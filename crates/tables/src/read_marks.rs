@@ -14,6 +14,7 @@ use siding_values::{Result, cell};
 use crate::catalog::Column;
 use crate::catalog::identity::{WITNESS_CELLS, hash_within};
 use crate::conflicts::upkeep::FILLED_AT;
+use crate::large::{ByteUse, Owner};
 use crate::layout::CellSource;
 use crate::renumbering::{is_same_write, write_number};
 use crate::transaction::source_of_conversion;
@@ -140,8 +141,8 @@ impl Column {
     }
 
     /// Whether this column of a stored row is listed as a `schema` conflict.
-    pub(crate) fn is_listed(&self, document: &Document) -> bool {
+    pub(crate) fn is_listed(&self, owner: &Owner, document: &Document) -> Result<bool> {
         let bytes = document.value(self.storage.cell).unwrap_or_default();
-        self.try_read(bytes).is_err() || self.is_behind_fence(document)
+        Ok(self.read(owner, bytes, ByteUse::Always)?.is_none() || self.is_behind_fence(document))
     }
 }

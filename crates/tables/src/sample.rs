@@ -137,6 +137,7 @@ impl Sample {
             snapshot.stored.entry_reader(table.oid.to_be_bytes()),
             Decoder::all(table),
         );
+        decoder.make_lazy();
         let (mut rows, mut next_known) = (Vec::new(), 0);
         while rows.len() < ROWS_MAX
             && let Some((entry, digest)) = entries.advance().map_err(from_store)?
@@ -151,12 +152,12 @@ impl Sample {
                 rows.push(Arc::clone(row));
             } else if let Some(values) = snapshot
                 .stored
-                .with_row(table.key(id), |record| decoder.row(&record))
+                .with_row(table.key(id), |record| decoder.row(id, &record))
                 .map_err(from_store)?
             {
-                let values = values?
-                    .into_iter()
-                    .map(|value| (value.memory_size() <= VALUE_BYTES_MAX).then_some(value));
+                let values = values?.into_iter().map(|value| {
+                    Some(value).filter(|it| !it.is_lazy() && it.memory_size() <= VALUE_BYTES_MAX)
+                });
                 rows.push(Arc::new(Row {
                     id,
                     digest: digest.into(),

@@ -73,6 +73,13 @@ impl Scan {
         }
     }
 
+    /// The same for a query, whose expressions load the large values that they need.
+    pub fn lazy(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
+        let mut scan = Self::new(snapshot, table, columns);
+        scan.decoder.make_lazy();
+        scan
+    }
+
     /// Starts on all rows, in the order of their ids.
     pub fn start_whole(&mut self) {
         self.snapshot.remember(&self.table, None);
@@ -197,7 +204,7 @@ impl Scan {
             .as_ref()
             .and_then(|log| log.lock().get(id, self.snapshot.tick).cloned())
         {
-            Some(write) => self.decoder.decode(&write.version, row),
+            Some(write) => self.decoder.decode(id, &write.version, row),
             None => self.fetch(id, row).map(drop),
         }
     }
@@ -235,7 +242,7 @@ impl Scan {
             Source::Index => self.next_in_index(row),
             Source::One(one) => one
                 .take()
-                .map(|(id, version)| self.decoder.decode(&version, row).map(|()| id))
+                .map(|(id, version)| self.decoder.decode(id, &version, row).map(|()| id))
                 .transpose(),
         }
     }
@@ -254,7 +261,7 @@ impl Scan {
                 });
                 match rows.next_row().map_err(from_store)? {
                     Some((id, record)) if is_first(id) => {
-                        return decoder.decode_record(record, row).map(|()| Some(id));
+                        return decoder.decode_record(id, record, row).map(|()| Some(id));
                     }
                     Some((id, record)) => {
                         scan.waiting = Some((id, RowVersion::stored(record.0.into())))
@@ -263,7 +270,7 @@ impl Scan {
                 }
             }
             if let Some((id, version)) = scan.waiting.take_if(|(id, _)| is_first(*id)) {
-                return decoder.decode(&version, row).map(|()| Some(id));
+                return decoder.decode(id, &version, row).map(|()| Some(id));
             }
             let Some((write, log)) = scan.own.take().zip(self.log.as_ref()) else {
                 return Ok(None);
@@ -276,7 +283,7 @@ impl Scan {
             scan.waiting.take_if(|(id, _)| *id == write.row);
             if !write.deleted {
                 return decoder
-                    .decode(&write.version, row)
+                    .decode(write.row, &write.version, row)
                     .map(|()| Some(write.row));
             }
         }
@@ -323,8 +330,9 @@ impl Scan {
             return Ok(None);
         };
         scan.find_own(log, &self.table, tick, Some(&entry))?;
-        self.decoder.decode(&version, row)?;
-        Ok(Some(keys::split(&entry)?.1))
+        let id = keys::split(&entry)?.1;
+        self.decoder.decode(id, &version, row)?;
+        Ok(Some(id))
     }
 
     #[inline]
@@ -337,7 +345,7 @@ impl Scan {
             .rows
             .get_or_insert_with(|| self.snapshot.stored.row_reader(TableId(self.table.oid)));
         let found = rows
-            .with_row(id, |record| self.decoder.decode_record(record, row))
+            .with_row(id, |record| self.decoder.decode_record(id, record, row))
             .map_err(from_store)?;
         found.ok_or_else(|| {
             error!(
@@ -557,7 +565,7 @@ impl BuiltIndexes {
         let mut entries = SortedEntries::new();
         while let Some((id, record)) = rows.advance().map_err(from_store)? {
             snapshot.reader.interrupt.check()?;
-            decoder.decode(&record, &mut row)?;
+            decoder.decode(id, &record, &mut row)?;
             if table.indexes[place].key(&row, &mut key) != Membership::Absent {
                 keys::push_row_id(&mut key, id);
                 entries.push(key[..].into());

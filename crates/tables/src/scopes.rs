@@ -206,8 +206,8 @@ fn ambiguous_parent(link: &Link) -> Error {
 }
 
 /// The key that a child points to.
-fn key_in(link: &Link, child: &impl CellSource) -> Result<Option<Vec<u8>>> {
-    let values = Decoder::new(link.child, &link.key.columns).row(child)?;
+fn key_in(link: &Link, id: RowId, child: &impl CellSource) -> Result<Option<Vec<u8>>> {
+    let values = Decoder::new(link.child, &link.key.columns).row(id, child)?;
     let mut key = Vec::new();
     Ok((link.parent_key(&values, &mut key) == Reference::Key).then_some(key))
 }
@@ -256,16 +256,17 @@ impl<'a> Locator<'a> {
     pub fn locate(
         &mut self,
         table: &Arc<Table>,
+        id: RowId,
         version: &RowVersion,
         seen: &Document,
     ) -> Result<Location> {
         let stored = seen.location().unwrap_or(Location::GLOBAL);
         if self.rescoped.contains(&table.oid) {
             let is_repointed = version.change(ColumnId::LOCATION).is_some();
-            if !is_repointed && let Some(location) = self.as_it_was(table, version, stored)? {
+            if !is_repointed && let Some(location) = self.as_it_was(table, id, version, stored)? {
                 return Ok(location);
             }
-            return self.by_rule(table, version, stored);
+            return self.by_rule(table, id, version, stored);
         }
         let Some(change) = version.change(ColumnId::LOCATION) else {
             return Ok(stored);
@@ -274,7 +275,7 @@ impl<'a> Locator<'a> {
             Some(location) => Ok(location),
             None => {
                 let found = self
-                    .under_parent(table, version)?
+                    .under_parent(table, id, version)?
                     .ok_or_else(|| parent_gone(table))?;
                 // Where the parent is the same, following it is up to the store.
                 let is_same = found.parent == stored.parent && !is_under_nobody(found);
@@ -289,6 +290,7 @@ impl<'a> Locator<'a> {
     pub fn as_it_was(
         &mut self,
         table: &Table,
+        id: RowId,
         row: &impl CellSource,
         stored: Location,
     ) -> Result<Option<Location>> {
@@ -299,7 +301,7 @@ impl<'a> Locator<'a> {
         if followed.table.0 != link.parent.oid || stored.scope == ScopeId::GLOBAL || self.is_alone {
             return Ok(None);
         }
-        let Some(key) = key_in(&link, row)? else {
+        let Some(key) = key_in(&link, id, row)? else {
             return Ok(None);
         };
         if self.snapshot.parents(&link, &key)?.contains(&followed.row) {
@@ -319,6 +321,7 @@ impl<'a> Locator<'a> {
     pub fn by_rule(
         &mut self,
         table: &Arc<Table>,
+        id: RowId,
         row: &impl CellSource,
         stored: Location,
     ) -> Result<Location> {
@@ -326,14 +329,14 @@ impl<'a> Locator<'a> {
             return depots_location(&self.snapshot.stored, table);
         }
         if let ScopeRule::Column(position) = table.scope {
-            let value = &Decoder::new(table, &[position]).row(row)?[position];
+            let value = &Decoder::new(table, &[position]).row(id, row)?[position];
             return if value.is_null() {
                 Ok(stored)
             } else {
                 held_location(&self.snapshot.stored, table, position, value)
             };
         }
-        match self.under_parent(table, row) {
+        match self.under_parent(table, id, row) {
             Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => Ok(stored),
             found => Ok(found?.unwrap_or(stored)),
         }
@@ -343,6 +346,7 @@ impl<'a> Locator<'a> {
     pub fn under_parent(
         &mut self,
         table: &Arc<Table>,
+        id: RowId,
         version: &impl CellSource,
     ) -> Result<Option<Location>> {
         let Some(link) = table
@@ -356,7 +360,7 @@ impl<'a> Locator<'a> {
             Some(decoder) if decoder.is_for(link.child) => decoder,
             other => other.insert(Decoder::new(link.child, &link.key.columns)),
         };
-        let (row, mut key) = (decoder.row(version)?, Vec::with_capacity(32));
+        let (row, mut key) = (decoder.row(id, version)?, Vec::with_capacity(32));
         let has_key = link.parent_key(&row, &mut key) == Reference::Key;
         for parents in [&self.remembered, &self.known] {
             if let Some(Some(location)) = parents.get(&key) {
@@ -413,7 +417,7 @@ impl<'a> Locator<'a> {
             .ok_or_else(|| concurrent("delete"))?;
         let seen = version.seen()?;
         self.depth += 1;
-        let own = self.locate(table, &version, &seen);
+        let own = self.locate(table, row, &version, &seen);
         self.depth -= 1;
         let scope = own?.scope;
         Ok(Location {

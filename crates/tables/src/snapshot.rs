@@ -140,7 +140,8 @@ impl Snapshot {
         )
     }
 
-    /// `siding.check()`: every disagreement between rows, indexes and fingerprints.
+    /// `siding.check()`: every disagreement between rows, indexes and fingerprints, and
+    /// every large value that is damaged.
     pub fn check(&self) -> Result<Vec<Disagreement>> {
         let (database, catalog) = (
             self.reader
@@ -172,7 +173,32 @@ impl Snapshot {
             .store()
             .check(&self.stored, report)
             .map_err(from_store)?;
+        self.check_blobs(&mut found)?;
         Ok(found)
+    }
+
+    /// Reads every large value that is here. An attachment that is not is no fault.
+    fn check_blobs(&self, found: &mut Vec<Disagreement>) -> Result<()> {
+        let blobs = self.stored.blob_store();
+        for reference in self.stored.blobs(None) {
+            self.check_interrupt()?;
+            let (id, is_attachment) = reference.map_err(from_store)?;
+            let problem = match blobs.verify(&id).map_err(from_store)? {
+                true => continue,
+                false if blobs.is_damaged(&id) => "a large value is damaged",
+                false if is_attachment => continue,
+                // Nothing reads what a row has left behind in a scope.
+                false if !self.stored.document(id.row).map_err(from_store)?.is_here() => continue,
+                false => "a large value is missing",
+            };
+            let table = self.catalog().table(id.row.table.0);
+            found.push(Disagreement {
+                object: table.map_or("store", |table| &table.name).to_owned(),
+                row_id: Some(id.row.row),
+                problem: problem.to_owned(),
+            });
+        }
+        Ok(())
     }
 
     /// The schema that the stored rows and index entries belong to.
@@ -239,7 +265,7 @@ impl Snapshot {
         columns: &[usize],
     ) -> Result<Option<Vec<Value>>> {
         self.version(table, row)?
-            .map(|version| Decoder::new(table, columns).row(&version))
+            .map(|version| Decoder::new(table, columns).row(row, &version))
             .transpose()
     }
 

@@ -6,6 +6,7 @@
 //! A statement runs like this: `catalog()`, bind, `lock_table` for each table (and bind again if `catalog()` then has
 //! another version), `snapshot()`, `start_writing()`, scans and writes, `check_constraints()`.
 
+mod attachments;
 mod change_type;
 mod columns;
 mod commit;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use siding_values::{Result, bail};
 
+pub use attachments::Attachment;
 pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;

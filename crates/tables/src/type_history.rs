@@ -371,6 +371,16 @@ impl TypeHistory {
         cell::decode(converted.as_deref().unwrap_or(written), data_type)
     }
 
+    /// Whether [`Self::replay`] would leave the value of a cell that names `named` as it is.
+    pub fn keeps_value(&self, named: Option<ConversionId>) -> bool {
+        let is_replay = |it: &Conversion| matches!(it.method, Method::Replay(..));
+        named == self.current
+            || self.origin(named).is_some_and(|origin| {
+                !origin.detour.iter().any(|it| is_replay(it))
+                    && !self.steps[origin.next..].iter().any(|it| is_replay(it))
+            })
+    }
+
     /// The fences that still stand, and that a cell which names `named` was written without knowing.
     pub fn missed_fences(&self, named: Option<ConversionId>) -> Vec<&Conversion> {
         let Some(origin) = self.origin(named) else {

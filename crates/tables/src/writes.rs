@@ -13,12 +13,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Document, Record, RowId};
+use siding_store::{BlobRef, ColumnId, Document, Record, RowId};
 use siding_values::{Result, Value};
 
 use crate::catalog::{Index, Oid, Table};
 use crate::errors::from_store;
 use crate::keys::{self, Membership};
+use crate::large::HeldBlob;
 use crate::layout::{CellSource, Decoder};
 
 /// Counts a connection's writes.
@@ -38,20 +39,47 @@ pub(crate) struct RowVersion {
     pub base: Option<Arc<[u8]>>,
     /// With a [`ColumnId::LOCATION`] if the row is new or may have moved, which is empty if a parent decides it.
     pub changes: Option<Arc<[u8]>>,
+    /// The blobs that the cells refer to, once the version is in the log.
+    pub blobs: Option<Arc<Vec<Arc<HeldBlob>>>>,
+}
+
+/// What one step adds to a [`RowVersion`].
+#[derive(Default)]
+pub(crate) struct RowChanges {
+    pub cells: Vec<u8>,
+    /// The blobs of the large values among them.
+    pub blobs: Vec<Arc<HeldBlob>>,
+}
+
+impl RowChanges {
+    /// Adds a value for the column at `position`. See [`Column::store`](crate::catalog::Column::store).
+    #[inline]
+    pub fn store(
+        &mut self,
+        table: &Table,
+        position: usize,
+        value: &Value,
+    ) -> Result<Option<Value>> {
+        let column = &table.columns[position];
+        push_change(&mut self.cells, column.storage.cell, |out| {
+            column.store(table, value, out, &mut self.blobs)
+        })
+    }
 }
 
 /// Appends a cell to a list of changes. `write` appends its value.
-pub(crate) fn push_change(
+pub(crate) fn push_change<T>(
     changes: &mut Vec<u8>,
     column: ColumnId,
-    write: impl FnOnce(&mut Vec<u8>),
-) {
+    write: impl FnOnce(&mut Vec<u8>) -> T,
+) -> T {
     changes.extend_from_slice(&column.0.to_le_bytes());
     changes.extend_from_slice(&[0; 4]);
     let start = changes.len();
-    write(changes);
+    let outcome = write(changes);
     let length = u32::try_from(changes.len() - start).expect("no value has 4 GB");
     changes[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    outcome
 }
 
 pub(crate) fn read_changes(mut changes: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {
@@ -69,6 +97,7 @@ impl RowVersion {
         Self {
             base: Some(record),
             changes: None,
+            blobs: None,
         }
     }
 
@@ -87,7 +116,36 @@ impl RowVersion {
         Self {
             base: self.base.clone(),
             changes: (!changes.is_empty()).then(|| changes[..].into()),
+            blobs: self.blobs.clone(),
         }
+    }
+
+    /// The same for changes that may have blobs.
+    pub fn changed_with_blobs(&self, mut changes: RowChanges) -> Self {
+        let mut version = self.changed(&mut changes.cells);
+        if !changes.blobs.is_empty() {
+            changes.blobs.extend_from_slice(self.held_blobs());
+            version.blobs = Some(Arc::new(changes.blobs));
+        }
+        version
+    }
+
+    /// Holds exactly the blobs that the cells refer to, so that they can be read until the
+    /// transaction ends, whatever merges do to the row meanwhile.
+    pub fn hold_blobs(&mut self, table: &Table, row: RowId) -> Result<()> {
+        if self.base.is_none() && self.blobs.is_none() {
+            return Ok(());
+        }
+        let mut references = Vec::new();
+        self.visit_cells(ColumnId(u32::MAX), &mut |_, bytes| {
+            references.extend(BlobRef::decode(bytes));
+        })?;
+        let mut held = Vec::new();
+        for reference in references {
+            held.push(self.owner(table, row).blob(&reference));
+        }
+        self.blobs = (!held.is_empty()).then(|| Arc::new(held));
+        Ok(())
     }
 
     /// The value of a cell that the transaction has written.
@@ -105,15 +163,16 @@ impl RowVersion {
     }
 
     fn memory_size(&self) -> usize {
-        [&self.base, &self.changes]
-            .into_iter()
-            .flatten()
-            .map(|bytes| 16 + bytes.len())
-            .sum()
+        let parts = [&self.base, &self.changes].into_iter().flatten();
+        parts.map(|bytes| 16 + bytes.len()).sum::<usize>() + self.held_blobs().len() * BLOB_OVERHEAD
     }
 }
 
 impl CellSource for RowVersion {
+    fn held_blobs(&self) -> &[Arc<HeldBlob>] {
+        self.blobs.as_deref().map_or(&[], Vec::as_slice)
+    }
+
     fn visit_cells(&self, last: ColumnId, visit: &mut impl FnMut(ColumnId, &[u8])) -> Result<()> {
         if let Some(base) = &self.base {
             Record(base).visit_cells(last, visit)?;
@@ -162,6 +221,9 @@ struct IndexEntries {
 
 /// About what a write takes beyond its bytes: its places in `log` and `latest`, an index entry, and a lock.
 const WRITE_OVERHEAD: usize = 320;
+
+/// The same for a blob that a write holds.
+const BLOB_OVERHEAD: usize = 400;
 
 impl TableWrites {
     pub fn new(table: &Arc<Table>) -> Self {
@@ -321,7 +383,7 @@ impl TableWrites {
         tick: Tick,
     ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
         let mut entry_of = |write: &Write, key: &mut Vec<u8>| -> Result<bool> {
-            decoder.decode(&write.version, row)?;
+            decoder.decode(write.row, &write.version, row)?;
             let is_member = !write.deleted && index.key(row, key) != Membership::Absent;
             keys::push_row_id(key, write.row);
             Ok(is_member)

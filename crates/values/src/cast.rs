@@ -258,6 +258,7 @@ impl Value {
         if !can_coerce(from, to, coercion) {
             return Err(cannot_cast(from, to));
         }
-        convert(self, from, to, coercion == Coercion::Explicit, context)
+        let value = self.loaded(context)?;
+        convert(value, from, to, coercion == Coercion::Explicit, context)
     }
 }

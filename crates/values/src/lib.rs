@@ -16,6 +16,7 @@ mod forms;
 mod function;
 mod hstore;
 mod json;
+mod large;
 mod network;
 mod numeric;
 mod quote;
@@ -40,6 +41,7 @@ pub use function::{
     Volatility, builtins, resolve,
 };
 pub use json::Json;
+pub use large::{BlobSource, LargeValue, load_row};
 pub use network::Inet;
 pub use numeric::Numeric;
 pub use quote::{quote_identifier, quote_literal};

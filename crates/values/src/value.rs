@@ -16,7 +16,9 @@ pub(crate) use limits::{
 pub(crate) use order::order_by_cmp;
 use smol_str::SmolStr;
 
-use crate::{Array, EnumLabel, Field, Inet, Interval, Json, Numeric, Range, TimeTz, Type};
+use crate::{
+    Array, EnumLabel, Field, Inet, Interval, Json, LargeValue, Numeric, Range, TimeTz, Type,
+};
 
 /// A string that is stored inline up to 23 bytes, and shared beyond that.
 pub type Text = SmolStr;
@@ -62,6 +64,8 @@ pub enum Value {
     /// `inet` and `cidr`.
     Inet(Inet),
     Range(Arc<Range>),
+    /// A value of any type whose bytes have not been read. See [`LargeValue`].
+    Large(Arc<LargeValue>),
 }
 
 const _: () = assert!(size_of::<Value>() == 24);
@@ -265,6 +269,7 @@ impl Value {
                 Self::Record(record) => {
                     64 + record.values.iter().map(Self::memory_size).sum::<usize>()
                 }
+                Self::Large(_) => LargeValue::MEMORY_SIZE,
                 Self::Range(_) => 16 + size_of::<Range>(),
                 _ => 0,
             }

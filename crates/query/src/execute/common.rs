@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use siding_values::{Context, Error, Result, Value};
+use siding_values::{Context, Error, Result, Value, load_row};
 
 use super::buffer::{Buffer, KeyTable, Memory, is_unchanged, restore, saved};
 use super::{Input, Operator, Run};
@@ -219,7 +219,10 @@ impl<'p> Operator<'p> for Recursion<'p> {
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         loop {
             while self.inputs[self.current].next(run, frame)? {
-                let row: Vec<Value> = saved(frame, self.slots).collect();
+                let mut row: Vec<Value> = saved(frame, self.slots).collect();
+                if self.seen.is_some() {
+                    load_row(&mut row, run)?;
+                }
                 if self
                     .seen
                     .as_mut()

@@ -65,7 +65,7 @@ pub fn still_qualifies(recheck: &[Recheck], run: &Run, frame: &mut [Value]) -> R
         match step {
             Recheck::Test(condition) if !condition.test(frame, run)? => return Ok(false),
             Recheck::Test(_) => {}
-            Recheck::Compute(slot, expr) => frame[*slot] = expr.eval(frame, run)?,
+            Recheck::Compute(slot, expr) => frame[*slot] = expr.eval_lazily(frame, run)?,
         }
     }
     Ok(true)

@@ -232,7 +232,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
         }
         run.check_interrupt()?;
         let reader = self.reader.get_or_insert_with(|| {
-            siding_tables::Scan::new(&run.shared.snapshot, table, &self.scan.wanted)
+            siding_tables::Scan::lazy(&run.shared.snapshot, table, &self.scan.wanted)
         });
         match &self.scan.access {
             Access::Index { ranges, backwards }
@@ -335,7 +335,7 @@ impl<'p> Operator<'p> for FetchColumns<'p> {
         }
         let Scan { slots, wanted, .. } = self.scan;
         let reader = self.reader.get_or_insert_with(|| {
-            siding_tables::Scan::new(&run.shared.snapshot, &slots.table, wanted)
+            siding_tables::Scan::lazy(&run.shared.snapshot, &slots.table, wanted)
         });
         match as_row_id(&frame[slots.row_id()]) {
             Some(id) => reader.read(id, &mut frame[slots.columns()])?,

@@ -1,6 +1,6 @@
 //! DISTINCT and the set operations.
 
-use siding_values::{Expr, Result, Value};
+use siding_values::{Expr, Result, Value, load_row};
 
 use super::buffer::{KeyTable, Memory, saved};
 use super::{Input, Operator, Run, evaluate_into};
@@ -107,9 +107,10 @@ impl<'p> Compare<'p> {
         }
     }
 
-    fn read(&mut self, frame: &[Value]) {
+    fn read(&mut self, run: &Run, frame: &[Value]) -> Result<()> {
         self.row.clear();
         self.row.extend(saved(frame, self.slots));
+        load_row(&mut self.row, run)
     }
 
     fn count(&mut self) -> Result<&mut u64> {
@@ -125,7 +126,7 @@ impl<'p> Operator<'p> for Compare<'p> {
         self.counts.clear();
         self.right.open(run, frame)?;
         while self.right.next(run, frame)? {
-            self.read(frame);
+            self.read(run, frame)?;
             *self.count()? += 1;
         }
         self.left.open(run, frame)
@@ -133,7 +134,7 @@ impl<'p> Operator<'p> for Compare<'p> {
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         while self.left.next(run, frame)? {
-            self.read(frame);
+            self.read(run, frame)?;
             let known = self
                 .rows
                 .find(&self.row)

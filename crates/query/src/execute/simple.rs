@@ -52,7 +52,7 @@ impl<'p> Operator<'p> for ValueRows<'p> {
         run.check_interrupt()?;
         self.position += 1;
         for (slot, expr) in self.values.slots.iter().zip(row) {
-            frame[*slot] = expr.eval(frame, run)?;
+            frame[*slot] = expr.eval_lazily(frame, run)?;
         }
         Ok(true)
     }
@@ -140,7 +140,7 @@ impl<'p> Operator<'p> for Project<'p> {
             return Ok(false);
         }
         for (slot, expr) in self.assignments {
-            frame[*slot] = expr.eval(frame, run)?;
+            frame[*slot] = expr.eval_lazily(frame, run)?;
         }
         Ok(true)
     }

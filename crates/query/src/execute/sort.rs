@@ -3,7 +3,9 @@
 //! Under a LIMIT only the best rows so far are kept. Input that is already in order of the first keys is sorted one
 //! stretch at a time. What does not fit in memory goes to temporary files in sorted runs, which are then merged.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 
@@ -131,9 +133,17 @@ impl<'p> Sorting<'p> {
             );
         }
         let (mut file, mut bytes) = (BufWriter::new(tempfile::tempfile()?), Vec::new());
-        for position in self.sorted() {
+        let mut lazy_values = VecDeque::new();
+        for (number, position) in self.sorted().into_iter().enumerate() {
+            let mut row = Cow::Borrowed(self.rows.row(position));
+            for column in 0..row.len() {
+                if row[column].is_lazy() {
+                    let value = std::mem::take(&mut row.to_mut()[column]);
+                    lazy_values.push_back((number, column, value));
+                }
+            }
             bytes.clear();
-            row::encode(self.rows.row(position), &mut bytes);
+            row::encode(&row, &mut bytes);
             file.write_all(&bytes.len().to_le_bytes())?;
             file.write_all(&bytes)?;
         }
@@ -145,6 +155,8 @@ impl<'p> Sorting<'p> {
             file: BufReader::new(file),
             bytes,
             row: Vec::new(),
+            rows_read: 0,
+            lazy_values,
         })
     }
 
@@ -198,6 +210,9 @@ struct SortedRun {
     file: BufReader<File>,
     bytes: Vec<u8>,
     row: Vec<Value>,
+    rows_read: usize,
+    /// Large values that were not loaded stay here, by row and column. The file has NULL for them.
+    lazy_values: VecDeque<(usize, usize, Value)>,
 }
 
 impl SortedRun {
@@ -210,6 +225,13 @@ impl SortedRun {
         self.bytes.resize(usize::from_le_bytes(length), 0);
         self.file.read_exact(&mut self.bytes)?;
         self.row = row::decode(&mut self.bytes.as_slice())?;
+        while let Some((_, column, value)) = self
+            .lazy_values
+            .pop_front_if(|(row, ..)| *row == self.rows_read)
+        {
+            self.row[column] = value;
+        }
+        self.rows_read += 1;
         Ok(true)
     }
 }

@@ -9,7 +9,7 @@ use siding_values::{Result, Value, bail, error};
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
 use super::scan::{as_row_id, row_id_value};
-use super::{Input, Operator, Run, evaluate_into};
+use super::{Input, Operator, Run, evaluate_lazily_into};
 use crate::plan::{Action, Clause, OnConflict, Write, WriteTarget};
 use crate::{Command, Event};
 
@@ -150,7 +150,7 @@ impl<'p> WriteRows<'p> {
                 values
                     .iter()
                     .try_for_each(|value| value.check_fixed_cast(run))?;
-                evaluate_into(&mut self.row, values, frame, run)?;
+                evaluate_lazily_into(&mut self.row, values, frame, run)?;
                 self.insert(run, frame)
             }
             (Action::Update { shared, columns }, Some(old)) => {
@@ -159,7 +159,7 @@ impl<'p> WriteRows<'p> {
                 }
                 old.values().clone_into(&mut self.row);
                 for (position, value) in columns {
-                    self.row[*position] = value.eval(frame, run)?;
+                    self.row[*position] = value.eval_lazily(frame, run)?;
                 }
                 let writer = self.writer(Event::Update);
                 let is_done = match &old {
@@ -320,7 +320,7 @@ impl<'p> Operator<'p> for WriteRows<'p> {
                 .set(run.shared.written.get() + u64::from(self.is_main));
             if !self.write.returning.is_empty() {
                 for (slot, value) in &self.write.returning {
-                    frame[*slot] = value.eval(frame, run)?;
+                    frame[*slot] = value.eval_lazily(frame, run)?;
                 }
                 return Ok(true);
             }

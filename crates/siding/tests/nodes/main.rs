@@ -18,6 +18,7 @@ mod full_disk;
 mod http;
 mod importing;
 mod kernels;
+mod large_values;
 mod local_fleet;
 mod logins;
 mod membership;

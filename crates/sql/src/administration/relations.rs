@@ -11,7 +11,7 @@ use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, from_members};
 use siding_values::{Field, Interval, Result, Type, Value, timestamp_from_unix_micros};
 
-use super::{from_network, row_id};
+use super::{attachments, from_network, row_id, rules};
 use crate::names::SIDING_SCHEMA;
 use crate::runner::Runner;
 
@@ -19,7 +19,7 @@ type Rows = Result<Vec<Vec<Value>>>;
 type Reader = fn(&Runner, &Snapshot) -> Rows;
 
 /// Each relation's name, its columns with their types, and what reads it.
-const RELATIONS: [(&str, &str, Reader); 7] = [
+const RELATIONS: &[(&str, &str, Reader)] = &[
     (
         "peers",
         "name text, address text, connected bool, in_sync bool, last_synced_at timestamptz, bytes_sent int8, \
@@ -61,6 +61,16 @@ const RELATIONS: [(&str, &str, Reader); 7] = [
         "scope text, tombstones int8, waiting_for text, waiting_since timestamptz",
         collection,
     ),
+    (
+        "rules",
+        "object text, rule text, value text",
+        |runner, _| Ok(rules::rows(runner)),
+    ),
+    (
+        "attachments",
+        "table_name text, column_name text, row_id uuid, bytes int8, is_local bool",
+        attachments::rows,
+    ),
 ];
 
 /// All of them. Their OIDs follow the schema's.
@@ -70,7 +80,7 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             text.split_once(' ')
                 .and_then(|(name, ty)| Some(Field::new(name, Type::from_name(ty)?)))
         };
-        let describe = |(oid, (name, columns, _)): (Oid, (&str, &str, Reader))| {
+        let describe = |(oid, (name, columns, _)): (Oid, &(&str, &str, Reader))| {
             let columns = columns
                 .split(", ")
                 .map(column)
@@ -79,7 +89,7 @@ pub fn relations() -> &'static [Arc<VirtualRelation>] {
             Arc::new(VirtualRelation {
                 oid,
                 schema: "siding".to_owned(),
-                name: name.to_owned(),
+                name: (*name).to_owned(),
                 columns,
             })
         };

@@ -58,6 +58,7 @@ impl<'a> Writer<'a> {
         for (index, (value, column)) in row.iter().zip(columns).enumerate() {
             self.line
                 .extend((index > 0).then_some(self.options.delimiter));
+            let value = value.lend_loaded(runner)?;
             if value.is_null() {
                 self.line.extend_from_slice(self.options.null.as_bytes());
                 continue;

@@ -8,7 +8,7 @@ use siding_values::{Error, Expr, Result, Subscript, Type, Value, bail, error};
 
 use super::interpreter::Frame;
 use super::program::{DeclaredType, Into, Part, Slot, Source, Sql, Target};
-use super::{convert, record_type};
+use super::{convert, record_type, with_fields};
 use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::statement::{Inputs, PlanCache, Results};
 
@@ -53,12 +53,18 @@ impl Frame<'_> {
     }
 
     pub fn evaluate(&self, sql: &Sql) -> Result<(Value, Type)> {
+        let (value, ty) = self.evaluate_lazily(sql)?;
+        Ok((value.loaded(self.runner)?, ty))
+    }
+
+    /// The same for a value that is only passed on, as `NEW` is by `RETURN NEW`.
+    pub fn evaluate_lazily(&self, sql: &Sql) -> Result<(Value, Type)> {
         if let Some(expr) = sql.expression() {
             // Most expressions need no snapshot. If a stable function asks for one, it must show all writes so far.
             if !self.runner.in_stable_function.get() {
                 self.runner.current_snapshot.take();
             }
-            return self.runner.evaluate(expr, None, self.inputs(sql));
+            return self.runner.evaluate_lazily(expr, None, self.inputs(sql));
         }
         let mut results = self.runner.execute(&sql.statement, self.inputs(sql))?;
         let Some([OutputColumn { ty, .. }]) = results.columns() else {
@@ -83,6 +89,7 @@ impl Frame<'_> {
 
     pub fn assign(&mut self, target: &Target, (value, ty): (Value, Type)) -> Result<()> {
         let (slot, variable) = (target.slot, &self.program.variables[target.slot]);
+        let value = with_fields(self.runner, value, &ty)?;
         if target.field.is_some() {
             let (position, wanted) = self.field(target)?;
             let value = convert(self.runner, value, &ty, &wanted)?;
@@ -113,7 +120,11 @@ impl Frame<'_> {
                 variable.name
             );
         } else {
-            let value = convert(self.runner, value, &ty, &self.types[slot])?;
+            let mut value = convert(self.runner, value, &ty, &self.types[slot])?;
+            // A variable of its own is there to be used, perhaps in a loop.
+            if let Value::Large(large) = &value {
+                value = large.load(self.runner)?;
+            }
             self.runner.hold(&value, LARGE_VARIABLE_BYTES)?;
             self.values[slot] = value;
         }
@@ -150,9 +161,12 @@ impl Frame<'_> {
         };
         let target = Target { slot, field };
         if path.is_empty() {
-            return self.assign(&target, self.evaluate(value)?);
+            return self.assign(&target, self.evaluate_lazily(value)?);
         }
-        let mut whole = Expr::constant(self.values[slot].clone(), self.types[slot].clone());
+        let mut whole = Expr::constant(
+            self.values[slot].load(self.runner)?,
+            self.types[slot].clone(),
+        );
         if let Some(field) = &target.field {
             whole = whole.field(field)?;
         }

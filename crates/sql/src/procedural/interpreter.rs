@@ -352,7 +352,8 @@ impl<'a> Frame<'a> {
 
     /// A value to return, converted to the function's type.
     fn result(&self, sql: &Sql) -> Result<Value> {
-        let (value, ty) = self.evaluate(sql)?;
+        let (value, ty) = self.evaluate_lazily(sql)?;
+        let value = super::with_fields(self.runner, value, &ty)?;
         if self.wanted.ty.is_record() && !value.is_null() && value.as_record().is_none() {
             bail!(
                 DATATYPE_MISMATCH,
@@ -369,6 +370,7 @@ impl<'a> Frame<'a> {
                 "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function"
             );
         }
+        let row = row.loaded(self.runner)?;
         self.budget.spend(std::slice::from_ref(&row))?;
         self.rows.push(row);
         Ok(())

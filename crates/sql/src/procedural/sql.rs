@@ -129,8 +129,9 @@ impl Script {
                 check_result(results.columns(), wanted.ty)?;
                 let mut budget = Budget::new(runner);
                 while let Some((row, columns)) = results.next_with_columns(runner)? {
-                    budget.spend(row)?;
-                    rows.push(row_as(runner, row, columns, wanted.ty)?);
+                    let value = row_as(runner, row, columns, wanted.ty)?.loaded(runner)?;
+                    budget.spend(std::slice::from_ref(&value))?;
+                    rows.push(value);
                     if !wanted.set {
                         break;
                     }

@@ -72,6 +72,7 @@ pub(crate) fn encode_row<'a>(
     buffer.extend((types.len() as u16).to_be_bytes());
     for (index, (value, ty)) in row.iter().zip(types).enumerate() {
         buffer.extend((-1i32).to_be_bytes());
+        let value = value.lend_loaded(runner)?;
         if value.is_null() {
             continue;
         }

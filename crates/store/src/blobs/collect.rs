@@ -81,6 +81,20 @@ impl Store {
         Ok(removed)
     }
 
+    /// Reads every blob that a row refers to, so that damage is found and the blob is fetched again
+    /// before it is needed. That can take hours, so it holds no snapshot meanwhile.
+    pub fn scrub_blobs(&self) -> Result<()> {
+        let mut last_checked = None;
+        loop {
+            let Some(next) = self.snapshot().blobs(last_checked).next() else {
+                return Ok(());
+            };
+            let (id, _) = next?;
+            self.blobs().verify(&id)?;
+            last_checked = Some(id);
+        }
+    }
+
     /// False while rows may yet come back that no snapshot shows: those of a damaged database, and
     /// those of a write that failed and may be in the WAL all the same.
     fn knows_all_references(&self) -> bool {

@@ -11,6 +11,7 @@ use super::resolve::free_name;
 use super::stored::map_columns;
 use super::*;
 use crate::conflicts::checks::RowCheck;
+use crate::large::note_byte_uses;
 use crate::renumbering::DroppedKey;
 
 impl Catalog {
@@ -54,7 +55,7 @@ impl Catalog {
 
     pub(super) fn resolve_table(&self, stored: &TableDefinition) -> Table {
         let own = self.stored_columns(stored.oid);
-        let columns = self.resolve_columns(&own);
+        let mut columns = self.resolve_columns(&own);
         let (mut indexes, mut constraints) = (Vec::new(), Vec::new());
         let parts = self
             .live_parts(stored.oid)
@@ -90,9 +91,23 @@ impl Catalog {
             ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots => None,
         };
         let checks = self.row_checks(&columns, &constraints);
-        let dropped_keys = self.dropped_keys(stored.oid, &own, &constraints);
+        let mut scope_columns = Vec::new();
+        if let ScopeRule::Column(position) = definition.scope {
+            scope_columns.push(position);
+        } else if let Some(key) = scope_key.as_ref().and_then(|it| it.foreign_key()) {
+            scope_columns.extend(&key.columns);
+        }
+        note_byte_uses(&mut columns, &indexes, &constraints, &checks, scope_columns);
         let columns_ever = self.columns_ever(stored.oid);
-        let layout = Layout::new(&columns, &indexes, checks, dropped_keys, columns_ever);
+        let dropped_keys = self.dropped_keys(stored.oid, &own, &constraints);
+        let layout = Layout::new(
+            &columns,
+            &indexes,
+            checks,
+            dropped_keys,
+            columns_ever,
+            self.blobs.clone(),
+        );
         Table {
             definition,
             columns,

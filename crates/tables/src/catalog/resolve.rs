@@ -36,6 +36,7 @@ impl Catalog {
         let mut next = Self {
             version: new_version(),
             objects: self.objects.clone(),
+            blobs: self.blobs.clone(),
             ..Self::default()
         };
 

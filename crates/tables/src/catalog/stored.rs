@@ -89,7 +89,7 @@ formats! {
     1 Table(TableDefinition) { 32: name; 33: schema; 34: scope; 35: options; 36: materialized; 37: ignores_foreign_keys; 38: advice; }
     2 Column(Column) {
         32: name; 33: table; 34: number; 35: data_type; 36: collation; 37: not_null; 38: default; 39: identity;
-        40: generated; 41: advice; 42: storage;
+        40: generated; 41: advice; 42: storage; 43: is_attachment;
     }
     3 Index(Index) { 32: name; 33: table; 34: method, keys, include, predicate, unique, nulls_not_distinct; 35: options; }
     4 Constraint(Constraint) { 32: name; 33: table; 34: kind; 35: deferral; 36: validated; }

@@ -190,7 +190,7 @@ impl<'a> Hearing<'a> {
             return Ok(false);
         };
         let mut buffers = RowBuffers::default();
-        let mut row = LazyRow::new(table, &document, &mut buffers);
+        let mut row = LazyRow::new(table, key.row, &document, &mut buffers);
         table
             .layout
             .checks

@@ -1,11 +1,13 @@
 //! Making the entries of `siding.conflicts` for rows that are known to be in conflict.
 
+use std::borrow::Cow;
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use siding_members::Roster;
-use siding_store::{BlobId, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, TableId};
+use siding_store::{
+    BlobId, BlobRef, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, TableId,
+};
 use siding_values::{Json, NoSession, Result, Type, Value, cell};
 
 use super::checks::Hearing;
@@ -14,8 +16,11 @@ use super::verify::{Suspect, index_of};
 use super::{Conflict, timestamp};
 use crate::catalog::{Catalog, Definition, Oid, PUBLIC_SCHEMA, Table};
 use crate::errors::{from_members, from_store};
-use crate::layout::{Decoder, LazyRow, RowBuffers};
+use crate::layout::{LazyRow, RowBuffers};
 use crate::snapshot::Snapshot;
+
+/// A longer value of a row that queries return is only outlined, since it can be read in its table.
+const SHOWN_BYTES_MAX: u32 = 1 << 20;
 
 pub(super) struct Describer<'a> {
     snapshot: &'a Snapshot,
@@ -88,7 +93,7 @@ impl<'a> Describer<'a> {
         };
         self.add(
             kind,
-            &visible(table, row, document)?,
+            &self.visible(table, row, document)?,
             Some(name.clone()),
             &cells(table, columns),
         )
@@ -106,7 +111,7 @@ impl<'a> Describer<'a> {
             return self.add_loss(key, document);
         };
         let mut buffers = RowBuffers::default();
-        let mut row = LazyRow::new(table, &document, &mut buffers);
+        let mut row = LazyRow::new(table, key.row, &document, &mut buffers);
         let mut flaws = flaws::in_row(&mut row);
         for (place, check) in table.layout.checks.iter().enumerate() {
             let flaw = Flaw::Check(place);
@@ -118,7 +123,8 @@ impl<'a> Describer<'a> {
                 flaws.push(flaw);
             }
         }
-        let mut subject = visible(table, key.row, document)?;
+        drop(row);
+        let mut subject = self.visible(table, key.row, document)?;
         for flaw in &flaws {
             let (kind, name, columns) = match *flaw {
                 Flaw::Null(position) => (
@@ -167,7 +173,7 @@ impl<'a> Describer<'a> {
         late.sort_by_key(|(cell, _)| subject.document.cell(*cell).map(|it| it.version));
         for (cell, missing) in &late {
             if let Some(bytes) = subject.document.value(*cell).or(*missing) {
-                subject.data.push(self.as_written(table.oid, *cell, bytes));
+                subject.data.push(self.as_written(key, *cell, bytes));
             }
         }
         let late = Vec::from_iter(late.iter().map(|(cell, _)| *cell));
@@ -193,7 +199,7 @@ impl<'a> Describer<'a> {
         if lost_cells.is_empty() {
             return Ok(());
         }
-        let subject = visible(table, key.row, document)?;
+        let subject = self.visible(table, key.row, document)?;
         self.add("incomplete", &subject, None, &lost_cells)
     }
 
@@ -269,16 +275,65 @@ impl<'a> Describer<'a> {
         let table = self.catalog.table(key.table.0);
         let mut columns = table.into_iter().flat_map(|table| &table.columns);
         if let Some(column) = columns.find(|column| column.storage.cell == cell.column)
-            && let Ok(value) = column.try_read(&cell.value)
+            && let Ok(bytes) = self.with_bytes(key, &cell.value)
+            && let Ok(value) = column.try_read(&bytes)
         {
             return (column.name.clone(), to_json(&value, &column.data_type));
         }
-        self.as_written(key.table.0, cell.column, &cell.value)
+        self.as_written(key, cell.column, &cell.value)
+    }
+
+    /// A cell as it would be if its value were small. The error is what to show in place of an
+    /// attachment, since nodes must list the same whichever they have, or of a value that is damaged.
+    fn with_bytes<'b>(&self, key: RowKey, bytes: &'b [u8]) -> Result<Cow<'b, [u8]>, Json> {
+        let Some(reference) = BlobRef::decode(bytes) else {
+            return Ok(Cow::Borrowed(bytes));
+        };
+        let blobs = self.snapshot.stored.blob_store();
+        if !reference.is_attachment
+            && let Ok(Some(payload)) = blobs.read_local(&reference.id(key))
+        {
+            let mut inline = Vec::new();
+            cell::write_conversion(cell::split_conversion(bytes).0, &mut inline);
+            inline.extend(bytes.last());
+            inline.extend(payload);
+            return Ok(Cow::Owned(inline));
+        }
+        Err(outline(reference))
+    }
+
+    fn visible(&self, table: &Table, row: RowId, document: Document) -> Result<Subject> {
+        let mut buffers = RowBuffers::default();
+        let mut values = LazyRow::new(table, row, &document, &mut buffers);
+        let mut data = Vec::new();
+        for (position, column) in table.columns.iter().enumerate() {
+            let reference = document
+                .value(column.storage.cell)
+                .and_then(BlobRef::decode);
+            let shown = match reference {
+                Some(it) if it.is_attachment || it.length > SHOWN_BYTES_MAX => outline(it),
+                _ => match (
+                    values.with(&[position])[position].load(&NoSession),
+                    reference,
+                ) {
+                    (Err(_), Some(unreadable)) => outline(unreadable),
+                    (value, _) => to_json(&value?, &column.data_type),
+                },
+            };
+            data.push((column.name.clone(), shown));
+        }
+        drop(values);
+        Ok(Subject {
+            key: table.key(row),
+            data,
+            document,
+        })
     }
 
     /// The value that a cell's writer gave it, under the name that its column has or last had.
-    fn as_written(&self, table: Oid, cell: ColumnId, bytes: &[u8]) -> (String, Json) {
-        let (named, bytes) = cell::split_conversion(bytes);
+    fn as_written(&self, key: RowKey, cell: ColumnId, bytes: &[u8]) -> (String, Json) {
+        let (table, inline) = (key.table.0, self.with_bytes(key, bytes));
+        let (named, bytes) = cell::split_conversion(inline.as_deref().unwrap_or(bytes));
         let mut name = format!("column {}", cell.0);
         let mut typed = None;
         for (column, _) in self.catalog.columns_ever(table) {
@@ -293,6 +348,9 @@ impl<'a> Describer<'a> {
                     .zip(Some(data_type));
                 name.clone_from(&column.name);
             }
+        }
+        if let Err(outline) = &inline {
+            return (name, outline.clone());
         }
         let label = |oid| self.catalog.label_ever(oid).unwrap_or_default().to_owned();
         match typed.or_else(|| cell::decode_untyped(bytes, &label).ok()) {
@@ -380,18 +438,14 @@ impl<'a> Describer<'a> {
     }
 }
 
-fn visible(table: &Arc<Table>, row: RowId, document: Document) -> Result<Subject> {
-    let values = Decoder::all(table).row(&document)?;
-    let data = table
-        .columns
-        .iter()
-        .zip(&values)
-        .map(|(column, value)| (column.name.clone(), to_json(value, &column.data_type)));
-    Ok(Subject {
-        key: table.key(row),
-        data: data.collect(),
-        document,
-    })
+/// Stands for a large value by its length and hash.
+fn outline(reference: BlobRef) -> Json {
+    let hash = blake3::Hash::from_bytes(reference.hash).to_hex();
+    let length = to_json(&reference.length.into(), &Type::INT8);
+    Json::object([
+        ("bytes", length),
+        ("blake3", Json::String(hash.as_str().into())),
+    ])
 }
 
 fn cells(table: &Table, columns: &[usize]) -> Vec<ColumnId> {

@@ -1,12 +1,13 @@
 //! Conflicts that show in one document, with no look at any other.
 
-use siding_store::{Cell, ColumnId, Document};
+use siding_store::{BlobRef, Cell, ColumnId, Document};
 use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use super::upkeep::FILLED_AT;
 use crate::catalog::identity::COLUMN_CELLS;
 use crate::catalog::{Catalog, Expression, Oid};
+use crate::large::ByteUse;
 use crate::layout::LazyRow;
 use crate::witness::Witness;
 
@@ -44,12 +45,40 @@ fn is_null(bytes: &[u8]) -> bool {
     bytes.is_empty() || cell::is_null(cell::split_conversion(bytes).1)
 }
 
+fn is_attachment(bytes: &[u8]) -> bool {
+    BlobRef::decode(bytes).is_some_and(|reference| reference.is_attachment)
+}
+
 pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
+    in_row_except(row, &|_| false)
+}
+
+/// The same without the flaws that depend on nothing but columns which `is_skipped` accepts.
+pub(crate) fn in_row_except(
+    row: &mut LazyRow,
+    is_skipped: &dyn Fn(&[usize]) -> bool,
+) -> SmallVec<[Flaw; 2]> {
     let (table, document) = (row.table, row.document);
     let mut flaws = SmallVec::new();
+    let has_attachments = document
+        .cells()
+        .iter()
+        .any(|cell| is_attachment(&cell.value));
     for (position, column) in table.columns.iter().enumerate() {
-        if column.generated.is_some() || column.storage.retyped || column.storage.fill.is_some() {
-            flaws.extend(in_computed_column(row, position));
+        if let Some(generated) = &column.generated {
+            if !is_skipped(&generated.bound.columns()) {
+                flaws.extend(in_computed_column(row, position));
+            }
+        } else if column.storage.retyped
+            || column.storage.fill.is_some()
+            || has_attachments
+                && document
+                    .value(column.storage.cell)
+                    .is_some_and(is_attachment)
+        {
+            if !is_skipped(&[position]) {
+                flaws.extend(in_computed_column(row, position));
+            }
         } else if column.not_null {
             let has_null = match document.value(column.storage.cell) {
                 Some(bytes) => is_null(bytes),
@@ -59,6 +88,10 @@ pub(crate) fn in_row(row: &mut LazyRow) -> SmallVec<[Flaw; 2]> {
         }
     }
     for (place, check) in table.layout.checks.iter().enumerate() {
+        let is_timeless = check.since.is_none() && check.created_at.is_none();
+        if is_timeless && is_skipped(&check.inputs) {
+            continue;
+        }
         if check.is_broken_by(row.with(&check.inputs), document) {
             flaws.push(Flaw::Check(place));
         }
@@ -97,7 +130,8 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
             if column.is_behind_fence(document) {
                 flaws.push(Flaw::BehindFence(position));
             }
-            column.try_read(bytes).map_err(|_| Flaw::Unfit(position))
+            row.read(column, bytes, ByteUse::Always)
+                .ok_or(Flaw::Unfit(position))
         }
         (None, None) if table.layout.needs_cell[position] => Err(Flaw::Unfit(position)),
         (None, None) => Ok(table.layout.missing[position].clone()),

@@ -156,7 +156,7 @@ impl Upkeep<'_> {
         document: &Document,
     ) -> Result<Option<Location>> {
         let mut buffers = RowBuffers::default();
-        let mut row = LazyRow::new(table, document, &mut buffers);
+        let mut row = LazyRow::new(table, id, document, &mut buffers);
         if table.scope == ScopeRule::Depots && scopes::is_misplaced(&mut row) {
             return Ok(Some(Location::of(ScopeId::DEPOTS)));
         }

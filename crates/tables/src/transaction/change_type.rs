@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use siding_store::ColumnId;
+use siding_store::{ColumnId, RowId};
 use siding_values::{
     Context, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, builtins, cell, error,
 };
@@ -15,10 +15,11 @@ use super::commit::SweepKind;
 use super::{Transaction, conversions};
 use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Definition, ScopeRule, Table};
+use crate::large::{ByteUse, Owner};
 use crate::layout::{CellSource, Decoder};
 use crate::type_history::{Environment, Formula, Method};
 use crate::witness::Witness;
-use crate::writes::RowVersion;
+use crate::writes::{RowChanges, RowVersion};
 use crate::{Snapshot, scopes};
 
 /// How a column's new values are made from the rows as they were.
@@ -48,6 +49,13 @@ impl Transaction {
     ) -> Result<()> {
         let (table, position) = self.lock_column(&column)?;
         let old = &table.columns[position];
+        if old.is_attachment && old.may_lack_bytes() {
+            let error = error!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot change the type of column \"{}\", which is an attachment", old.name
+            );
+            return Err(error.with_hint("Add a column of the new type, and copy the values to it."));
+        }
         let before = self.latest();
         let assign = |to: &Type| using.expression.clone().assign_to(&old.name, to, context);
         // A late value that breaks a domain's constraint is kept and listed, like any other that does.
@@ -130,29 +138,31 @@ impl Transaction {
             witnessed.clear();
         }
         let all = Vec::from_iter(0..old.columns.len());
-        self.rewrite_rows(before, old, &all, |version, old_row, changes| {
+        self.rewrite_rows(before, old, &all, |id, version, old_row, changes| {
+            let owner = version.owner(old, id);
             // Converting the NULL that stands in for a value would overwrite the value.
-            if old_row[position].is_null() && !has_value(old_column, version)? {
+            if old_row[position].is_null() && !has_value(old_column, &owner, version)? {
                 return Ok(());
             }
             let value = convert.eval(old_row, context)?;
-            decoder.decode(version, &mut new_row)?;
+            decoder.decode(id, version, &mut new_row)?;
             let reads_the_same = value.is_identical(&new_row[new_position])
-                && (!value.is_null() || has_value(new_column, version)?);
+                && (!value.is_null() || has_value(new_column, &owner, version)?);
             // Even so, it must beat what another node makes of an older write of the cell.
             let has_moved = from != to && version.cell_value(from)?.is_some();
             if !reads_the_same || has_moved {
-                conversions::push(changes, version, from, new_column, &value);
+                conversions::push(changes, version, from, (&new, new_column), &value)?;
                 new_row[new_position] = value;
             }
             if !witnessed.is_empty() {
-                let read = witnessed.iter().map(|input| &old_row[*input]);
-                for (cell, bytes) in Witness::of(to).cells(read) {
-                    conversions::push_cell(changes, version, (cell, cell), &bytes);
+                let read = witnessed.iter().map(|input| old_row[*input].load(context));
+                let read = read.collect::<Result<Vec<_>>>()?;
+                for (cell, bytes) in Witness::of(to).cells(read.iter()) {
+                    conversions::push_cell(&mut changes.cells, version, (cell, cell), &bytes);
                 }
             }
             if decides_scope {
-                self.locate(&new, &new_row, changes)?;
+                self.locate(&new, &new_row, &mut changes.cells)?;
             }
             Ok(())
         })
@@ -196,17 +206,18 @@ impl Transaction {
         let fence = fence.filter(|fence| fence.is_input_fence());
         let mark_cell = fence.map(|fence| new.read_mark_cell(fence));
         let cell = old.storage.cell;
-        self.rewrite_rows(&before, &table, &[position], |version, row, changes| {
+        self.rewrite_rows(&before, &table, &[position], |id, version, row, changes| {
             if let Some(bytes) = version.cell_value(cell)? {
-                if old.try_read(&bytes).is_err() || old.is_behind_fence_in(version)? {
+                let value = old.read(&version.owner(&table, id), &bytes, ByteUse::Always)?;
+                if value.is_none() || old.is_behind_fence_in(version)? {
                     return Ok(());
                 }
-                conversions::push(changes, version, cell, &new, &row[position]);
+                conversions::push(changes, version, cell, (&table, &new), &row[position])?;
             }
             if let Some(mark_cell) = mark_cell
                 && let Some(mark) = old.read_mark(version)?
             {
-                conversions::push_cell(changes, version, (cell, mark_cell), &mark);
+                conversions::push_cell(&mut changes.cells, version, (cell, mark_cell), &mark);
             }
             Ok(())
         })
@@ -218,7 +229,7 @@ impl Transaction {
         before: &Snapshot,
         table: &Arc<Table>,
         columns: &[usize],
-        mut change: impl FnMut(&RowVersion, &[Value], &mut Vec<u8>) -> Result<()>,
+        mut change: impl FnMut(RowId, &RowVersion, &[Value], &mut RowChanges) -> Result<()>,
     ) -> Result<()> {
         let mut scan = before.scan(table, columns)?;
         let mut values = table.empty_row();
@@ -226,10 +237,10 @@ impl Transaction {
             let version = before
                 .version(table, row)?
                 .expect("the same snapshot has just shown the row");
-            let mut changes = Vec::new();
-            change(&version, &values, &mut changes)?;
-            if !changes.is_empty() {
-                self.log(table, row, version.changed(&mut changes), false)?;
+            let mut changes = RowChanges::default();
+            change(row, &version, &values, &mut changes)?;
+            if !changes.cells.is_empty() {
+                self.log(table, row, version.changed_with_blobs(changes), false)?;
             }
         }
         Ok(())
@@ -237,12 +248,12 @@ impl Transaction {
 }
 
 /// False if a row reads NULL only because its value does not fit, or has yet to be filled in.
-fn has_value(column: &Column, row: &RowVersion) -> Result<bool> {
+fn has_value(column: &Column, owner: &Owner, row: &RowVersion) -> Result<bool> {
     if column.generated.is_some() {
         return Ok(true);
     }
     Ok(match row.cell_value(column.storage.cell)? {
-        Some(bytes) => column.try_read(&bytes).is_ok(),
+        Some(bytes) => column.read(owner, &bytes, ByteUse::Always)?.is_some(),
         None => column.storage.fill().is_none() && column.read_missing().is_some(),
     })
 }

@@ -84,10 +84,15 @@ impl Transaction {
     fn fill_column(&self, column: &Column, default: &Expr, context: &dyn Context) -> Result<()> {
         let (table, position) = self.lock_column(column)?;
         let column = &table.columns[position];
-        self.rewrite_rows(&self.latest(), &table, &[], |version, _, changes| {
+        self.rewrite_rows(&self.latest(), &table, &[], |_, version, _, changes| {
             let value = default.eval(&[], context)?;
-            conversions::push(changes, version, column.storage.cell, column, &value);
-            Ok(())
+            conversions::push(
+                changes,
+                version,
+                column.storage.cell,
+                (&table, column),
+                &value,
+            )
         })
     }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use siding_members::Roster;
 use siding_store::{
-    Cell, CellValue, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet, TableId,
-    WriteSet,
+    BlobRef, Cell, CellValue, ColumnId, Document, Location, RowId, RowKey, ScopeId, ScopeSet,
+    TableId, WriteSet,
 };
 use siding_values::Result;
 
@@ -21,6 +21,8 @@ use crate::conflicts;
 use crate::errors::from_store;
 use crate::heirs;
 use crate::keys::Link;
+use crate::large::HeldBlob;
+use crate::layout::CellSource;
 use crate::refreshes;
 use crate::scopes::{self, Locator};
 use crate::sequences::Uses;
@@ -279,7 +281,12 @@ impl Transaction {
             let (key, document) = row.map_err(from_store)?;
             match kind {
                 SweepKind::Delete => draft.delete(key, &document, &keep),
-                SweepKind::EraseConverted(at) if table.columns[*at].is_listed(&document) => Ok(()),
+                SweepKind::EraseConverted(at)
+                    if table.columns[*at]
+                        .is_listed(&document.owner(table, key.row), &document)? =>
+                {
+                    Ok(())
+                }
                 SweepKind::EraseDropped(at) if table.columns[*at].is_behind_fence(&document) => {
                     Ok(())
                 }
@@ -426,9 +433,9 @@ impl RowWriter<'_> {
                 .is_none_or(|write| !write.deleted && write.version.changes.is_none())
             {
                 let stored = seen.location().unwrap_or(Location::GLOBAL);
-                let location = match self.locator.as_it_was(table, &seen, stored)? {
+                let location = match self.locator.as_it_was(table, key.row, &seen, stored)? {
                     Some(location) => location,
-                    None => self.locator.by_rule(table, &seen, stored)?,
+                    None => self.locator.by_rule(table, key.row, &seen, stored)?,
                 };
                 self.watch_if_parentless(location);
                 let is_copied = |cell| !erased.contains(&cell);
@@ -481,6 +488,9 @@ impl RowWriter<'_> {
     ) -> Result<()> {
         let mut copies = Vec::new();
         for cell in seen.columns().filter(|cell| is_copied(cell.column)) {
+            if let Some((blob, _)) = cell.blob(key) {
+                self.draft.copy_blob(blob, new_key).map_err(from_store)?;
+            }
             copies.push(Cell {
                 scope,
                 ..cell.clone()
@@ -490,6 +500,26 @@ impl RowWriter<'_> {
         self.draft
             .adopt(new_key, Document::from_cells(copies))
             .map_err(from_store)
+    }
+
+    /// Gives the row `key` the blobs that the changes of `write` refer to.
+    fn put_blobs(&mut self, table: &Table, write: &Write, key: RowKey) -> Result<()> {
+        if write.version.blobs.is_none() {
+            return Ok(());
+        }
+        let owner = write.version.owner(table, write.row);
+        for (_, bytes) in write.version.changes().filter(|(cell, _)| cell.is_user()) {
+            let Some(reference) = BlobRef::decode(bytes) else {
+                continue;
+            };
+            match &*owner.blob(&reference) {
+                HeldBlob::Staged(staged) => self.draft.put_blob(key, staged),
+                HeldBlob::Stored(pin) if pin.id().row != key => self.draft.copy_blob(pin.id(), key),
+                HeldBlob::Stored(_) => Ok(()),
+            }
+            .map_err(from_store)?;
+        }
+        Ok(())
     }
 
     fn write_row(
@@ -507,7 +537,9 @@ impl RowWriter<'_> {
             self.touched.push(write.row);
             return Ok(());
         }
-        let location = self.locator.locate(table, &write.version, &seen)?;
+        let location = self
+            .locator
+            .locate(table, write.row, &write.version, &seen)?;
         self.watch_if_parentless(location);
         let mut converted = conversions::cells(&write.version, &seen, location.scope);
         converted.retain(|cell| !erased.contains(&cell.column));
@@ -519,6 +551,7 @@ impl RowWriter<'_> {
         }
         key = new_key;
         self.record_own_key(key, write, &seen);
+        self.put_blobs(table, write, key)?;
         let is_written = |(cell, _): &(ColumnId, &[u8])| {
             cell.is_user()
                 && !erased.contains(cell)

@@ -11,11 +11,11 @@
 //! ```
 
 use siding_store::{Cell, CellValue, ColumnId, Document, Dot, ScopeId, Version};
-use siding_values::Value;
+use siding_values::{Result, Value};
 
-use crate::catalog::Column;
+use crate::catalog::{Column, Table};
 use crate::conflicts::upkeep::FILLED_AT;
-use crate::writes::{RowVersion, push_change};
+use crate::writes::{RowChanges, RowVersion, push_change};
 
 fn receipt_of(cell: ColumnId) -> ColumnId {
     ColumnId(cell.0 | 1 << 31)
@@ -23,15 +23,26 @@ fn receipt_of(cell: ColumnId) -> ColumnId {
 
 /// Adds to `changes` that a column of a row has this value, which was made from the row's cell `from`.
 pub(super) fn push(
-    changes: &mut Vec<u8>,
+    changes: &mut RowChanges,
     row: &RowVersion,
     from: ColumnId,
-    column: &Column,
+    (table, column): (&Table, &Column),
     value: &Value,
-) {
+) -> Result<()> {
     let mut encoded = Vec::new();
-    column.encode(value, &mut encoded);
-    push_cell(changes, row, (from, column.storage.cell), &encoded);
+    if value.is_lazy() {
+        assert_eq!(from, column.storage.cell, "a reference stays in its cell");
+        column.encode(value, &mut encoded);
+    } else {
+        column.store(table, value, &mut encoded, &mut changes.blobs)?;
+    }
+    push_cell(
+        &mut changes.cells,
+        row,
+        (from, column.storage.cell),
+        &encoded,
+    );
+    Ok(())
 }
 
 /// The same for any cell `to`, and its bytes.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use siding_values::{Context, Error, Result, error};
 
 use super::Transaction;
+use super::attachments::require_bytes_unneeded;
 use crate::catalog::identity::{self, Heading, cell_id, is_temporary};
 use crate::catalog::stored::{self, Cells};
 use crate::catalog::*;
@@ -112,6 +113,7 @@ impl Transaction {
             );
         }
         self.stage(oid, cells);
+        require_bytes_unneeded(&definition, &catalog, &self.catalog())?;
         self.connection.0.check_memory()
     }
 

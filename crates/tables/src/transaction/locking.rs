@@ -35,7 +35,7 @@ pub enum Locked {
 #[derive(Clone, Debug)]
 pub struct LockedRow {
     pub id: RowId,
-    /// Every column.
+    /// Every column. Large values may be [lazy](Value::is_lazy).
     pub values: Vec<Value>,
     table: Arc<Table>,
     pub(super) version: RowVersion,
@@ -50,9 +50,11 @@ impl LockedRow {
         version: RowVersion,
         tick: Option<Tick>,
     ) -> Result<Self> {
+        let mut decoder = Decoder::all(table);
+        decoder.make_lazy();
         Ok(Self {
             id,
-            values: Decoder::all(table).row(&version)?,
+            values: decoder.row(id, &version)?,
             table: Arc::clone(table),
             version,
             tick,

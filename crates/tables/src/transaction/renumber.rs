@@ -15,6 +15,7 @@ use super::{Locked, Transaction, conversions};
 use crate::catalog::{Catalog, Column, Oid, Table};
 use crate::errors::from_store;
 use crate::keys::{Link, Reference};
+use crate::large::ByteUse;
 use crate::layout::CellSource;
 use crate::locks::{RowLock, Wait};
 use crate::renumbering::{
@@ -324,7 +325,9 @@ impl Transaction {
                 let mut encoded = Vec::new();
                 let named = column.storage.history.current_before_fences();
                 cell::write_conversion(named, &mut encoded);
-                cell::encode(&column.read(&bytes), &mut encoded);
+                let value =
+                    column.read(&version.owner(link.child, child), &bytes, ByteUse::None)?;
+                cell::encode(&value.unwrap_or_default(), &mut encoded);
                 conversions::push_cell(&mut changes, &version, (cell, cell), &encoded);
             }
         }

@@ -55,7 +55,7 @@ impl Transaction {
                     || lost.iter().any(|blob| blob.row.row == row);
                 is_listed.then_some(Remedy::Record)
             }
-            Some(table) if seen.is_visible() => acceptance(table, &seen),
+            Some(table) if seen.is_visible() => acceptance(table, row, &seen)?,
             table => Some(Remedy::Delete(
                 table.map(|table| table.key_cells()).unwrap_or_default(),
             )),
@@ -73,9 +73,9 @@ impl Transaction {
 }
 
 /// `None` if the row has no `schema` entry.
-fn acceptance(table: &Table, seen: &Document) -> Option<Remedy> {
+fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy>> {
     let mut buffers = RowBuffers::default();
-    let mut row = LazyRow::new(table, seen, &mut buffers);
+    let mut row = LazyRow::new(table, id, seen, &mut buffers);
     let mut retired = Vec::new();
     let mut rewritten = Vec::new();
     for flaw in flaws::in_row(&mut row) {
@@ -91,7 +91,11 @@ fn acceptance(table: &Table, seen: &Document) -> Option<Remedy> {
             Flaw::Null(_) | Flaw::Check(_) | Flaw::Generation(_) => {}
         }
     }
-    (!retired.is_empty() || !rewritten.is_empty()).then_some(Remedy::Accept { retired, rewritten })
+    if let Some(error) = row.failure.take() {
+        return Err(error);
+    }
+    let has_entry = !retired.is_empty() || !rewritten.is_empty();
+    Ok(has_entry.then_some(Remedy::Accept { retired, rewritten }))
 }
 
 impl Dismissal {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use siding_store::{ColumnId, Location, RowId, TableId};
-use siding_values::{Context, NoSession, Result, Value};
+use siding_values::{Context, NoSession, Result, Value, Volatility};
 
 use super::commit::Sweep;
 use super::commit::SweepKind;
@@ -15,9 +15,10 @@ use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::conflicts::checks::Hearing;
 use crate::errors::{Violation, vanished};
 use crate::keys::{self, Membership};
+use crate::large::{ByteUse, is_unreadable};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
 use crate::scopes;
-use crate::writes::{RowVersion, Tick, push_change};
+use crate::writes::{RowChanges, RowVersion, Tick, push_change};
 
 /// A write of one row. An insert has no old values and a delete no new ones.
 #[derive(Clone, Copy)]
@@ -48,9 +49,19 @@ impl Change<'_> {
     }
 }
 
+/// Replaces large values that have been stored by lazy ones, so that whatever keeps the rows of a
+/// statement, such as its AFTER triggers, does not keep their bytes. Keys stay as they are.
+fn let_go_of_bytes(table: &Table, values: &mut [Value], stand_ins: Vec<(usize, Value)>) {
+    for (position, stand_in) in stand_ins {
+        if table.columns[position].storage.byte_use != ByteUse::Always {
+            values[position] = stand_in;
+        }
+    }
+}
+
 impl Transaction {
     /// Inserts a row, given as one value of the right type for each column, and fills in its generated columns.
-    /// `context` evaluates CHECK constraints.
+    /// `context` evaluates CHECK constraints. Afterwards the large values may be lazy.
     pub fn insert(
         &self,
         table: &Arc<Table>,
@@ -58,17 +69,20 @@ impl Transaction {
         context: &dyn Context,
     ) -> Result<RowId> {
         self.complete(table, None, values, context)?;
-        let mut changes = Vec::with_capacity(256);
-        let location = self.locate(table, values, &mut changes)?;
-        for &(cell, position) in &table.layout.cells {
+        let mut changes = RowChanges {
+            cells: Vec::with_capacity(256),
+            blobs: Vec::new(),
+        };
+        let location = self.locate(table, values, &mut changes.cells)?;
+        let mut stand_ins = Vec::new();
+        for &(_, position) in &table.layout.cells {
             // Where no cell reads as NULL, a NULL needs none.
             if !values[position].is_null() || !table.is_null_if_missing(position) {
-                push_change(&mut changes, cell, |out| {
-                    table.columns[position].encode(&values[position], out)
-                });
+                let stand_in = changes.store(table, position, &values[position])?;
+                stand_ins.extend(stand_in.map(|value| (position, value)));
             }
         }
-        let version = RowVersion::default().changed(&mut changes);
+        let version = RowVersion::default().changed_with_blobs(changes);
         let scope = location.map_or_else(
             || self.likely_scope(table, values),
             |location| Ok(location.scope),
@@ -85,6 +99,7 @@ impl Transaction {
         };
         self.claim_keys(change, context)?;
         self.record(change, version)?;
+        let_go_of_bytes(table, values, stand_ins);
         Ok(row)
     }
 
@@ -115,6 +130,12 @@ impl Transaction {
             };
         }
 
+        // An application that writes back what it read has not changed a large value.
+        for (new, old) in values.iter_mut().zip(&row.values) {
+            if old.is_lazy() && old.is_identical(new) {
+                new.clone_from(old);
+            }
+        }
         self.complete(table, Some(row), values, context)?;
         let change = Change {
             table,
@@ -122,24 +143,25 @@ impl Transaction {
             old: Some(&row.values),
             new: Some(values),
         };
-        let mut changes = Vec::new();
+        let (mut changes, mut stand_ins) = (RowChanges::default(), Vec::new());
         if change.touches(scopes::deciding_columns(table)) {
-            self.locate(table, values, &mut changes)?;
+            self.locate(table, values, &mut changes.cells)?;
             self.forget_parents();
         }
-        for &(cell, position) in table
+        for &(_, position) in table
             .layout
             .cells
             .iter()
             .filter(|(_, position)| change.touches(&[*position]))
         {
-            push_change(&mut changes, cell, |out| {
-                table.columns[position].encode(&values[position], out)
-            });
+            let stand_in = changes.store(table, position, &values[position])?;
+            stand_ins.extend(stand_in.map(|value| (position, value)));
         }
         self.lock_for_writing(change, &row.version)?;
         self.claim_keys(change, context)?;
-        self.record(change, row.version.changed(&mut changes))
+        self.record(change, row.version.changed_with_blobs(changes))?;
+        let_go_of_bytes(table, values, stand_ins);
+        Ok(())
     }
 
     pub fn delete(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
@@ -202,6 +224,25 @@ impl Transaction {
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<()> {
+        // A large value that is written is read for its copy anyway. Here that may fail.
+        let mut has_kept_large_value = false;
+        for (position, value) in values.iter_mut().enumerate() {
+            if !value.is_lazy() {
+                continue;
+            }
+            if old.is_some_and(|old| old.values[position].is_identical(value)) {
+                has_kept_large_value = true;
+            } else {
+                *value = value.load(context)?;
+            }
+        }
+        // What held for a large value holds still, or else the row is listed already.
+        let is_settled = |inputs: &[usize], values: &[Value]| {
+            let is_kept =
+                |it: &usize| old.is_some_and(|old| old.values[*it].is_identical(&values[*it]));
+            inputs.iter().any(|it| values[*it].is_lazy()) && inputs.iter().all(is_kept)
+        };
+
         for (position, column) in table.columns.iter().enumerate() {
             if let Some(generated) = &column.generated {
                 let was_listed = || {
@@ -229,6 +270,13 @@ impl Transaction {
             let ConstraintKind::Check(condition) = &constraint.kind else {
                 continue;
             };
+            if has_kept_large_value
+                && constraint.validated
+                && condition.bound.volatility() == Volatility::Immutable
+                && is_settled(&condition.bound.columns(), values)
+            {
+                continue;
+            }
             let was_listed = || {
                 let check = table
                     .layout
@@ -246,6 +294,7 @@ impl Transaction {
                 .map(|result| result.as_bool() == Some(false))
             {
                 Ok(false) => {}
+                Err(error) if is_unreadable(&error) => return Err(error),
                 _ if was_listed()? => {}
                 Ok(true) => {
                     return Err(Violation {
@@ -257,16 +306,18 @@ impl Transaction {
                 Err(error) => return Err(error),
             }
         }
-        let mut indexes = table.indexes.iter();
-        indexes.try_for_each(|index| {
-            index.evaluate(values).or_else(|error| {
-                if old.is_some_and(|old| index.evaluate(&old.values).is_err()) {
-                    Ok(())
-                } else {
-                    Err(error)
-                }
-            })
-        })
+        for (index, layout) in table.indexes.iter().zip(&table.layout.indexes) {
+            if has_kept_large_value && is_settled(&layout.inputs, values) {
+                continue;
+            }
+            if let Err(error) = index.evaluate(values)
+                && (is_unreadable(&error)
+                    || old.is_none_or(|old| index.evaluate(&old.values).is_ok()))
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// Adds the row's location to `changes`, and gives it unless a parent decides.
@@ -353,9 +404,10 @@ impl Transaction {
         &self,
         table: &Arc<Table>,
         row: RowId,
-        version: RowVersion,
+        mut version: RowVersion,
         deleted: bool,
     ) -> Result<Tick> {
+        version.hold_blobs(table, row)?;
         self.connection
             .0
             .write(table, |log, tick| log.push(row, tick, version, deleted))

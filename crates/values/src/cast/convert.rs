@@ -37,6 +37,7 @@ fn change(
     use Value::*;
     let zone = || &context.settings().time_zone;
     Ok(match (&value, to.oid()) {
+        (Large(large), _) => change(large.load(context)?, from, to, explicit, context)?,
         (Null, _) => Null,
         (Record(record), _) if to.is_record() => change_record(record, to, explicit, context)?,
         _ if from.is(to) => value,

@@ -39,7 +39,7 @@ use crate::{
     TimeTz, Type, Value, cast, error, oid,
 };
 
-pub(super) mod tag {
+pub(crate) mod tag {
     pub const NULL: u8 = 0;
     pub const FALSE: u8 = 1;
     pub const TRUE: u8 = 2;
@@ -58,6 +58,7 @@ pub(super) mod tag {
     pub const RECORD: u8 = 15;
     pub const CASELESS: u8 = 16;
     pub const RANGE: u8 = 17;
+    // 27 and 28 start the store's references to large values.
     pub const CONVERTED: u8 = 29;
     /// These two carry their types, and are found only in spilt rows and in constants.
     pub const WHOLE_ENUM: u8 = 30;
@@ -103,6 +104,17 @@ pub fn to_vec(value: &Value) -> Vec<u8> {
 #[inline]
 pub fn is_null(cell: &[u8]) -> bool {
     cell == [tag::NULL]
+}
+
+/// Whether a cell with this tag is a value of `ty` whatever its `length` bytes are, if an honest node
+/// wrote it under any type.
+pub fn surely_fits(tag: u8, length: usize, ty: &Type) -> bool {
+    let ty = ty.base();
+    match (tag, ty.oid()) {
+        (tag::BYTES, oid::BYTEA) | (tag::JSONB, oid::JSONB) => true,
+        (tag::TEXT, oid::TEXT | oid::VARCHAR) => ty.max_length().is_none_or(|most| length <= most),
+        _ => false,
+    }
 }
 
 /// Starts a cell that is written after this conversion of its column.
@@ -219,7 +231,7 @@ pub(super) fn damaged() -> Error {
     Error::corrupt("a stored value is damaged")
 }
 
-fn decode_view(view: View, ty: &Type) -> Result<Value> {
+pub(crate) fn decode_view(view: View, ty: &Type) -> Result<Value> {
     let misfit = || error!(DATATYPE_MISMATCH, "a stored value is not of type {ty}");
     match view {
         View::Integer(tag::ENUM, oid) => {
@@ -312,6 +324,7 @@ fn natural_type(value: &Value) -> Type {
         Value::Jsonb(_) => Type::JSONB,
         Value::Inet(_) => Type::INET,
         Value::Record(record) => record.ty.clone(),
+        Value::Large(large) => large.data_type.base().clone(),
         Value::Range(range) => {
             let types = [
                 Type::INT8RANGE,
@@ -352,6 +365,7 @@ pub(super) fn write(value: &Value, detail: Detail, out: &mut Vec<u8>) {
     let mut put = |view: View| view.write(out);
     match value {
         Value::Null => put(View::Tag(tag::NULL)),
+        Value::Large(large) => write(&large.load_late(), detail, out),
         Value::Bool(value) => put(View::Tag(if *value { tag::TRUE } else { tag::FALSE })),
         Value::Int(number) => put(View::Integer(tag::INT, *number)),
         Value::Date(days) => put(View::Integer(tag::DATE, (*days).into())),

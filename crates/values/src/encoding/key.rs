@@ -124,6 +124,7 @@ fn flip(bytes: &mut [u8]) {
 fn write(value: &Value, out: &mut Vec<u8>) {
     match value {
         Value::Null => out.push(0xff),
+        Value::Large(large) => write(&large.load_late(), out),
         Value::Bool(value) => write_integer((*value).into(), out),
         Value::Int(number)
         | Value::Time(number)

@@ -5,16 +5,16 @@ use std::cmp::Ordering;
 
 use super::{Comparison, Expr, ExprKind, LONG_LIST, Test, subscript};
 
-use crate::{Array, Body, Call, Context, Error, Function, Result, Rows, Value, bail, cast};
+use crate::{Array, Body, Call, Context, Error, Function, Result, Rows, Value, bail, cast, oid};
 
 impl Expr {
-    /// The value of the expression for one row.
+    /// The value of the expression for one row. It is never [lazy](Value::is_lazy).
     pub fn eval(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
         use ExprKind::*;
         match &self.kind {
             Constant(_) | Column(_) => self.borrow(row, context).map(Cow::into_owned),
-            Parameter(index) => context.parameter(*index),
-            Outer { depth, column } => context.outer(*depth, *column),
+            Parameter(index) => context.parameter(*index)?.loaded(context),
+            Outer { depth, column } => context.outer(*depth, *column)?.loaded(context),
             Relabel(operand) => operand.eval(row, context),
             Cast { operand, explicit } => cast::convert(
                 operand.eval(row, context)?,
@@ -28,7 +28,16 @@ impl Expr {
                 function,
                 arguments,
             } => match &arguments[..] {
-                [only] => self.invoke(function, arguments, &[only.eval(row, context)?], context),
+                [only] => {
+                    let mut value = only.eval_lazily(row, context)?;
+                    if value.is_lazy() {
+                        if let Some(length) = length_without_bytes(function, &value) {
+                            return Ok(length.into());
+                        }
+                        value = value.load(context)?;
+                    }
+                    self.invoke(function, arguments, &[value], context)
+                }
                 [left, right] => self.invoke(
                     function,
                     arguments,
@@ -54,12 +63,81 @@ impl Expr {
         }
     }
 
-    /// Sets `value` to that of the expression. For a column, that is much quicker than [`Self::eval`].
+    /// The same, but a large value that the expression only passes on is not loaded.
+    #[inline(always)]
+    pub fn eval_lazily(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
+        use ExprKind::*;
+        match &self.kind {
+            Column(column) if *column < row.len() => Ok(row[*column].clone()),
+            Parameter(index) => context.parameter(*index),
+            Relabel(_) | Field { .. } | Case { .. } | Coalesce(_) => self.choose(row, context),
+            _ => self.eval(row, context),
+        }
+    }
+
+    /// Evaluates, lazily, an expression whose value is one of its operands or a part of one.
+    #[inline(never)]
+    fn choose(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
+        match &self.kind {
+            ExprKind::Relabel(operand) => operand.eval_lazily(row, context),
+            ExprKind::Field { record, index } => {
+                let mut record = record.borrow_lazily(row, context)?;
+                if let Value::Large(large) = &*record {
+                    record = Cow::Owned(large.load(context)?);
+                }
+                let field = record.as_record().and_then(|it| it.values.get(*index));
+                Ok(field.cloned().unwrap_or_default())
+            }
+            ExprKind::Case {
+                branches,
+                otherwise,
+            } => {
+                for (condition, result) in branches {
+                    if condition.test(row, context)? {
+                        return result.eval_lazily(row, context);
+                    }
+                }
+                otherwise.eval_lazily(row, context)
+            }
+            ExprKind::Coalesce(items) => {
+                for item in items {
+                    let value = item.eval_lazily(row, context)?;
+                    if !value.is_null() {
+                        return Ok(value);
+                    }
+                }
+                Ok(Value::Null)
+            }
+            _ => self.eval(row, context),
+        }
+    }
+
+    /// Whether the expression's value can depend on more of this column's than its length and
+    /// whether it is NULL.
+    pub fn needs_bytes_of(&self, column: usize) -> bool {
+        let (mut uses, mut harmless) = (0, 0);
+        self.any(&mut |node| {
+            uses += usize::from(node.kind == ExprKind::Column(column));
+            let operand = match &node.kind {
+                ExprKind::Is { operand, .. } if !operand.ty.is_record() => &**operand,
+                ExprKind::Call {
+                    function,
+                    arguments,
+                } if units_per_byte(function).is_some() => &arguments[0],
+                _ => return false,
+            };
+            harmless += usize::from(operand.peel().kind == ExprKind::Column(column));
+            false
+        });
+        uses > harmless
+    }
+
+    /// Sets `value` as [`Self::eval_lazily`] would. For a column, this is much quicker.
     #[inline(always)]
     pub fn eval_into(&self, value: &mut Value, row: &[Value], context: &dyn Context) -> Result<()> {
         match self.kind {
             ExprKind::Column(column) if column < row.len() => value.set_to(&row[column]),
-            _ => value.set(self.eval(row, context)?),
+            _ => value.set(self.eval_lazily(row, context)?),
         }
         Ok(())
     }
@@ -139,24 +217,38 @@ impl Expr {
         } else {
             &self.kind
         };
-        match kind {
-            ExprKind::Constant(constant) => Some(&constant.0),
-            ExprKind::Column(column) => row.get(*column),
-            ExprKind::Parameter(index) => context.lend_parameter(*index),
-            _ => None,
-        }
+        let value = match kind {
+            ExprKind::Constant(constant) => return Some(&constant.0),
+            ExprKind::Column(column) => row.get(*column)?,
+            ExprKind::Parameter(index) => context.lend_parameter(*index)?,
+            _ => return None,
+        };
+        (!value.is_lazy()).then_some(value)
     }
 
     #[inline]
     fn borrow<'a>(&'a self, row: &'a [Value], context: &dyn Context) -> Result<Cow<'a, Value>> {
+        let value = self.borrow_lazily(row, context)?;
+        if value.is_lazy() {
+            return value.load(context).map(Cow::Owned);
+        }
+        Ok(value)
+    }
+
+    #[inline]
+    fn borrow_lazily<'a>(
+        &'a self,
+        row: &'a [Value],
+        context: &dyn Context,
+    ) -> Result<Cow<'a, Value>> {
         match &self.kind {
             ExprKind::Constant(constant) => Ok(Cow::Borrowed(&constant.0)),
             ExprKind::Column(column) => row
                 .get(*column)
                 .map(Cow::Borrowed)
                 .ok_or_else(|| Error::internal("a column is missing")),
-            ExprKind::Relabel(operand) => operand.borrow(row, context),
-            _ => self.eval(row, context).map(Cow::Owned),
+            ExprKind::Relabel(operand) => operand.borrow_lazily(row, context),
+            _ => self.eval_lazily(row, context).map(Cow::Owned),
         }
     }
 
@@ -199,16 +291,34 @@ impl Expr {
                 comparison,
                 left,
                 right,
-            } => compare(&*left.borrow(row, context)?, &*right.borrow(row, context)?)
-                .map(|ordering| comparison.holds(ordering)),
+            } => {
+                let left = left.borrow_lazily(row, context)?;
+                let right = right.borrow_lazily(row, context)?;
+                if left.is_lazy() || right.is_lazy() {
+                    return compare_lazy(*comparison, &left, &right, context);
+                }
+                compare(&left, &right).map(|ordering| comparison.holds(ordering))
+            }
             ExprKind::And(items) => {
                 decide(false, items.iter().map(|item| item.truth(row, context)))?
             }
             ExprKind::Or(items) => decide(true, items.iter().map(|item| item.truth(row, context)))?,
             ExprKind::Not(operand) => operand.truth(row, context)?.map(|truth| !truth),
-            ExprKind::Is { operand, test } => Some(test.holds(&*operand.borrow(row, context)?)),
+            ExprKind::Is { operand, test } => {
+                let mut value = operand.borrow_lazily(row, context)?;
+                // Whether a composite value is NULL depends on its fields.
+                if matches!(*value, Value::Large(_)) && operand.ty.is_record() {
+                    value = Cow::Owned(value.load(context)?);
+                }
+                Some(test.holds(&value))
+            }
             ExprKind::Distinct { left, right } => {
-                Some(left.borrow(row, context)? != right.borrow(row, context)?)
+                let left = left.borrow_lazily(row, context)?;
+                let right = right.borrow_lazily(row, context)?;
+                if left.is_lazy() || right.is_lazy() {
+                    return Ok(Some(!left.equals(&right, context)?));
+                }
+                Some(left != right)
             }
             ExprKind::InList { operand, list } => {
                 let operand = operand.borrow(row, context)?;
@@ -304,16 +414,8 @@ impl Expr {
             )
         };
         match &self.kind {
-            ExprKind::Case {
-                branches,
-                otherwise,
-            } => {
-                for (condition, result) in branches {
-                    if condition.test(row, context)? {
-                        return eval(result);
-                    }
-                }
-                eval(otherwise)
+            ExprKind::Case { .. } | ExprKind::Coalesce(_) | ExprKind::Field { .. } => {
+                self.choose(row, context)?.loaded(context)
             }
             ExprKind::Switch {
                 operand,
@@ -330,11 +432,6 @@ impl Expr {
                 }
                 eval(otherwise)
             }
-            ExprKind::Coalesce(items) => items
-                .iter()
-                .map(eval)
-                .find(|result| !matches!(result, Ok(Value::Null)))
-                .unwrap_or(Ok(Value::Null)),
             ExprKind::NullIf { left, right } => {
                 let (left, right) = (eval(left)?, eval(right)?);
                 Ok(if left == right { Value::Null } else { left })
@@ -348,14 +445,6 @@ impl Expr {
             },
             ExprKind::Row(items) => {
                 Value::record(self.ty.clone(), eval_all(items, row, context)?).checked()
-            }
-            ExprKind::Field { record, index } => {
-                let record = record.borrow(row, context)?;
-                Ok(record
-                    .as_record()
-                    .and_then(|record| record.values.get(*index))
-                    .cloned()
-                    .unwrap_or_default())
             }
             ExprKind::Subscript {
                 container,
@@ -374,7 +463,8 @@ impl Expr {
                 context,
             ),
             ExprKind::Subquery { id, arguments } => {
-                context.subquery(*id, &eval_all(arguments, row, context)?, row)
+                let values = arguments.iter().map(|it| it.eval_lazily(row, context));
+                context.subquery(*id, &values.collect::<Result<Vec<_>>>()?, row)
             }
             _ => Err(Error::internal("a placeholder was left in an expression")),
         }
@@ -397,6 +487,47 @@ fn eval_all(items: &[Expr], row: &[Value], context: &dyn Context) -> Result<Vec<
 #[inline]
 fn compare(left: &Value, right: &Value) -> Option<Ordering> {
     (!left.is_null() && !right.is_null()).then(|| left.cmp(right))
+}
+
+#[cold]
+fn compare_lazy(
+    comparison: Comparison,
+    left: &Value,
+    right: &Value,
+    context: &dyn Context,
+) -> Result<Option<bool>> {
+    if left.is_null() || right.is_null() {
+        return Ok(None);
+    }
+    Ok(match comparison {
+        Comparison::Equal => Some(left.equals(right, context)?),
+        Comparison::NotEqual => Some(!left.equals(right, context)?),
+        _ => compare(&left.load(context)?, &right.load(context)?).map(|it| comparison.holds(it)),
+    })
+}
+
+/// If a function only counts the bytes of a string, what each counts for.
+fn units_per_byte(function: &Function) -> Option<usize> {
+    let [argument] = &function.arguments[..] else {
+        return None;
+    };
+    if !matches!(function.body, Body::Scalar(_)) {
+        return None;
+    }
+    match (function.name.as_str(), argument.oid()) {
+        ("length", oid::BYTEA) | ("octet_length", oid::BYTEA | oid::TEXT) => Some(1),
+        ("bit_length", oid::BYTEA) => Some(8),
+        _ => None,
+    }
+}
+
+/// The result of a function of a large value, if its length decides that.
+#[cold]
+fn length_without_bytes(function: &Function, value: &Value) -> Option<usize> {
+    let Value::Large(large) = value else {
+        return None;
+    };
+    Some(large.octet_length()? * units_per_byte(function)?)
 }
 
 /// `OR`, whose decisive value is true, or `AND`, whose is false. It stops at the first that is decisive.

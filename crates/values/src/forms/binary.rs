@@ -46,6 +46,7 @@ impl Value {
         let ty = ty.base();
         match self {
             Self::Null => {}
+            Self::Large(large) => large.load(context)?.write_binary(ty, context, out)?,
             Self::Bool(value) => out.push((*value).into()),
             Self::Int(number) => {
                 let number = if ty.is(&Type::PG_LSN) {

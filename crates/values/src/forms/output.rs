@@ -17,6 +17,7 @@ impl Value {
         let ty = ty.base();
         match self {
             Self::Null => {}
+            Self::Large(large) => large.load_late().write_text(ty, context, out),
             Self::Bool(value) => out.push(if *value { b't' } else { b'f' }),
             Self::Int(number) => write_integer(*number, ty, context, out),
             Self::Float4(number) => {

@@ -95,6 +95,7 @@ impl Value {
     pub fn to_json(&self, ty: &Type, context: &dyn Context) -> Result<Json> {
         match self {
             Value::Null => Ok(Json::Null),
+            _ if self.is_lazy() => self.load(context)?.to_json(ty, context),
             Value::Jsonb(json) => Ok(Json::clone(json)),
             Value::Text(text) if !ty.base().is(&Type::JSON) => Ok(Json::String(text.clone())),
             _ => {

@@ -40,6 +40,7 @@ impl Value {
             }
             (Self::Record(left), Self::Record(right)) => all(&left.values, &right.values),
             (Self::Range(left), Self::Range(right)) => all(&left.to_parts(), &right.to_parts()),
+            (Self::Large(large), other) | (other, Self::Large(large)) => large.is_identical(other),
             _ => self == other,
         }
     }
@@ -68,6 +69,7 @@ impl Value {
             Self::Inet(_) => 18,
             Self::Range(_) => 20,
             Self::Caseless(_) => 19,
+            Self::Large(_) => 21,
             Self::Null => u8::MAX,
         }
     }
@@ -93,6 +95,8 @@ impl Value {
             (Record(left), Record(right)) => left.values.cmp(&right.values),
             (Inet(left), Inet(right)) => left.cmp(right),
             (Range(left), Range(right)) => left.cmp(right),
+            (Large(left), _) => left.load_late().cmp(other),
+            (_, Large(right)) => self.cmp(&right.load_late()),
             _ => match (self.as_float(), other.as_float()) {
                 (Some(left), Some(right)) => compare_floats(left, right),
                 _ => self.rank().cmp(&other.rank()),
@@ -155,6 +159,7 @@ impl Hash for Value {
             Self::Bool(value) => value.hash(state),
             Self::Uuid(bytes) => state.write(bytes),
             Self::Enum(label) => state.write_u32(label.oid),
+            Self::Large(large) => large.load_late().hash(state),
             // Equal values have equal keys, which saves writing the rules of equality a third time.
             _ => {
                 let mut key = Vec::with_capacity(32);

@@ -8,6 +8,7 @@ use siding_values::{Expr, Settings, Type, Value, cell};
 
 use super::{Expression, Oid, ViewQuery};
 use crate::catalog::{ColumnAdvice, TableAdvice};
+use crate::large::ByteUse;
 use crate::type_history::{Method, TypeHistory};
 
 /// A table without its columns, indexes, constraints and triggers, which are objects of their own.
@@ -88,6 +89,8 @@ pub struct Column {
     /// The expression of a generated column, cast to its type. It is computed when a row is read.
     pub generated: Option<Expression>,
     pub advice: ColumnAdvice,
+    /// Set through [`Transaction::set_attachment`](crate::Transaction::set_attachment).
+    pub is_attachment: bool,
     pub(crate) storage: Storage,
 }
 
@@ -108,6 +111,9 @@ pub(crate) struct Storage {
     /// created the column at the same time.
     #[serde(skip)]
     pub retyped: bool,
+    /// It follows from the rest of the table.
+    #[serde(skip)]
+    pub byte_use: ByteUse,
 }
 
 fn no_cell() -> ColumnId {
@@ -132,6 +138,7 @@ impl Storage {
             cell: history.cell(column),
             history,
             retyped: false,
+            byte_use: ByteUse::None,
         }
     }
 
@@ -165,6 +172,7 @@ impl Column {
             identity: None,
             generated: None,
             advice: ColumnAdvice::default(),
+            is_attachment: false,
             storage: Storage::new(oid),
         }
     }

@@ -1,0 +1,259 @@
+//! Large values on one node, as ordinary values and as attachments.
+//!
+//! To show that a statement does not touch a value, these tests take the values' files away first.
+
+use std::fs;
+use std::io::{BufRead, Write};
+use std::path::{Path, PathBuf};
+
+use siding_fleet::{Fleet, Node};
+
+use crate::support::*;
+
+const PHOTOS: &str = "
+    CREATE EXTENSION pgcrypto;
+    CREATE FUNCTION noise(kilobytes int) RETURNS bytea LANGUAGE sql AS
+        $$ SELECT string_agg(gen_random_bytes(1000), '') FROM generate_series(1, kilobytes) $$;
+    CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL DEFAULT 1, caption text, seen int, jpeg bytea);";
+
+const DIGESTS: &str = "SELECT id, md5(jpeg) FROM photos ORDER BY id";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    Attachment,
+}
+
+const KINDS: [Kind; 1] = [Kind::Attachment];
+
+impl Kind {
+    /// The SQLSTATE of a read whose bytes cannot be had.
+    fn unreadable(self) -> &'static str {
+        match self {
+            Self::Attachment => "58P01",
+        }
+    }
+
+    fn schema(self) -> String {
+        match self {
+            Self::Attachment => format!("{PHOTOS} SELECT siding.set_attachment('photos', 'jpeg')"),
+        }
+    }
+}
+
+/// A lone node with `count` different photographs of 100 kB.
+fn with_photos(fleet: &Fleet, kind: Kind, count: usize) -> Node {
+    let node = found(fleet, &kind.schema());
+    node.run(&format!(
+        "INSERT INTO photos (id, caption, jpeg) SELECT n, 'photo ' || n, noise(100) FROM generate_series(1, {count}) n"
+    ));
+    node
+}
+
+/// Every file under `folder`, in order.
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder).into_iter().flatten() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            files.extend(files_in(&path));
+        } else {
+            files.push(path);
+        }
+    }
+    files.sort();
+    files
+}
+
+fn blob_files(node: &Node) -> Vec<PathBuf> {
+    files_in(&node.data().join("blobs"))
+}
+
+/// Runs `work` while the node has none of its blobs, and checks that it wrote none.
+fn without_blobs(node: &Node, work: impl FnOnce()) {
+    let (blobs, hidden) = (node.data().join("blobs"), node.data().join("hidden"));
+    fs::rename(&blobs, &hidden).unwrap();
+    work();
+    assert!(!blobs.exists(), "a blob was written");
+    fs::rename(hidden, blobs).unwrap();
+}
+
+fn flip_a_byte(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[20_000] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
+    for kind in KINDS {
+        let fleet = fleet();
+        let node = with_photos(&fleet, kind, 20);
+        node.run(
+            "SELECT siding.set_scope_column('photos', 'region');
+             CREATE TABLE audit (id int, size int, was_changed bool);
+             CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                 NEW.caption := upper(NEW.caption); NEW.jpeg := coalesce(NEW.jpeg, OLD.jpeg); RETURN NEW; END $$;
+             CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                 INSERT INTO audit VALUES (NEW.id, length(NEW.jpeg), NEW.jpeg IS DISTINCT FROM OLD.jpeg); RETURN NULL; END $$;
+             CREATE TRIGGER stamp BEFORE UPDATE ON photos FOR EACH ROW EXECUTE FUNCTION stamp();
+             CREATE TRIGGER audit AFTER UPDATE ON photos FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION audit();
+             CREATE VIEW everything AS SELECT * FROM photos",
+        );
+        let digests = node.rows(&format!("SELECT * FROM ({DIGESTS}) d WHERE id < 20"));
+        let mut client = node.connect().unwrap();
+        let row = client.query_one("SELECT jpeg FROM photos WHERE id = 1", &[]);
+        let first: Vec<u8> = row.unwrap().get(0);
+
+        without_blobs(&node, || {
+            node.fails("SELECT jpeg FROM photos WHERE id = 1", kind.unreadable());
+            let dump = client.copy_out("COPY photos TO STDOUT").unwrap();
+            let failure = dump.lines().find_map(Result::err).unwrap();
+            assert_says(&format!("{failure:?}"), kind.unreadable());
+            node.fails("UPDATE photos SET jpeg = jpeg || 'x'", kind.unreadable());
+            node.expect("SELECT * FROM photos WHERE caption LIKE '%none'", &[]);
+            node.expect(
+                "SELECT count(*), sum(length(jpeg)), max(octet_length(jpeg)) FROM everything WHERE jpeg IS NOT NULL",
+                &["20|2000000|100000"],
+            );
+            node.expect(
+                "WITH kept AS MATERIALIZED (SELECT * FROM photos ORDER BY caption)
+                 SELECT count(*) FROM kept a JOIN kept b USING (id) WHERE a.jpeg IS NOT DISTINCT FROM b.jpeg",
+                &["20"],
+            );
+            assert_eq!(
+                node.rows("UPDATE photos SET seen = 3 RETURNING caption, length(jpeg)")
+                    .len(),
+                20
+            );
+            let save = "UPDATE photos SET seen = 4, jpeg = $1 WHERE id = 1";
+            assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
+            node.run("UPDATE photos SET region = 2, id = id WHERE id > 10");
+            node.run("INSERT INTO photos (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET seen = 5");
+            node.run("DO $$ DECLARE p record; BEGIN FOR p IN SELECT * FROM photos FOR UPDATE LOOP PERFORM p.id; END LOOP; END $$");
+            node.run("DROP VIEW everything; ALTER TABLE photos ADD COLUMN taken date, ALTER seen TYPE numeric");
+            node.run("CREATE INDEX ON photos (caption)");
+            node.run("DELETE FROM photos WHERE id = 20");
+        });
+        node.expect(
+            "SELECT count(*), min(size), bool_or(was_changed) FROM audit",
+            &["32|100000|f"],
+        );
+        assert_eq!(node.rows(DIGESTS), digests);
+        assert_sound(&node);
+    }
+}
+
+#[test]
+fn memory_does_not_grow_with_the_number_of_large_values() {
+    const COUNT: usize = 200;
+    const BYTES: usize = 2_000_000;
+    for kind in KINDS {
+        let fleet = fleet();
+        let node = fleet.node("depot").arguments(["--cache-mb", "32"]);
+        let node = node.start().unwrap();
+        node.run(&kind.schema());
+        node.run(
+            "CREATE FUNCTION nothing() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+             CREATE TRIGGER after AFTER INSERT OR UPDATE ON photos FOR EACH ROW EXECUTE FUNCTION nothing()",
+        );
+        let mut client = node.connect().unwrap();
+        let mut transaction = client.transaction().unwrap();
+        let mut copy = transaction
+            .copy_in("COPY photos (id, jpeg) FROM STDIN")
+            .unwrap();
+        for id in 0..COUNT / 2 {
+            writeln!(copy, "{id}\t{id:08}{}", "x".repeat(BYTES - 8)).unwrap();
+        }
+        copy.finish().unwrap();
+        let twins = "INSERT INTO photos (id, jpeg) SELECT -1 - id, jpeg FROM photos ORDER BY -id";
+        transaction.execute(twins, &[]).unwrap();
+        transaction.commit().unwrap();
+        node.run("UPDATE photos SET seen = 3");
+
+        let dump = "COPY (WITH u AS (UPDATE photos SET seen = 4 RETURNING *) SELECT * FROM u ORDER BY id) TO STDOUT";
+        let lines = client.copy_out(dump).unwrap().split(b'\n');
+        assert_eq!(
+            lines
+                .filter(|line| line.as_ref().unwrap().len() > BYTES)
+                .count(),
+            COUNT
+        );
+        let peak = node.usage().unwrap().peak_resident as usize;
+        assert!(peak < COUNT * BYTES / 2, "{kind:?}: {peak} bytes");
+    }
+}
+
+#[test]
+fn only_committed_values_stay_on_disk_and_only_while_something_needs_them() {
+    let fleet = fleet();
+    let mut node = with_photos(&fleet, Kind::Attachment, 3);
+    node.run("INSERT INTO photos (id, jpeg) SELECT 4, jpeg FROM photos WHERE id = 1");
+    let digests = node.rows(DIGESTS);
+    let scratch = node.data().join("scratch");
+
+    let writer = session(&node);
+    writer.run("BEGIN; INSERT INTO photos (id, jpeg) VALUES (5, noise(100)); SAVEPOINT one");
+    let fifth = writer.value("SELECT md5(jpeg) FROM photos WHERE id = 5");
+    writer.run("UPDATE photos SET jpeg = noise(100); ROLLBACK TO one");
+    assert_eq!(files_in(&scratch).len(), 1);
+    writer.expect("SELECT md5(jpeg) FROM photos WHERE id = 5", &[&fifth]);
+    writer.run("ROLLBACK");
+    assert_eq!(files_in(&scratch).len(), 0);
+    writer.run("BEGIN; UPDATE photos SET jpeg = noise(100)");
+    node.kill();
+    node.restart().unwrap();
+    assert_eq!((files_in(&scratch).len(), blob_files(&node).len()), (0, 4));
+
+    let reader = session(&node);
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM photos");
+    // The collector has passed once this value, which the reader never saw, is gone.
+    node.run("INSERT INTO photos (id, jpeg) VALUES (6, noise(100))");
+    node.run("DELETE FROM photos WHERE id IN (1, 6); UPDATE photos SET jpeg = NULL WHERE id = 2");
+    wait_until(|| blob_files(&node).len() < 5);
+    assert_eq!(reader.rows(DIGESTS), digests);
+    reader.run("COMMIT");
+    wait_until(|| blob_files(&node).len() == 2);
+    assert_eq!(node.rows(DIGESTS)[1..], digests[2..]);
+    node.run("DROP TABLE photos");
+    wait_until(|| blob_files(&node).is_empty());
+}
+
+#[test]
+fn damage_is_an_error_of_the_one_value_and_the_check_finds_it() {
+    for kind in KINDS {
+        let fleet = fleet();
+        let node = with_photos(&fleet, kind, 2);
+        flip_a_byte(&blob_files(&node)[0]);
+        node.expect(
+            "SELECT id, object, problem FROM siding.check() JOIN photos ON row_id = _row_id",
+            &["1|photos|a large value is damaged"],
+        );
+        node.fails(
+            "SELECT md5(jpeg) FROM photos WHERE id = 1",
+            kind.unreadable(),
+        );
+        node.run("SELECT md5(jpeg) FROM photos WHERE id = 2; UPDATE photos SET seen = 1");
+        node.run("UPDATE photos SET jpeg = noise(100) WHERE id = 1");
+        assert_sound(&node);
+    }
+}
+
+#[test]
+fn a_value_that_does_not_fit_on_the_disk_is_refused_and_leaves_nothing() {
+    let (fleet, disk) = (fleet(), siding_fleet::SmallDisk::new(64).unwrap());
+    let node = fleet
+        .node("depot")
+        .data(disk.path("depot"))
+        .start()
+        .unwrap();
+    node.run(&Kind::Attachment.schema());
+    disk.fill(8 << 20).unwrap();
+    let insert =
+        "INSERT INTO photos (id, jpeg) SELECT n, noise(1000) FROM generate_series(1, 10) n";
+    node.fails(insert, "53100");
+    node.run("INSERT INTO photos (id, jpeg) VALUES (0, noise(1000))");
+    disk.make_room().unwrap();
+    node.run(insert);
+    assert_eq!(blob_files(&node).len(), 11);
+    assert_sound(&node);
+}

@@ -1,0 +1,115 @@
+//! The rules that `siding.set_*` calls have added to the schema: `siding.rules`, which shows them,
+//! and `siding.dump_rules()`, which gives the calls again, since `pg_dump` cannot.
+
+use siding_tables::catalog::ScopeRule;
+use siding_tables::{Catalog, Table};
+use siding_values::{Call, Result, Value, quote_identifier, quote_literal};
+
+use crate::functions::runner;
+use crate::runner::Runner;
+
+/// Concurrent changes of rules can make a cycle of scope parents.
+const PARENTS_MAX: usize = 32;
+
+/// One rule, which `siding.set_<name>(table, column)` makes.
+struct Rule<'a> {
+    name: &'static str,
+    table: &'a Table,
+    column: &'a str,
+    /// Whether it is a rule of the column, rather than one of the table that names the column.
+    is_of_column: bool,
+}
+
+/// In an order in which they can be made: a table's scope comes before those that follow it.
+fn all(catalog: &Catalog) -> Vec<Rule<'_>> {
+    let mut tables = Vec::from_iter(catalog.tables().filter(|table| !table.is_temporary()));
+    tables.sort_by_cached_key(|table| (count_parents(catalog, table), table.name.clone()));
+    let mut rules = Vec::new();
+    for table in tables {
+        if let Some((name, position)) = scope_rule(table) {
+            rules.push(Rule {
+                name,
+                table,
+                column: &table.columns[position].name,
+                is_of_column: false,
+            });
+        }
+        for column in table.columns.iter().filter(|column| column.is_attachment) {
+            rules.push(Rule {
+                name: "attachment",
+                table,
+                column: &column.name,
+                is_of_column: true,
+            });
+        }
+    }
+    rules
+}
+
+/// The name of the table's scope rule, and the position of the column that it names.
+fn scope_rule(table: &Table) -> Option<(&'static str, usize)> {
+    match table.scope {
+        ScopeRule::Global | ScopeRule::Depots => None,
+        ScopeRule::Column(position) => Some(("scope_column", position)),
+        ScopeRule::Parent(_) => {
+            let key = table.scope_key.as_ref()?.foreign_key()?;
+            // The call chooses the shortest key that has the column, so name one that leads here.
+            let is_in_rival = |position: &&usize| {
+                table.foreign_keys().any(|(_, other)| {
+                    other.columns != key.columns
+                        && other.columns.len() <= key.columns.len()
+                        && other.columns.contains(position)
+                })
+            };
+            let position = key.columns.iter().min_by_key(is_in_rival)?;
+            Some(("scope_parent", *position))
+        }
+    }
+}
+
+fn count_parents<'a>(catalog: &'a Catalog, table: &'a Table) -> usize {
+    let parent = |child: &&'a Table| {
+        let key = child.scope_key.as_ref()?.foreign_key()?;
+        catalog.table(key.parent).map(|parent| &**parent)
+    };
+    std::iter::successors(parent(&table), parent)
+        .take(PARENTS_MAX)
+        .count()
+}
+
+/// A table's name as `siding.conflicts` has it: with its schema, unless that is `public`.
+pub(super) fn table_name(catalog: &Catalog, table: &Table) -> String {
+    match catalog.schema_name(table.schema) {
+        "public" => table.name.clone(),
+        schema => format!("{schema}.{}", table.name),
+    }
+}
+
+/// The rows of `siding.rules`.
+pub(super) fn rows(runner: &Runner) -> Vec<Vec<Value>> {
+    let catalog = runner.catalog();
+    let mut rows = Vec::new();
+    for rule in all(&catalog) {
+        let table = table_name(&catalog, rule.table);
+        let (object, value) = if rule.is_of_column {
+            (format!("{table}.{}", rule.column), "true")
+        } else {
+            (table, rule.column)
+        };
+        rows.push(vec![object.into(), rule.name.into(), value.into()]);
+    }
+    rows
+}
+
+/// `siding.dump_rules()`: one statement on each line.
+pub(super) fn dump(call: &Call) -> Result<Value> {
+    let catalog = runner(call)?.catalog();
+    let mut sql = String::new();
+    for rule in all(&catalog) {
+        let schema = quote_identifier(catalog.schema_name(rule.table.schema));
+        let table = quote_literal(&format!("{schema}.{}", quote_identifier(&rule.table.name)));
+        let column = quote_literal(rule.column);
+        sql += &format!("SELECT siding.set_{}({table}, {column});\n", rule.name);
+    }
+    Ok(sql.into())
+}
