@@ -2,7 +2,7 @@
 
 use crate::error::Result;
 use crate::proto::codec::{seal, unseal};
-use crate::proto::frame::Frame;
+use crate::proto::frame::{Continuation, Frame};
 use crate::proto::message::Message;
 
 pub fn body(frame: &[u8]) -> Result<&[u8]> {
@@ -15,6 +15,9 @@ pub fn control(body: &[u8]) -> Result<()> {
 
 pub fn bulk(body: &[u8]) -> Result<()> {
     let sealed = seal(body.to_vec());
+    if Continuation::decode(&sealed)?.is_some() {
+        return Ok(());
+    }
     let chunk = Frame::decode(&sealed)?.chunk;
     if chunk.is_empty() {
         Ok(())

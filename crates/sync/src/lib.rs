@@ -12,6 +12,10 @@
 //! have priority, and *bulk*, which carries rows. The caller delimits the frames. Every method takes `&self`, may read
 //! the disk, and may run at the same time as any other, except that one stream's frames are handed over one at a time.
 //!
+//! A bulk frame can take many seconds on a poor link. Show the session what has arrived of it
+//! meanwhile ([`Session::receive_bulk_prefix`]), and after each control frame let it
+//! [save](Session::save_frames) its own. A transfer then resumes at the byte where it stopped.
+//!
 //! After any call, any change of the store, any wake and at the session's deadlines, ask again for
 //! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_publication`]. Any error ends the session:
 //! close the connection, show the error and dial again. A full disk is no error: see `staging/shortage.rs`.

@@ -32,6 +32,7 @@ use crate::staging::inbox::SharedInbox;
 use crate::staging::quota::Quotas;
 use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
+use crate::staging::retained::Retention;
 use crate::staging::shortage::{Shortages, Unfitting};
 use crate::staging::transfer::{State, Transfer};
 use crate::staging::view::InboxView;
@@ -42,6 +43,7 @@ pub struct Replica {
     pub(crate) authority: Arc<dyn Authority>,
     pub(crate) inbox: SharedInbox,
     pub(crate) blobs: Arc<Exchange>,
+    pub(crate) retention: Retention,
     pub(crate) schedule: Mutex<Schedule>,
     pub(crate) quotas: Quotas,
     pub(crate) shortages: Shortages,
@@ -89,6 +91,7 @@ impl Replica {
         Ok(Arc::new(Self {
             inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
             blobs,
+            retention: Retention::open(&config.staging_folder, now)?,
             schedule: Mutex::default(),
             quotas: Quotas::new(config.daily_bytes_per_scope),
             shortages: Shortages::default(),
@@ -135,6 +138,7 @@ impl Replica {
     pub fn next_publication(self: &Arc<Self>, now: Instant) -> Option<Publication> {
         let mut schedule = self.schedule.lock();
         self.inbox.lock().tidy(now);
+        self.retention.tidy(now);
         match self.next_work(&mut schedule) {
             Ok(next) => {
                 let (work, turn) = next?;
@@ -252,6 +256,14 @@ impl Replica {
             let wanted = rights.read.union(view.snapshot.holdings());
             let transfers = &view.transfers;
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
+        }
+        for transfer in view.transfers.iter() {
+            if !transfer.is_overtaken
+                && view.is_overtaken(transfer)?
+                && let Some(transfer) = self.inbox.lock().transfers.get_mut(transfer.id)
+            {
+                transfer.is_overtaken = true;
+            }
         }
         let redundant = Judge::new(view, &*self.authority).redundant()?;
         if unwanted.is_empty() && redundant.is_empty() {

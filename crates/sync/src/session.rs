@@ -4,6 +4,7 @@ pub(crate) mod job;
 pub(crate) mod overtaking;
 pub(crate) mod questions;
 pub(crate) mod receiver;
+pub(crate) mod resume;
 pub(crate) mod round;
 pub(crate) mod sender;
 pub(crate) mod upload;
@@ -19,8 +20,8 @@ use siding_store::{NodeId, ScopeId, ScopeSet};
 
 use crate::blobs::BlobChannel;
 use crate::error::{Error, Result};
-use crate::proto::frame::Frame;
-use crate::proto::manifest::{Progress, Span};
+use crate::proto::frame::{Continuation, Frame};
+use crate::proto::manifest::{Cursor, Progress, Span};
 use crate::proto::message::{Body, Message};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
@@ -28,7 +29,9 @@ use crate::session::job::Job;
 use crate::session::questions::Ticket;
 use crate::session::round::{Round, Setting, View};
 use crate::session::sender::Sender;
+use crate::staging::files::FramePart;
 use crate::staging::payload::Checker;
+use crate::staging::retained::Retained;
 use crate::staging::shortage::Unfitting;
 use crate::staging::transfer::{self, Handle};
 
@@ -37,6 +40,10 @@ const MAX_UNSENT: usize = 256;
 
 /// A batch with a frame of this size is staged on disk, however few its rows.
 const LEAST_BYTES_ON_DISK: usize = 64 << 10;
+
+/// The sender is asked to keep a frame on disk once it has been arriving for this long. A crash of
+/// the sender loses a quicker one.
+const SLOW_FRAME: Duration = Duration::from_secs(2);
 
 /// Links that share a radio come back together, give or take this much, and should not challenge each other meanwhile.
 const REGAINING: Duration = Duration::from_secs(1);
@@ -90,6 +97,9 @@ struct State {
     round: Option<Round>,
     unsent: VecDeque<Message>,
     follows: bool,
+    round_trip: Duration,
+    /// The bulk frame of which only a part has arrived.
+    arriving: Option<ArrivingFrame>,
     is_silent: bool,
     heard_again_at: Option<Instant>,
     /// The newest question and the store's sequence at the time, and the newest that is answered.
@@ -98,6 +108,13 @@ struct State {
     rows_sent: Arc<AtomicU64>,
     /// Only what outlasts a round is kept up here.
     status: Status,
+}
+
+struct ArrivingFrame {
+    since: Instant,
+    /// How far into the frame it has been staged.
+    staged_bytes: usize,
+    has_told_sender: bool,
 }
 
 impl Session {
@@ -111,6 +128,8 @@ impl Session {
             round,
             unsent,
             follows: true,
+            round_trip: Duration::ZERO,
+            arriving: None,
             is_silent: false,
             heard_again_at: None,
             asked,
@@ -130,6 +149,24 @@ impl Session {
         self.state.lock().receive(message, now)
     }
 
+    /// Whether [`Session::save_frames`] has something to do. Ask after each control frame.
+    pub fn is_save_due(&self) -> bool {
+        self.retained().is_some_and(|it| it.is_save_due())
+    }
+
+    /// Writes the frames that are slow to cross the link to disk, so that a restart of this node
+    /// does not waste what has arrived of them. It waits for the disk.
+    pub fn save_frames(&self) {
+        if let Some(retained) = self.retained() {
+            retained.save();
+        }
+    }
+
+    fn retained(&self) -> Option<Arc<Retained>> {
+        let state = self.state.lock();
+        Some(state.round.as_ref()?.setting.retained.clone())
+    }
+
     /// The next frame of the control stream. The dialler's first opens the first round.
     pub fn next_control(&self, now: Instant) -> Result<Option<Bytes>> {
         let mut state = self.state.lock();
@@ -141,6 +178,74 @@ impl Session {
 
     /// Decodes and stages a frame: the heavy work of receiving. Not reading on meanwhile is the back-pressure.
     pub fn receive_bulk(&self, bytes: &[u8], now: Instant) -> Result<()> {
+        self.state.lock().arriving = None;
+        match Continuation::decode(bytes) {
+            Ok(None) => self.receive_frame(bytes, now),
+            Ok(Some(rest)) => match self.join(&rest) {
+                Ok(Some(whole)) => self.receive_frame(&whole, now),
+                Ok(None) => Ok(()),
+                Err(error) => self.give_up(None, error, bytes.len(), now),
+            },
+            Err(error) => self.give_up(None, error, bytes.len(), now),
+        }
+    }
+
+    /// The frame that `rest` completes, unless it is no longer wanted.
+    fn join(&self, rest: &Continuation) -> Result<Option<Vec<u8>>> {
+        let Some(transfer) = self.state.lock().resumed_by(rest)? else {
+            return Ok(None);
+        };
+        let Some(mut loan) = self.replica.inbox.lend(&transfer, false) else {
+            return Ok(None);
+        };
+        let mut whole = loan.payload().read_partial()?;
+        let is_enough = whole.len() >= rest.offset;
+        whole.truncate(rest.offset);
+        whole.extend_from_slice(rest.bytes);
+        if !is_enough || !Frame::follows(&whole) {
+            return Err(Error::Malformed("it continues no frame"));
+        }
+        Ok(Some(whole))
+    }
+
+    /// Stages `prefix`, which is as much as has arrived of the next bulk frame, so that a break or
+    /// a crash does not lose it. Call it a few times a second while a frame is slow to arrive. The
+    /// whole frame, of `frame_length` bytes, still goes to [`Session::receive_bulk`].
+    pub fn receive_bulk_prefix(
+        &self,
+        prefix: &[u8],
+        frame_length: usize,
+        now: Instant,
+    ) -> Result<()> {
+        let routed = self.state.lock().part_for(prefix, frame_length, now)?;
+        let Some((transfer, part)) = routed else {
+            return Ok(());
+        };
+        self.stage_part(&transfer, &part, now)
+            .or_else(|error| self.give_up(Some(transfer), error, part.bytes.len(), now))
+    }
+
+    fn stage_part(&self, transfer: &Handle, part: &FramePart, now: Instant) -> Result<()> {
+        let (inbox, config) = (&self.replica.inbox, self.replica.config());
+        if transfer.manifest.snapshot_id.is_some()
+            && let Some(mut loan) = inbox.lend(transfer, true)
+        {
+            let staged = loan
+                .make_file(&config.staging_folder, transfer)
+                .and_then(|()| loan.payload().receive_partial(part, now));
+            if staged.is_err() {
+                loan.delete_payload();
+                return staged;
+            }
+        }
+        let mut inbox = inbox.lock();
+        if let Some(transfer) = inbox.transfers.get_mut(transfer.id) {
+            transfer.timing.note_arrival(now);
+        }
+        inbox.limit_bytes(transfer.peer, config.staging_bytes_per_peer)
+    }
+
+    fn receive_frame(&self, bytes: &[u8], now: Instant) -> Result<()> {
         let routed = Frame::decode(bytes).and_then(|mut frame| {
             let transfer = self.state.lock().transfer_for(&mut frame, now)?;
             Ok(transfer.map(|transfer| (transfer, frame)))
@@ -161,7 +266,7 @@ impl Session {
         let to_disk = (has_more_to_come || bytes.len() >= LEAST_BYTES_ON_DISK)
             && !transfer.manifest.is_repair();
 
-        let (mut is_over, mut items) = (true, 0);
+        let (mut is_over, mut items, mut reached) = (true, 0, None);
         if let Some(mut loan) = replica.inbox.lend(transfer, to_disk) {
             let checker = Checker::new(&replica.store, &*replica.authority, transfer);
             let received = loan
@@ -180,6 +285,7 @@ impl Session {
             };
             is_over = addition.is_last;
             items = addition.items;
+            reached = to_disk.then_some(addition.cursor);
             // A first copy of a scope is as large as it is, and this node asked for it.
             let is_first_copy = transfer.manifest.whole_in.is_some();
             let charge = if is_first_copy { 0 } else { addition.bytes };
@@ -191,6 +297,9 @@ impl Session {
 
         let mut state = self.state.lock();
         state.status.rows_received += items;
+        if let Some(cursor) = reached {
+            state.confirm(transfer, cursor, false);
+        }
         if let Some(round) = &mut state.round {
             let receiver = &mut round.inflow;
             receiver
@@ -215,7 +324,14 @@ impl Session {
             .round
             .as_ref()
             .and_then(|it| it.inflow.current.clone());
-        let id = transfer.or(running).map(|transfer| transfer.id);
+        let transfers = self.replica.inbox.lock().transfers.clone();
+        let is_ours = |handle: &Handle| {
+            transfers
+                .get(handle.id)
+                .is_some_and(|it| it.attempt == handle.attempt)
+        };
+        // The transfer of a frame that failed may have lost its payload, so it ends in any case.
+        let id = transfer.or(running.filter(is_ours)).map(|it| it.id);
         if let Some(error) = error.of_bad_disk() {
             let batch = Unfitting {
                 peer: state.peer,
@@ -306,6 +422,15 @@ impl Session {
         self.state.lock().follows = follows;
     }
 
+    /// The connection's round trip as last measured, which the session's time-outs follow.
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        let mut state = self.state.lock();
+        state.round_trip = round_trip;
+        if let Some(round) = &state.round {
+            round.inflow.set_round_trip(round_trip);
+        }
+    }
+
     /// Whether the peer has missed a heartbeat. Another peer then takes over its transfer without waiting for a time-out.
     pub fn set_silent(&self, is_silent: bool, now: Instant) {
         let mut state = self.state.lock();
@@ -388,6 +513,7 @@ impl State {
         scopes: ScopeSet,
         now: Instant,
     ) -> Result<&mut Round> {
+        let is_first = self.round.is_none();
         // First, so that what was arriving counts as staged.
         let setbacks = self
             .round
@@ -400,6 +526,8 @@ impl State {
         let has_room = replica.shortages.has_room_for(&peer, &replica.store, now);
         let setting = Setting {
             has_room,
+            is_first,
+            retained: replica.retention.for_peer(peer, now),
             replica,
             peer,
             view,
@@ -413,6 +541,7 @@ impl State {
             setting,
             scopes,
             setbacks.unwrap_or_default(),
+            now,
         )?);
         round.audit.due = (self.role == Role::Dialler).then_some(now);
         Ok(round)
@@ -541,7 +670,7 @@ impl State {
             .as_ref()
             .filter(|_| !self.is_silent)?
             .inflow
-            .challenge_due()?;
+            .challenge_due(self.round_trip)?;
         Some(
             self.heard_again_at
                 .map_or(due, |heard| due.max(heard + REGAINING)),
@@ -570,7 +699,7 @@ impl State {
         let is_outdated = round.setting.follows != self.follows
             || has_company
             || (has_new_question && !round.is_live());
-        let challenges = may_challenge && round.inflow.challenge(now);
+        let challenges = may_challenge && round.inflow.challenge(self.round_trip, now);
         let Replica {
             shortages, store, ..
         } = &*self.replica;
@@ -580,6 +709,84 @@ impl State {
             self.reopen(now)?;
         }
         Ok(())
+    }
+
+    /// Tells the sender how far `transfer` has arrived, if it keeps frames for it.
+    fn confirm(&mut self, transfer: &Handle, cursor: Cursor, is_slow: bool) {
+        if transfer.manifest.snapshot_id.is_none() {
+            return;
+        }
+        // The newest says all, and a sender that is far ahead must not make them pile up.
+        self.unsent
+            .retain(|it| !matches!(it.body, Body::Arrived { .. }));
+        let token = transfer.manifest.token();
+        self.send(Some(Body::Arrived {
+            token,
+            cursor,
+            is_slow,
+        }));
+    }
+
+    /// The transfer that `rest` continues, unless that was in an earlier round.
+    fn resumed_by(&mut self, rest: &Continuation) -> Result<Option<Handle>> {
+        match self.round.as_mut().filter(|it| it.number == rest.round) {
+            Some(round) => round.inflow.continue_resumed(rest.token),
+            None => Ok(None),
+        }
+    }
+
+    /// What is new in `prefix`, and the transfer that it belongs to. A frame that begins a batch
+    /// has none yet.
+    fn part_for<'a>(
+        &mut self,
+        prefix: &'a [u8],
+        frame_length: usize,
+        now: Instant,
+    ) -> Result<Option<(Handle, FramePart<'a>)>> {
+        let mut part = FramePart {
+            frame_length,
+            offset: 0,
+            bytes: prefix,
+        };
+        let mut transfer = None;
+        if let Some(rest) = Continuation::decode_prefix(prefix) {
+            transfer = self.resumed_by(&rest)?;
+            part = FramePart {
+                frame_length: rest.frame_length,
+                offset: rest.offset,
+                bytes: rest.bytes,
+            };
+        } else if Frame::follows(prefix) {
+            transfer = self.round.as_ref().and_then(|it| it.inflow.current.clone());
+        }
+        let Some(transfer) = transfer else {
+            return Ok(None);
+        };
+
+        let arriving = self.arriving.get_or_insert(ArrivingFrame {
+            since: now,
+            staged_bytes: 0,
+            has_told_sender: false,
+        });
+        let known = arriving
+            .staged_bytes
+            .saturating_sub(part.offset)
+            .min(part.bytes.len());
+        part.offset += known;
+        part.bytes = &part.bytes[known..];
+        arriving.staged_bytes = part.offset + part.bytes.len();
+        if now >= arriving.since + SLOW_FRAME && !arriving.has_told_sender {
+            arriving.has_told_sender = true;
+            let cursor = self
+                .replica
+                .inbox
+                .lock()
+                .transfers
+                .get(transfer.id)
+                .map(|it| it.cursor);
+            self.confirm(&transfer, cursor.unwrap_or_default(), true);
+        }
+        Ok(Some((transfer, part)))
     }
 
     /// The transfer that `frame` belongs to, unless its batch is of an earlier round or no longer wanted.

@@ -3,7 +3,7 @@
 //! A [`transfer`] is the state of one batch, as plain data. Its [`payload`] is the rows, and the
 //! [`files`] that let them survive a restart. The [`inbox`] owns both under one lock, which guards
 //! memory only: it lends a payload to whoever must do I/O, and gives a [`view`] of the transfers to
-//! whoever must compare them with the store.
+//! whoever must compare them with the store. The sending side has [`retained`] frames.
 
 pub(crate) mod files;
 pub(crate) mod inbox;
@@ -12,6 +12,7 @@ pub(crate) mod payload;
 pub(crate) mod quota;
 pub(crate) mod recovery;
 pub(crate) mod refusal;
+pub(crate) mod retained;
 pub(crate) mod shortage;
 pub(crate) mod transfer;
 pub(crate) mod view;

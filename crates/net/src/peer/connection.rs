@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use siding_store::NodeId;
 use siding_sync::{Demand, Job, MAX_FRAME_BYTES, Session, Status};
@@ -39,6 +39,8 @@ const UNSENT_INTERVAL: Duration = Duration::from_millis(4);
 const SMALL_FRAME: usize = 8 << 10;
 /// A control frame of up to this size is an acknowledgement or the like, and asks for no search.
 const TINY_FRAME: usize = 24;
+/// How often the part of a frame that has arrived is staged. A crash loses this much of the link.
+const STAGING_INTERVAL: Duration = Duration::from_millis(250);
 const LARGE_FRAME: usize = 4 << 20;
 /// How soon sending goes on once a silent peer is heard again.
 const SILENT_INTERVAL: Duration = Duration::from_millis(25);
@@ -154,12 +156,16 @@ impl Connection {
         limit: usize,
     ) -> io::Result<(Bytes, Option<MutexGuard<'_, ()>>)> {
         let length = lane.read_length(limit).await?;
-        let leave = if length > LARGE_FRAME {
+        let leave = self.leave_to_hold(length).await;
+        Ok((lane.read_body(length).await?, leave))
+    }
+
+    async fn leave_to_hold(&self, frame_length: usize) -> Option<MutexGuard<'_, ()>> {
+        if frame_length > LARGE_FRAME {
             Some(self.large_frame.lock().await)
         } else {
             None
-        };
-        Ok((lane.read_body(length).await?, leave))
+        }
     }
 
     pub fn end(&self, reason: Trouble) {
@@ -471,13 +477,43 @@ impl Driver<'_> {
             } else {
                 self.node.blocking(move |_| receive()).await?
             }
+            if self.connection.session.is_save_due() {
+                let connection = self.connection.clone();
+                tokio::task::spawn_blocking(move || connection.session.save_frames());
+            }
             self.follow_up().await;
         }
     }
 
+    /// The next frame of rows. While it is slow to arrive, the session stages what there is of it.
+    async fn read_rows(self, lane: &mut FrameReader, length: usize) -> Result<Bytes, Trouble> {
+        let mut frame = BytesMut::new();
+        while frame.len() < length {
+            // No timer runs while nothing arrives.
+            lane.fill().await?;
+            let rest = lane.read_rest(&mut frame, length);
+            if let Ok(outcome) = tokio::time::timeout(STAGING_INTERVAL, rest).await {
+                outcome?;
+                continue;
+            }
+            let connection = self.connection.clone();
+            let stage = move |_: &_| {
+                let session = &connection.session;
+                session
+                    .receive_bulk_prefix(&frame, length, Instant::now())
+                    .map(|()| frame)
+            };
+            frame = self.node.blocking(stage).await?;
+            self.connection.wake();
+        }
+        Ok(frame.freeze())
+    }
+
     async fn hear_rows(self, lane: &mut FrameReader) -> Ending {
         loop {
-            let (frame, _leave) = self.connection.read(lane, MAX_FRAME_BYTES).await?;
+            let length = lane.read_length(MAX_FRAME_BYTES).await?;
+            let _leave = self.connection.leave_to_hold(length).await;
+            let frame = self.read_rows(lane, length).await?;
             let connection = self.connection.clone();
             let (is_small, receive) = (frame.len() <= SMALL_FRAME, move || {
                 connection.session.receive_bulk(&frame, Instant::now())
@@ -579,6 +615,7 @@ struct Turn {
 fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Result<Turn, Trouble> {
     connection.notice_clock_step((node.store.options().clock)());
     let (session, now) = (&connection.session, Instant::now());
+    session.set_round_trip(connection.line.reading().round_trip);
     let jobs: Vec<_> = std::iter::from_fn(|| session.next_bulk(now).transpose())
         .take(room_for_jobs)
         .collect::<Result<_, _>>()?;

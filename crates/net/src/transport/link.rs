@@ -298,14 +298,19 @@ impl FrameReader {
             return Ok(self.unread.split_to(length));
         }
         let mut frame = BytesMut::new();
+        self.read_rest(&mut frame, length).await?;
+        Ok(frame.freeze())
+    }
+
+    /// Adds to `frame` until it has `length` bytes. If this is cancelled, `frame` has all that had
+    /// arrived.
+    pub async fn read_rest(&mut self, frame: &mut BytesMut, length: usize) -> io::Result<()> {
         while frame.len() < length {
             self.fill().await?;
-            frame.put(
-                self.unread
-                    .split_to(self.unread.len().min(length - frame.len())),
-            );
+            let count = self.unread.len().min(length - frame.len());
+            frame.put(self.unread.split_to(count));
         }
-        Ok(frame.freeze())
+        Ok(())
     }
 
     /// The first half of [`FrameReader::read`], for a caller that must make room for the frame.
@@ -327,7 +332,8 @@ impl FrameReader {
         ))
     }
 
-    async fn fill(&mut self) -> io::Result<()> {
+    /// Waits until there is something to read.
+    pub async fn fill(&mut self) -> io::Result<()> {
         while self.unread.is_empty() {
             self.unread = self.stream.receive().await?.ok_or_else(closed)?;
         }

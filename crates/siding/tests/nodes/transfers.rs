@@ -93,6 +93,42 @@ fn a_transfer_resumes_after_a_crash_of_the_sender() {
     assert_resumes(&depot, &tablet, &link);
 }
 
+/// One frame of these rows takes 5 s, and all of them 8 s.
+#[test]
+fn a_transfer_resumes_inside_a_frame_after_a_crash_of_each_side() {
+    const VALUES: u64 = 100 * 16_000;
+    let fleet = fleet();
+    let mut depot = found(&fleet, "CREATE TABLE t (id int PRIMARY KEY, noise bytea)");
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    link.set_profile(Profile {
+        bits_per_second: Some(1_600_000),
+        ..LINK
+    });
+    link.reset_traffic();
+    tablet.run(
+        "INSERT INTO t SELECT n, (SELECT decode(string_agg(md5(n || '/' || part), ''), 'hex')
+         FROM generate_series(1, 1000) part) FROM generate_series(1, 100) n",
+    );
+    let staged = |node: &Node| size(&node.data().join("staging"));
+    wait_until("both sides keep the frame", PATIENCE, || {
+        Ok(staged(&depot) > VALUES * 2 / 5 && staged(&tablet) > VALUES / 2)
+    })
+    .unwrap();
+    link.cut();
+    tablet.run("UPDATE t SET noise = 'later' WHERE id = 1");
+    tablet.restart().unwrap();
+    link.heal();
+    wait_until("the next frame is under way", PATIENCE, || {
+        Ok(staged(&depot) > VALUES * 4 / 5)
+    })
+    .unwrap();
+    depot.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    assert_identical(&[&depot, &tablet], &["SELECT id, md5(noise) FROM t"]);
+    let sent = link.traffic(Direction::Up).bytes;
+    assert!(sent < VALUES * 5 / 4, "{sent} bytes");
+}
+
 #[test]
 fn an_interrupted_join_goes_on_with_the_same_invite() {
     let fleet = fleet();

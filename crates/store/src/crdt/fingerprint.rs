@@ -62,7 +62,12 @@ impl Fingerprint {
 
     /// The summary of one head. The position determines the needs, and the signature may not be there yet.
     pub fn of_head(fleet: FleetId, scope: ScopeId, writer: WriterId, head: &Head) -> Self {
-        let parts = [scope.0, writer.0, head.position].map(u64::to_be_bytes);
+        Self::of_head_at(fleet, scope, writer, head.position)
+    }
+
+    /// The same for any head at `position`, since nothing else of a head counts.
+    pub fn of_head_at(fleet: FleetId, scope: ScopeId, writer: WriterId, position: u64) -> Self {
+        let parts = [scope.0, writer.0, position].map(u64::to_be_bytes);
         Self::of_bytes(
             fleet,
             &keys::join::<25>(keys::HEAD, &[parts.as_flattened()]),

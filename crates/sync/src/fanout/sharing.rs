@@ -28,6 +28,12 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const LONG_WAY: Duration = Duration::from_secs(30);
 /// How long two transfers of the same rows run before their speeds are compared.
 const RACE: Duration = Duration::from_secs(3);
+/// On a link with a long round trip, a stall and a race last this many round trips if that is
+/// longer. A lost packet costs about three.
+const ROUND_TRIPS_TO_STALL: u32 = 5;
+/// The same for patience, by the challenger's own round trip. If that is long, its link is poor
+/// too, and is probably the very same.
+const ROUND_TRIPS_OF_PATIENCE: u32 = 50;
 /// How much sooner a challenger must be set to finish. Two that share one slow link would otherwise
 /// take turns for ever.
 const MARGIN: f64 = 1.5;
@@ -155,14 +161,18 @@ impl<'a> Trimmer<'a> {
     }
 }
 
-/// The first challenge that a complete transfer has reason to make: when, and to which source.
+/// The first challenge that a complete transfer has reason to make: when, and to which source. Its
+/// own connection has this `round_trip`.
 pub(crate) fn next_challenge(
     transfers: &Transfers,
     id: TransferId,
+    round_trip: Duration,
 ) -> Option<(Instant, TransferId)> {
     let transfer = transfers.get(id).filter(|it| it.has_last_frame)?;
     let sources = transfers.running_sources(transfer);
-    sources.map(|it| (may_be_challenged_at(it), it.id)).min()
+    sources
+        .map(|it| (may_be_challenged_at(it, round_trip), it.id))
+        .min()
 }
 
 /// Keeps other sessions from challenging `transfer` for a while.
@@ -207,7 +217,9 @@ fn is_quicker(rival: &Transfer, ours: &Transfer, now: Instant) -> bool {
         || (rival.timing.began == ours.timing.began && rival.id > ours.id);
     let margin = if is_challenger { MARGIN } else { 1.0 / MARGIN };
     let is_running = rival.is_receiving() && now < stalls_at(rival);
-    let is_race_over = now >= ours.timing.began.max(rival.timing.began) + RACE;
+    let round_trip = ours.timing.round_trip.max(rival.timing.round_trip);
+    let race = RACE.max(ROUND_TRIPS_TO_STALL * round_trip);
+    let is_race_over = now >= ours.timing.began.max(rival.timing.began) + race;
     is_running && is_race_over && margin * seconds_left(rival, now) < seconds_left(ours, now)
 }
 
@@ -233,12 +245,13 @@ fn stalls_at(transfer: &Transfer) -> Instant {
     if timing.is_silent {
         return timing.last_arrival;
     }
-    timing.last_arrival + STALL.max(5 * timing.interval)
+    let on_this_link = ROUND_TRIPS_TO_STALL * timing.round_trip;
+    timing.last_arrival + STALL.max(5 * timing.interval).max(on_this_link)
 }
 
-fn may_be_challenged_at(transfer: &Transfer) -> Instant {
+fn may_be_challenged_at(transfer: &Transfer, round_trip: Duration) -> Instant {
     let timing = &transfer.timing;
-    let mut drags_at = timing.began + PATIENCE;
+    let mut drags_at = timing.began + PATIENCE.max(ROUND_TRIPS_OF_PATIENCE * round_trip);
     if seconds_left(transfer, timing.last_arrival) <= LONG_WAY.as_secs_f64() {
         drags_at += LONG_WAY;
     }
@@ -249,5 +262,6 @@ fn may_be_challenged_at(transfer: &Transfer) -> Instant {
 fn seconds_left(transfer: &Transfer, now: Instant) -> f64 {
     let left = transfer.positions - transfer.positions_done;
     let elapsed = now.saturating_duration_since(transfer.timing.began);
-    elapsed.as_secs_f64() * (left as f64 / transfer.positions_done as f64)
+    let done = transfer.positions_done - transfer.timing.positions_before;
+    elapsed.as_secs_f64() * (left as f64 / done as f64)
 }

@@ -36,6 +36,10 @@ const MAX_SLOTS: usize = 1 << 20;
 const COLUMN_SLOTS: usize = 8;
 /// A builder takes no more items once it has this much, but the last can be as large as a row may be.
 const FULL_VALUE_BYTES: usize = 6 << 20;
+/// The same for the bytes of values beyond their first [`SHORT_VALUE_BYTES`]. Long values gain
+/// little from company, and would otherwise make frames of many megabytes.
+const FULL_LONG_VALUE_BYTES: usize = 1 << 20;
+const SHORT_VALUE_BYTES: usize = 128;
 const MAX_VALUE_BYTES: usize = 100 << 20;
 
 /// A column of integers may be sent as its difference from the row ids, or from one of this many columns before it.

@@ -44,6 +44,12 @@ pub(crate) fn unseal(frame: &[u8]) -> Result<&[u8]> {
     }
 }
 
+/// Eight bytes that tell `bytes` from others, unless somebody has worked at making them agree.
+pub(crate) fn short_hash(bytes: &[u8]) -> [u8; 8] {
+    let hash = blake3::hash(bytes);
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
 const TRUNCATED: Error = Error::Malformed("it ends too soon");
 
 /// Appends the encodings that [`Reader`] reads.

@@ -9,19 +9,23 @@
 //!
 //! An *offer* is a first frame that has only the manifest. No more of its batch follows until the receiver has trimmed it.
 //!
+//! A *heading* has only the manifest too, and goes before a batch of any length. So each frame with
+//! rows has a transfer to be kept in while it arrives. A [`Continuation`] brings the rest of one.
+//!
 //! A head travels with the first rows of its span, which gives its lane and position.
 
 use bytes::Bytes;
 use siding_store::{Dependency, Head, LiveSet, NodeId, Origin, ScopeId, Signature, WriterId};
 
 use crate::error::{Error, Result};
-use crate::proto::codec::{Put, Reader, seal, unseal};
-use crate::proto::manifest::{Cursor, Manifest};
+use crate::proto::codec::{MAX_FRAME_BYTES, Put, Reader, seal, unseal};
+use crate::proto::manifest::{Cursor, Manifest, Token};
 
 const BEGINS: u8 = 1;
 const ENDS: u8 = 2;
 const OFFERS: u8 = 4;
 const HAS_LIVE_SETS: u8 = 8;
+const CONTINUES: u8 = 16;
 
 pub(crate) struct Frame<'a> {
     /// The round and the manifest, in the first frame of a batch.
@@ -50,7 +54,7 @@ impl<'a> Frame<'a> {
         ];
         if let Some((round, manifest)) = beginning {
             bytes.put_varint(round);
-            manifest.encode(&mut bytes);
+            manifest.encode(&mut bytes, reach.is_some());
         }
         if !live_sets.is_empty() {
             bytes[0] |= HAS_LIVE_SETS;
@@ -60,8 +64,7 @@ impl<'a> Frame<'a> {
                 .for_each(|live_set| bytes.put_bytes(&live_set.encode()));
         }
         if let Some(cursor) = reach {
-            bytes.put_varint(cursor.span as u64);
-            bytes.put_varint(cursor.positions);
+            cursor.encode(&mut bytes);
         }
         bytes.put_varint(heads.len() as u64);
         heads.iter().for_each(|head| put_head(&mut bytes, head));
@@ -69,10 +72,21 @@ impl<'a> Frame<'a> {
         seal(bytes)
     }
 
+    pub fn heading(round: u64, manifest: &Manifest) -> Bytes {
+        let start = Some(Cursor::default());
+        Self::encode(Some((round, manifest)), &[], start, &[], &[])
+    }
+
+    /// Whether the frame that starts with `prefix` belongs to the batch of the frame before it.
+    pub fn follows(prefix: &[u8]) -> bool {
+        let flags = prefix.first();
+        flags.is_some_and(|flags| flags & !(ENDS | HAS_LIVE_SETS) == 0)
+    }
+
     pub fn offer(round: u64, manifest: &Manifest) -> Bytes {
         let mut bytes = vec![OFFERS];
         bytes.put_varint(round);
-        manifest.encode(&mut bytes);
+        manifest.encode(&mut bytes, true);
         seal(bytes)
     }
 
@@ -99,10 +113,7 @@ impl<'a> Frame<'a> {
             reader.list(live_set)?
         };
         let reach = if flags & ENDS == 0 {
-            Some(Cursor {
-                span: reader.narrow()?,
-                positions: reader.varint()?,
-            })
+            Some(Cursor::decode(&mut reader)?)
         } else {
             None
         };
@@ -137,6 +148,63 @@ impl<'a> Frame<'a> {
             reach,
             heads: Vec::new(),
             chunk: &[],
+        })
+    }
+}
+
+/// The rest of a frame, of which the receiver has kept the first `offset` bytes from an earlier
+/// round. The frames that follow it belong to the same batch.
+///
+/// ```text
+/// | flags | round | token: 8 | offset | the frame's whole length | its bytes from the offset on |
+/// ```
+pub(crate) struct Continuation<'a> {
+    pub round: u64,
+    pub token: Token,
+    pub offset: usize,
+    pub frame_length: usize,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Continuation<'a> {
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = vec![CONTINUES];
+        bytes.put_varint(self.round);
+        bytes.extend_from_slice(&self.token);
+        bytes.put_varint(self.offset as u64);
+        bytes.put_varint(self.frame_length as u64);
+        bytes.extend_from_slice(self.bytes);
+        seal(bytes)
+    }
+
+    /// `None` if `frame` is of another kind.
+    pub fn decode(frame: &'a [u8]) -> Result<Option<Self>> {
+        if frame.first() != Some(&CONTINUES) {
+            return Ok(None);
+        }
+        match Self::decode_prefix(unseal(frame)?) {
+            Some(whole) if whole.offset + whole.bytes.len() == whole.frame_length => {
+                Ok(Some(whole))
+            }
+            _ => Err(Error::Malformed("it continues no frame")),
+        }
+    }
+
+    /// As much of one as has arrived. `None` if that is too little, or of another kind.
+    pub fn decode_prefix(prefix: &'a [u8]) -> Option<Self> {
+        let mut reader = Reader::new(prefix.strip_prefix(&[CONTINUES])?);
+        let round = reader.varint().ok()?;
+        let token = reader.array().ok()?;
+        let offset: usize = reader.narrow().ok()?;
+        let frame_length: usize = reader.narrow().ok().filter(|it| *it <= MAX_FRAME_BYTES)?;
+        let rest = reader.rest();
+        let length = frame_length.checked_sub(offset)?.min(rest.len());
+        Some(Self {
+            round,
+            token,
+            offset,
+            frame_length,
+            bytes: &rest[..length],
         })
     }
 }

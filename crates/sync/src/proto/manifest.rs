@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use siding_store::{Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId};
 
 use crate::error::{Error, Result};
-use crate::proto::codec::{Put, Reader};
+use crate::proto::codec::{Put, Reader, short_hash};
 
 /// One writer's work in one scope: what a head is the head of.
 pub(crate) type Lane = (ScopeId, WriterId);
@@ -40,14 +40,33 @@ impl Span {
 }
 
 /// How far a batch has come: all spans before `span` are done, and `positions` of that one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Cursor {
     pub span: usize,
     pub positions: u64,
 }
 
+impl Cursor {
+    pub fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.put_varint(self.span as u64);
+        bytes.put_varint(self.positions);
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self> {
+        Ok(Self {
+            span: reader.narrow()?,
+            positions: reader.varint()?,
+        })
+    }
+}
+
+/// Names a batch between its sender and its receiver, across connections and restarts.
+pub(crate) type Token = [u8; 8];
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Manifest {
+    /// Tells the sender's snapshot from its others, if the batch can be resumed inside a frame.
+    pub snapshot_id: Option<u64>,
     /// Strictly ordered by lane, which puts the schema and the membership first.
     pub spans: Vec<Span>,
     /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them with it.
@@ -109,6 +128,14 @@ impl Manifest {
     /// Whether it is one of the batches that follow each other, and that the receiver counts.
     pub fn is_numbered(&self) -> bool {
         !self.is_repair() && !self.overtakes
+    }
+
+    /// Two batches with the same token have the same rows. It is taken after trimming.
+    pub fn token(&self) -> Token {
+        let mut bytes = Vec::new();
+        bytes.put_u64(self.snapshot_id.unwrap_or(0));
+        self.encode_spans(&mut bytes);
+        short_hash(&bytes)
     }
 
     pub fn end(&self) -> Cursor {
@@ -186,10 +213,14 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or repairs, if flagged | early, if flagged | count | span ... |
+    /// | flags | whole_in or repairs, if flagged | early, if flagged |
+    /// | snapshot id: 8, if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
-    pub fn encode(&self, bytes: &mut Vec<u8>) {
+    ///
+    /// A batch that fits in one small frame is never resumed, and goes without its id.
+    pub fn encode(&self, bytes: &mut Vec<u8>, with_id: bool) {
+        let snapshot_id = self.snapshot_id.filter(|_| with_id);
         let flags = [
             self.whole_in.is_some(),
             self.repairs.is_some(),
@@ -197,6 +228,7 @@ impl Manifest {
             self.is_relayed,
             self.overtakes,
             self.early.is_some(),
+            snapshot_id.is_some(),
         ];
         bytes.push(
             flags
@@ -210,6 +242,13 @@ impl Manifest {
         if let Some(early) = &self.early {
             bytes.put_bytes(&postcard::to_stdvec(early).expect("places serialise"));
         }
+        if let Some(id) = snapshot_id {
+            bytes.put_u64(id);
+        }
+        self.encode_spans(bytes);
+    }
+
+    fn encode_spans(&self, bytes: &mut Vec<u8>) {
         bytes.put_varint(self.spans.len() as u64);
         let mut scope = ScopeId::GLOBAL;
         for span in &self.spans {
@@ -234,6 +273,7 @@ impl Manifest {
         if flags & 32 != 0 {
             early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
         }
+        let snapshot_id = (flags & 64 != 0).then(|| reader.u64()).transpose()?;
         let mut scope = ScopeId::GLOBAL;
         let spans = reader.list(|reader| {
             let length = reader.varint()?;
@@ -257,12 +297,14 @@ impl Manifest {
         } else {
             early.is_none()
         };
-        let is_sound = flags < 64
+        let is_sound = flags < 128
+            && (snapshot_id.is_none() || (repairs.is_none() && !overtakes))
             && is_sound_answer
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
             && (repairs.is_none() || (spans.is_empty() && whole_in.is_none()));
         let (returns_writes, is_relayed) = (flags & 4 != 0, flags & 8 != 0);
         let manifest = Self {
+            snapshot_id,
             spans,
             whole_in,
             repairs,

@@ -6,7 +6,7 @@ use siding_store::{Dependency, DotSet, ScopeId, ScopeSet, Seq};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{seal, unseal};
-use crate::proto::manifest::{Lane, Span};
+use crate::proto::manifest::{Cursor, Lane, Span, Token};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -68,6 +68,14 @@ pub(crate) enum Body {
     },
     /// I hold your batches back. Send me what can pass them.
     Overtake(Request),
+    /// I have this batch as far as `cursor`. If the next frame is slow to arrive, keep it on disk.
+    Arrived {
+        token: Token,
+        cursor: Cursor,
+        is_slow: bool,
+    },
+    /// I no longer have the batch that your terms would resume. This round goes no further.
+    CannotResume,
 }
 
 /// What one side wants of a round.
@@ -84,6 +92,19 @@ pub(crate) struct Terms {
     /// Whether I can store batches. If not, you send none in this round, and I still send mine.
     pub has_room: bool,
     pub staged: Vec<Staged>,
+    /// A batch of yours that I want the rest of. I compare heads as if it were applied.
+    pub resume: Option<ResumePoint>,
+}
+
+/// Where an interrupted transfer stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ResumePoint {
+    pub token: Token,
+    /// The end of the last whole frame.
+    pub cursor: Cursor,
+    /// What has arrived of the next.
+    pub partial_bytes: u64,
+    pub partial_hash: [u8; 8],
 }
 
 /// Part of an earlier batch, from any peer, that need not be sent again.

@@ -174,6 +174,10 @@ impl<S: Set> Reconciler<S> {
         Ok(calls_for_reply.then_some(reply))
     }
 
+    pub fn set(&self) -> &S {
+        &self.set
+    }
+
     pub fn is_finished(&self) -> bool {
         self.finished
     }

@@ -1,11 +1,12 @@
 //! The two sets that peers reconcile, as the descent sees them: a snapshot's heads, and its items.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use siding_store::{Dot, Fingerprint, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
 use crate::error::Result;
-use crate::proto::manifest::Lane;
+use crate::proto::manifest::{Lane, Span};
 use crate::reconcile::reconciler::{Member, Point, Set, shorten};
 
 pub(crate) const ALL_WRITERS: RangeInclusive<WriterId> = WriterId::MIN..=WriterId::MAX;
@@ -113,7 +114,18 @@ fn writer_cuts(places: &RangeInclusive<Dot>, fan_out: usize) -> Vec<Dot> {
 }
 
 /// A head stands at position 0 of its lane, and its value is its position.
-pub(crate) struct HeadSet(pub Shown);
+pub(crate) struct HeadSet {
+    pub shown: Shown,
+    /// The heads that count as further on than the snapshot has them.
+    raised: BTreeMap<Point, RaisedHead>,
+}
+
+struct RaisedHead {
+    position: Seq,
+    /// Its share of a fingerprint, and that of the stored head which it replaces.
+    share: Fingerprint,
+    stored_share: Fingerprint,
+}
 
 pub(crate) fn head_point((scope, writer): Lane) -> Point {
     Point {
@@ -126,11 +138,38 @@ impl HeadSet {
     /// Wide, because every turn costs half a round trip while the user waits.
     const FAN_OUT: usize = 32;
 
+    /// The heads of `shown`, as they would be with a batch of the spans `pending` applied.
+    pub fn new(shown: Shown, pending: &[Span]) -> Result<Self> {
+        let mut set = Self {
+            shown,
+            raised: BTreeMap::new(),
+        };
+        let fleet = set.shown.snapshot.fleet();
+        for span in pending {
+            let (scope, writer) = span.lane;
+            let point = head_point(span.lane);
+            let (stored, stored_share) = set.member(point)?;
+            if stored >= span.to {
+                continue;
+            }
+            let raised = RaisedHead {
+                position: span.to,
+                share: Fingerprint::of_head_at(fleet, scope, writer, span.to),
+                stored_share,
+            };
+            set.raised.insert(point, raised);
+            if let Err(index) = set.shown.scopes.binary_search(&scope) {
+                set.shown.scopes.insert(index, scope);
+            }
+        }
+        Ok(set)
+    }
+
     fn parts(
         &self,
         range: &Range<Point>,
     ) -> impl Iterator<Item = (ScopeId, RangeInclusive<WriterId>)> {
-        self.0.parts(range).filter_map(|(scope, places)| {
+        self.shown.parts(range).filter_map(|(scope, places)| {
             let first = places
                 .start()
                 .writer
@@ -148,24 +187,40 @@ impl Set for HeadSet {
     const DIFFERENCE_LIMIT: usize = usize::MAX;
 
     fn summary(&self, range: &Range<Point>) -> Result<Fingerprint> {
-        self.parts(range)
-            .map(|(scope, writers)| Ok(self.0.snapshot.head_summary(scope, writers)?))
-            .sum()
+        let mut sum = Fingerprint::EMPTY;
+        for (scope, writers) in self.parts(range) {
+            sum += self.shown.snapshot.head_summary(scope, writers)?;
+        }
+        for (_, raised) in self.raised.range(range.clone()) {
+            sum += raised.share;
+            sum = sum - raised.stored_share;
+        }
+        Ok(sum)
     }
 
     fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
         let members = self.parts(range).flat_map(|(scope, writers)| {
-            let heads = self.0.snapshot.heads(scope, writers);
+            let heads = self.shown.snapshot.heads(scope, writers);
             heads.map(move |found| {
                 found.map(|(writer, head)| (head_point((scope, writer)), head.position))
             })
         });
-        Ok(members.take(limit).collect::<Result<_, _>>()?)
+        let mut members: BTreeMap<Point, Seq> = members.take(limit).collect::<Result<_, _>>()?;
+        for (point, raised) in self.raised.range(range.clone()) {
+            members.insert(*point, raised.position);
+        }
+        Ok(members.into_iter().take(limit).collect())
     }
 
     fn member(&self, point @ Point { scope, place }: Point) -> Result<(u64, Fingerprint)> {
-        let (snapshot, is_head) = (&self.0.snapshot, point == head_point((scope, place.writer)));
-        let head = if is_head && self.0.has(scope) {
+        if let Some(raised) = self.raised.get(&point) {
+            return Ok((raised.position, raised.share));
+        }
+        let (snapshot, is_head) = (
+            &self.shown.snapshot,
+            point == head_point((scope, place.writer)),
+        );
+        let head = if is_head && self.shown.has(scope) {
             snapshot.head(scope, place.writer)?
         } else {
             None
@@ -177,7 +232,7 @@ impl Set for HeadSet {
     }
 
     fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>> {
-        self.0.cuts(range, Self::FAN_OUT, |_, places| {
+        self.shown.cuts(range, Self::FAN_OUT, |_, places| {
             Ok(writer_cuts(&places, Self::FAN_OUT))
         })
     }

@@ -124,6 +124,7 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
     // A session that has a payload could still make a file for it.
     drop(replica.inbox.lock_after_loans(|_, _| true));
 
+    replica.retention.clear();
     let dropped = StagingFile::remove_all(&replica.config().staging_folder).and_then(|()| {
         let ScopeDrop {
             keep, delivered, ..

@@ -1,5 +1,6 @@
 //! The work of making one frame of the bulk stream, which a session hands out so that it need not be done under its lock.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -34,6 +35,8 @@ pub(crate) enum Work {
     /// A frame with only a manifest, and the frames that are to follow it at once.
     Heading(Bytes, Option<Replay>),
     Rows(Cut),
+    /// Frames that are made already, and the rows that are to follow them. There is at least one.
+    Made(VecDeque<Bytes>, Option<Cut>),
     Replay(Replay),
     /// Finds the early transactions of a snapshot, and sends them.
     Early(Search, Box<Source>),
@@ -43,7 +46,7 @@ impl Job {
     /// Whether it takes about as long as a commit, rather than tens of milliseconds.
     pub fn is_small(&self) -> bool {
         match &self.work {
-            Work::Heading(..) | Work::Replay(_) => true,
+            Work::Heading(..) | Work::Made(..) | Work::Replay(_) => true,
             Work::Rows(cut) => cut.is_small(),
             Work::Early(..) => false,
         }
@@ -57,13 +60,9 @@ impl Job {
     pub fn run(self) -> Result<(Bytes, Option<Job>)> {
         let (frame, rest) = match self.work {
             Work::Heading(frame, rest) => (frame, rest.map(Work::Replay)),
-            Work::Rows(cut) => cut
-                .encode()
-                .map(|(frame, rest)| (frame, rest.map(Work::Rows)))?,
-            Work::Early(search, source) => {
-                let (frame, rest) = search.run(*source)?.encode()?;
-                (frame, rest.map(Work::Rows))
-            }
+            Work::Rows(cut) => first_of(cut.encode()?),
+            Work::Made(frames, rest) => first_of((frames, rest)),
+            Work::Early(search, source) => first_of(search.run(*source)?.encode()?),
             Work::Replay(replay) => replay
                 .next()
                 .map(|(frame, rest)| (frame, rest.map(Work::Replay)))?,
@@ -75,5 +74,15 @@ impl Job {
                 work,
             }),
         ))
+    }
+}
+
+/// The first of `frames`, and the work that is then left.
+fn first_of((mut frames, rest): (VecDeque<Bytes>, Option<Cut>)) -> (Bytes, Option<Work>) {
+    let first = frames.pop_front().expect("there is at least one frame");
+    if frames.is_empty() {
+        (first, rest.map(Work::Rows))
+    } else {
+        (first, Some(Work::Made(frames, rest)))
     }
 }

@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use siding_store::{NodeId, ScopeSet, Seq, Snapshot};
 
 use crate::error::{Error, Result};
 use crate::fanout::sharing::{self, Setbacks, Trimmer};
-use crate::proto::manifest::{Lane, Manifest, Progress};
+use crate::proto::manifest::{Lane, Manifest, Progress, Token};
 use crate::reconcile::sets::{is_within, position};
 use crate::replica::Replica;
 use crate::staging::inbox::NewTransfer;
 use crate::staging::payload::Payload;
-use crate::staging::transfer::{Handle, State};
+use crate::staging::transfer::Handle;
 
 /// What the peer's batches have shown of it, so that none of them is echoed.
 #[derive(Default)]
@@ -63,6 +63,8 @@ pub(crate) struct Receiver {
     pub is_amid_backlog: bool,
     /// The staged transfers that the first batch may leave out.
     pub counted_on: Vec<Handle>,
+    /// The transfer of an earlier round that this one resumes, until the first batch is applied.
+    pub resumed: Option<Handle>,
     pub peer_has: PeerHas,
     pub setbacks: Setbacks,
     /// Whether `current` was offered. One that was not would only be sent whole again, so it never gives way.
@@ -90,6 +92,7 @@ impl Receiver {
             has_more_to_ask_for: false,
             is_amid_backlog: false,
             counted_on,
+            resumed: None,
             peer_has,
             setbacks,
             is_offered,
@@ -98,6 +101,11 @@ impl Receiver {
     }
 
     pub fn begin(&mut self, mut manifest: Manifest, is_offer: bool, now: Instant) -> Result<()> {
+        // The sender may not have kept all of the resumed batch. What follows brings the rest.
+        if let Some(resumed) = &self.resumed {
+            self.current.take_if(|current| current.id == resumed.id);
+            self.replica.inbox.lock().interrupt(resumed);
+        }
         // The sender abandons a batch once it hears that it is shown, which it can be if the rest came from elsewhere.
         if self
             .current
@@ -144,6 +152,39 @@ impl Receiver {
         self.is_offered = is_offer;
         self.has_gap |= self.current.is_none();
         Ok(())
+    }
+
+    /// Has the frames from now on go to the resumed transfer, which `token` must name.
+    pub fn continue_resumed(&mut self, token: Token) -> Result<Option<Handle>> {
+        const STRAY: Error = Error::Malformed("it continues no frame");
+        let resumed = self.resumed.as_ref().ok_or(STRAY)?;
+        if self.current.as_ref().is_some_and(|it| it.id == resumed.id) {
+            return Ok(self.current.clone());
+        }
+        if self.current.is_some() || self.has_begun() || resumed.manifest.token() != token {
+            return Err(STRAY);
+        }
+        // A new round follows.
+        if self.has_gap {
+            return Ok(None);
+        }
+        // Only now is the peer known to have the batch still.
+        let snapshot = self.replica.store.snapshot();
+        self.peer_has.note(&resumed.manifest, &snapshot)?;
+        self.current = Some(resumed.clone());
+        self.is_offered = true;
+        Ok(self.current.clone())
+    }
+
+    /// Has a new round follow, in which the resumed transfer is listed like any that is staged.
+    pub fn give_up_resuming(&mut self) {
+        let mut inbox = self.replica.inbox.lock();
+        if let Some(resumed) = &self.resumed
+            && let Some(transfer) = inbox.transfers.get_mut(resumed.id)
+        {
+            transfer.is_resumable = false;
+        }
+        self.has_gap = true;
     }
 
     fn begin_answer(&mut self, manifest: Manifest, is_offer: bool, now: Instant) -> Result<()> {
@@ -243,7 +284,7 @@ impl Receiver {
         }
         let mut inbox = self.replica.inbox.lock();
         if sharing::has_lost_race(&inbox.transfers, current.id, config.chunk_positions, now) {
-            inbox.interrupt(current.id);
+            inbox.interrupt(current);
             self.setbacks.note_lost_race();
             self.current = None;
             self.has_gap = true;
@@ -256,25 +297,37 @@ impl Receiver {
         let Some(current) = &self.current else {
             return;
         };
-        if let Some(transfer) = self.replica.inbox.lock().transfers.get_mut(current.id) {
+        if let Some(transfer) = self.replica.inbox.lock().transfers.get_mut(current.id)
+            && transfer.is_received_by(current)
+        {
             transfer.timing.is_silent = is_silent;
         }
         (self.replica.wake)();
     }
 
+    /// Lets those sessions know how long the running transfer can be expected to pause.
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        if let Some(running) = self.current.as_ref().or(self.resumed.as_ref())
+            && let Some(transfer) = self.replica.inbox.lock().transfers.get_mut(running.id)
+            && transfer.is_received_by(running)
+        {
+            transfer.timing.round_trip = round_trip;
+        }
+    }
+
     /// When another peer's transfer, which the oldest batch waits for, will have had its time.
-    pub fn challenge_due(&self) -> Option<Instant> {
+    pub fn challenge_due(&self, round_trip: Duration) -> Option<Instant> {
         let oldest = self.unshown.front()?;
         let inbox = self.replica.inbox.lock();
-        let (due, _) = sharing::next_challenge(&inbox.transfers, oldest.id)?;
+        let (due, _) = sharing::next_challenge(&inbox.transfers, oldest.id, round_trip)?;
         Some(due)
     }
 
     /// Has the next round race that transfer, if the time has come, and says whether it has.
-    pub fn challenge(&mut self, now: Instant) -> bool {
+    pub fn challenge(&mut self, round_trip: Duration, now: Instant) -> bool {
         let transfers = &mut self.replica.inbox.lock().transfers;
         if let Some(oldest) = self.unshown.front()
-            && let Some((due, rival)) = sharing::next_challenge(transfers, oldest.id)
+            && let Some((due, rival)) = sharing::next_challenge(transfers, oldest.id, round_trip)
             && due <= now
             && let Some(rival) = transfers.get_mut(rival)
         {
@@ -294,6 +347,7 @@ impl Receiver {
         {
             self.shown += 1;
             self.counted_on.clear();
+            self.resumed = None;
             self.setbacks = Setbacks::default();
         }
         if self
@@ -303,15 +357,27 @@ impl Receiver {
         {
             self.answers_shown += 1;
         }
+        // The sender knew of the transfers before the resumed one only by its manifest. Whatever
+        // is wrong, a plain comparison will find it.
+        if self.resumed.is_some() && self.is_holding_back() {
+            self.give_up_resuming();
+        }
         let mut has_lost = self.counted_on.iter().any(Handle::is_lost);
-        for transfer in self.unshown.iter().chain(&self.repair).chain(&self.answer) {
-            if let Some(State::Failed(error)) = transfer.final_state() {
+        let others = [&self.repair, &self.answer, &self.resumed];
+        for transfer in self.unshown.iter().chain(others.into_iter().flatten()) {
+            if let Some(error) = transfer.failure() {
                 return Err(error.clone());
             }
             has_lost |= transfer.is_lost();
         }
         let inbox = self.replica.inbox.lock();
         let transfers = &inbox.transfers;
+        // A later connection has taken a transfer over.
+        for handle in self.unshown.iter().chain(&self.resumed) {
+            has_lost |= transfers
+                .get(handle.id)
+                .is_some_and(|it| it.attempt != handle.attempt);
+        }
         for waiting in self.unshown.iter().filter_map(|it| transfers.get(it.id)) {
             if waiting.is_held_back() {
                 for source in transfers.stuck_sources(waiting) {
@@ -370,14 +436,13 @@ impl Receiver {
 
     /// Of the oldest batch that is not shown, if it is large.
     pub fn progress(&self) -> Option<Progress> {
-        if self.unshown.is_empty() {
+        if self.unshown.is_empty() && self.resumed.is_none() {
             return None;
         }
         let inbox = self.replica.inbox.lock();
-        let mut transfers = self
-            .unshown
-            .iter()
-            .filter_map(|it| inbox.transfers.get(it.id));
+        let resumed = self.resumed.iter().filter(|_| self.unshown.is_empty());
+        let handles = resumed.chain(&self.unshown);
+        let mut transfers = handles.filter_map(|it| inbox.transfers.get(it.id));
         let transfer = transfers.find(|transfer| transfer.is_on_disk)?;
         Some(Progress {
             done: transfer.positions_done,
@@ -388,8 +453,8 @@ impl Receiver {
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        if let Some(transfer) = &self.current {
-            self.replica.inbox.lock().interrupt(transfer.id);
+        for transfer in self.current.iter().chain(&self.resumed) {
+            self.replica.inbox.lock().interrupt(transfer);
             (self.replica.wake)();
         }
     }

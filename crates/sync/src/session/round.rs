@@ -4,6 +4,7 @@
 //! piece, a transfer that is challenged, a peer that is not followed. Nothing carries over but what is staged, so a new round on an old
 //! connection is no different from a new connection.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
@@ -23,7 +24,9 @@ use crate::replica::task::ScopeDrop;
 use crate::session::overtaking::Requester;
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
+use crate::session::resume::{self, Resumption};
 use crate::session::sender::{Opening, Sender};
+use crate::staging::retained::Retained;
 
 /// How many of the heads that changed last are sent unasked. They are usually all that differ.
 const GUESSES: usize = 32;
@@ -80,6 +83,10 @@ pub(crate) struct Setting {
     /// The newest question so far. The round's first batches answer it, even if there are no later ones.
     pub ticket: Ticket,
     pub rows_sent: Arc<AtomicU64>,
+    /// The frames that were sent to the peer and may not have arrived.
+    pub retained: Arc<Retained>,
+    /// Whether the connection has had no round yet, so that an earlier one may not have timed out.
+    pub is_first: bool,
 }
 
 pub(crate) struct Round {
@@ -91,6 +98,10 @@ pub(crate) struct Round {
     our_terms: Option<Terms>,
     /// Until the comparison ends.
     peer_terms: Option<Terms>,
+    /// Until then too.
+    resumption: Option<Resumption>,
+    /// Whether this node has said that it cannot resume, and waits for the peer's next round.
+    is_void: bool,
     comparison: Option<Reconciler<HeadSet>>,
     pub outflow: Option<Sender>,
     pub inflow: Receiver,
@@ -111,6 +122,7 @@ impl Round {
         setting: Setting,
         scopes: ScopeSet,
         setbacks: Setbacks,
+        now: Instant,
     ) -> Result<Self> {
         let Setting {
             replica,
@@ -130,11 +142,25 @@ impl Round {
         // can be megabytes.
         let will_trim =
             !is_alone && view.peer_reads == ScopeSet::Everything && setbacks.doubted.is_empty();
+        let mut inflow = Receiver::new(replica.clone(), *peer, reads.clone(), inbox_view.epoch);
+        let mut resumed = None;
+        if setting.has_room
+            && let Some(transfer) = resume::choose(&inbox_view, *peer, &reads, setting.is_first)?
+        {
+            resumed = resume::claim(&replica.inbox, transfer, now);
+        }
+        let (resumed, resume_point) = resumed.unzip();
+        inflow.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
             let may_count = transfer.peer == *peer || !transfer.lacks_blobs();
-            if may_count
+            if resumed
+                .as_ref()
+                .is_some_and(|it| resume::stands_for(it, transfer))
+            {
+                counted_on.extend(transfer.is_on_disk.then(|| transfer.handle()));
+            } else if may_count
                 && (!will_trim || transfer.peer == *peer || is_stuck)
                 && let Some(description) = inbox_view.describe(transfer, &reads)?
             {
@@ -142,9 +168,9 @@ impl Round {
                 staged.push(description);
             }
         }
-        let (snapshot, epoch) = (inbox_view.snapshot, inbox_view.epoch);
-        let mut inflow = Receiver::new(replica.clone(), *peer, reads.clone(), epoch);
         (inflow.counted_on, inflow.setbacks) = (counted_on, setbacks);
+        let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
+        let heads = HeadSet::new(Shown::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
             number,
             our_terms: Some(Terms {
@@ -154,12 +180,12 @@ impl Round {
                 is_alone: *is_alone,
                 has_room: setting.has_room,
                 staged,
+                resume: resume_point,
             }),
             peer_terms: None,
-            comparison: Some(Reconciler::new(
-                HeadSet(Shown::new(snapshot, &scopes)?),
-                number,
-            )),
+            resumption: None,
+            is_void: false,
+            comparison: Some(Reconciler::new(heads, number)),
             outflow: None,
             inflow,
             questions: Questions::default(),
@@ -190,6 +216,9 @@ impl Round {
 
     /// Returns the reply, if there is one.
     pub fn receive(&mut self, body: Body) -> Result<Option<Body>> {
+        if self.is_void {
+            return Ok(None);
+        }
         let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
         let may_repair =
             !self.is_handing_over() && self.setting.has_room && !self.is_peer_out_of_room();
@@ -259,6 +288,17 @@ impl Round {
             }
             (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
             (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
+            (
+                Body::Arrived {
+                    token,
+                    cursor,
+                    is_slow,
+                },
+                _,
+            ) => self.setting.retained.confirm(token, cursor, is_slow),
+            (Body::CannotResume, _) if self.inflow.resumed.is_some() => {
+                self.inflow.give_up_resuming()
+            }
             _ => return Err(OUT_OF_TURN),
         }
         Ok(None)
@@ -266,7 +306,14 @@ impl Round {
 
     fn compare(&mut self, terms: Option<Terms>, turn: Turn) -> Result<Option<Body>> {
         match (terms, &self.peer_terms) {
-            (Some(terms), None) if terms.scopes == self.scopes => self.peer_terms = Some(terms),
+            (Some(terms), None) if terms.scopes == self.scopes => {
+                self.resumption = self.plan_resumption(&terms)?;
+                if terms.resume.is_some() && self.resumption.is_none() {
+                    self.is_void = true;
+                    return Ok(Some(Body::CannotResume));
+                }
+                self.peer_terms = Some(terms);
+            }
             (None, Some(_)) => {}
             _ => return Err(Error::Malformed("its terms are missing or wrong")),
         }
@@ -284,22 +331,27 @@ impl Round {
                 follows,
                 is_alone,
                 has_room,
-                staged,
+                mut staged,
                 ..
             } = self.peer_terms.take().expect("checked above");
-            let (HeadSet(shown), owed) = comparison.into_result();
+            let (HeadSet { shown, .. }, owed) = comparison.into_result();
+            let owed = owed.into_iter();
+            let owed = owed.map(|(point, theirs)| ((point.scope, point.place.writer), theirs));
+            let mut owed = BTreeMap::from_iter(owed);
+            let mut resumed = VecDeque::new();
+            if let Some(resumption) = self.resumption.take() {
+                resumption.correct(&mut owed, &shown.snapshot)?;
+                staged.push(resumption.staged);
+                resumed = resumption.frames;
+            }
             let opening = Opening {
-                scopes: reads
-                    .intersection(&self.setting.view.peer_reads)
-                    .intersection(&self.scopes),
+                scopes: self.scopes_to_send(&reads),
                 is_followed: follows,
                 is_peer_alone: is_alone,
                 has_peer_room: has_room,
                 compared: shown.snapshot,
-                owed: owed
-                    .into_iter()
-                    .map(|(point, theirs)| ((point.scope, point.place.writer), theirs))
-                    .collect(),
+                owed,
+                resumed,
                 staged,
             };
             let Setting {
@@ -321,6 +373,7 @@ impl Round {
             self.outflow = Some(Sender::new(
                 replica.clone(),
                 *peer,
+                self.setting.retained.clone(),
                 self.number,
                 self.setting.rows_sent.clone(),
                 opening,
@@ -330,6 +383,30 @@ impl Round {
             terms: self.our_terms.take(),
             turn: turn.encode(),
         }))
+    }
+
+    /// What to send of the batch that `terms` would resume, if they would and this node can. All
+    /// other frames of earlier rounds are forgotten.
+    fn plan_resumption(&self, terms: &Terms) -> Result<Option<Resumption>> {
+        let token = terms.resume.map(|point| point.token);
+        let (Some(point), Some(batch)) = (&terms.resume, self.setting.retained.keep_only(token))
+        else {
+            return Ok(None);
+        };
+        // A hand-over must know what the peer really has.
+        if self.setting.view.may_hand_over || !terms.has_room {
+            return Ok(None);
+        }
+        let comparison = self.comparison.as_ref().expect("the terms come first");
+        let snapshot = &comparison.set().shown.snapshot;
+        let scopes = self.scopes_to_send(&terms.reads);
+        Resumption::plan(batch, point, self.number, snapshot, &scopes)
+    }
+
+    /// Those of the scopes `wanted` that the peer may be sent.
+    fn scopes_to_send(&self, wanted: &ScopeSet) -> ScopeSet {
+        let allowed = self.scopes.intersection(&self.setting.view.peer_reads);
+        wanted.intersection(&allowed)
     }
 
     /// The scopes that both nodes are to hold.

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use siding_store::{Head, NodeId, ScopeSet, Seq, Snapshot};
 
 use crate::error::{Error, Result};
 use crate::fanout::relay::{MAX_RELAYS, Relay, Replay};
 use crate::proto::frame::Frame;
-use crate::proto::manifest::{Cursor, Lane, Manifest, Progress, Span};
+use crate::proto::manifest::{Lane, Manifest, Progress, Span};
 use crate::proto::message::Staged;
 use crate::reconcile::audit::Repair;
 use crate::reconcile::reconciler::Point;
@@ -26,6 +27,7 @@ use crate::session::job::{Demand, Job, Work};
 use crate::session::overtaking::{Answer, Responder};
 use crate::session::receiver::PeerHas;
 use crate::session::upload::{Source, Upload};
+use crate::staging::retained::{Retained, Serial};
 
 /// With this many batches not yet shown, changes wait and go as one.
 const WINDOW: usize = 48;
@@ -43,6 +45,7 @@ pub(crate) struct Sender {
     peer: NodeId,
     round: u64,
     rows_sent: Arc<AtomicU64>,
+    retained: Arc<Retained>,
     /// The scopes that the peer wants and may have.
     pub scopes: ScopeSet,
     is_followed: bool,
@@ -83,6 +86,7 @@ pub(crate) struct Sender {
 struct Unshown {
     /// The sequence that the peer will then show.
     sequence: u64,
+    serial: Serial,
     /// The lanes that it brings, each with how far the peer and the earlier batches have it.
     starts: Vec<(Lane, Seq)>,
     is_large: bool,
@@ -92,7 +96,7 @@ struct Unshown {
 }
 
 enum Batch {
-    Own(Snapshot, Manifest),
+    Own(Snapshot, Box<Manifest>),
     Relayed(Arc<Relay>),
 }
 
@@ -105,12 +109,15 @@ pub(crate) struct Opening {
     pub compared: Snapshot,
     pub owed: BTreeMap<Lane, Seq>,
     pub staged: Vec<Staged>,
+    /// The rest of a batch of an earlier round, which goes first.
+    pub resumed: VecDeque<Bytes>,
 }
 
 impl Sender {
     pub fn new(
         replica: Arc<Replica>,
         peer: NodeId,
+        retained: Arc<Retained>,
         round: u64,
         rows_sent: Arc<AtomicU64>,
         opening: Opening,
@@ -123,12 +130,14 @@ impl Sender {
             compared,
             owed,
             staged,
+            resumed,
         } = opening;
         Self {
             replica,
             peer,
             round,
             rows_sent,
+            retained,
             scopes,
             is_followed,
             has_peer_room,
@@ -139,7 +148,7 @@ impl Sender {
             offer: None,
             relays: VecDeque::new(),
             relays_seen: 0,
-            ready: None,
+            ready: (!resumed.is_empty()).then_some(Work::Made(resumed, None)),
             last_large: 0,
             upload: None,
             repair: None,
@@ -300,7 +309,7 @@ impl Sender {
             self.skip_staged(snapshot, &mut manifest.spans)?;
         }
         let (manifest, sequence) = match &batch {
-            Batch::Own(snapshot, manifest) => (manifest, snapshot.sequence()),
+            Batch::Own(snapshot, manifest) => (&**manifest, snapshot.sequence()),
             Batch::Relayed(relay) => (&relay.manifest, basis.sequence()),
         };
         let has_company = !self.is_peer_alone && !self.replica.is_alone();
@@ -314,6 +323,7 @@ impl Sender {
         (self.last_start, self.pause) = (Some(now), Duration::ZERO);
         self.unshown.push_back(Unshown {
             sequence,
+            serial: self.retained.next_serial(),
             starts,
             is_large: self.replica.config().is_large(manifest),
             snapshot: match &batch {
@@ -334,16 +344,10 @@ impl Sender {
                 self.offer = Some(batch);
             }
             Batch::Own(snapshot, manifest) => {
-                self.upload = Some(Upload::new(self.source(snapshot, manifest), [].into()))
+                self.upload = Some(Upload::new(self.source(snapshot, *manifest), [].into()))
             }
             Batch::Relayed(relay) => {
-                let heading = Frame::encode(
-                    Some((self.round, &relay.manifest)),
-                    &[],
-                    Some(Cursor::default()),
-                    &[],
-                    &[],
-                );
+                let heading = Frame::heading(self.round, &relay.manifest);
                 self.ready = Some(Work::Heading(
                     heading,
                     Some(Replay::new(relay, self.rows_sent.clone())),
@@ -384,7 +388,10 @@ impl Sender {
             }
             return Ok(None);
         }
-        Ok(Some(Batch::Own(snapshot, manifest)))
+        // A sequence can come again after a restore, but not at the same time.
+        let clock = (self.replica.store.options().clock)();
+        manifest.snapshot_id = Some(clock ^ snapshot.sequence().reverse_bits());
+        Ok(Some(Batch::Own(snapshot, Box::new(manifest))))
     }
 
     /// Goes on with the batch that was offered.
@@ -396,7 +403,7 @@ impl Sender {
             .filter(|_| self.ready.is_none())
             .ok_or(NOT_OFFERED)?
         {
-            Batch::Own(snapshot, manifest) => (snapshot, manifest),
+            Batch::Own(snapshot, manifest) => (snapshot, *manifest),
             Batch::Relayed(relay)
                 if relay
                     .manifest
@@ -505,7 +512,13 @@ impl Sender {
 
     fn source(&self, snapshot: Snapshot, manifest: Manifest) -> Source {
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
+        // Only a numbered batch has an id, and it is the newest of those.
+        let newest = self
+            .unshown
+            .back()
+            .filter(|_| manifest.snapshot_id.is_some());
         Source {
+            retained: newest.map(|batch| (self.retained.clone(), batch.serial)),
             replica,
             snapshot,
             round: self.round,
@@ -557,7 +570,9 @@ impl Sender {
             .checked_sub(batches)
             .ok_or(Error::Malformed("it answers nothing that was sent"))?;
         while self.unshown.len() as u64 > still_unshown {
-            self.shown_sequence = self.unshown.pop_front().map(|batch| batch.sequence);
+            let applied = self.unshown.pop_front().expect("there are more than none");
+            self.shown_sequence = Some(applied.sequence);
+            self.retained.forget_through(applied.serial);
         }
         // The peer can show a batch before it has all of it, when the rest came from elsewhere.
         self.upload

@@ -15,12 +15,18 @@ use crate::proto::manifest::{Cursor, Manifest, Progress, Span};
 use crate::reconcile::reconciler::Point;
 use crate::replica::Replica;
 use crate::replica::reissue::Reissue;
+use crate::staging::retained::{Retained, Serial};
 
-/// Each head in a frame costs a signature check, and about 110 bytes.
+/// About what a head takes in a frame.
+const HEAD_BYTES: usize = 110;
+/// Each head also costs a signature check.
 const MAX_SPANS_IN_A_JOB: usize = 1024;
 
 /// A stretch of one lane that is longer than this share of a chunk goes alone, and is cached.
 const LONG_STRETCH_SHARE: u64 = 8;
+
+/// A batch with up to this much of rows and heads goes in one frame with its manifest.
+const SMALL_BATCH_BYTES: usize = 4 << 10;
 
 const SMALL_JOB_POSITIONS: u64 = 512;
 
@@ -33,6 +39,8 @@ pub(crate) struct Source {
     pub rows_sent: Arc<AtomicU64>,
     /// For a batch of early transactions, whose heads and items are not the snapshot's own.
     pub reissue: Option<Reissue>,
+    /// For a batch that can be resumed inside a frame: where its frames are kept, and as which.
+    pub retained: Option<(Arc<Retained>, Serial)>,
 }
 
 impl Source {
@@ -182,8 +190,9 @@ impl Cut {
             && manifest.positions() <= SMALL_JOB_POSITIONS
     }
 
-    /// Returns the frame. Where rows are huge it also returns the rest, whose frame is the next to send.
-    pub fn encode(mut self) -> Result<(Bytes, Option<Cut>)> {
+    /// Returns the frame, perhaps after a heading. Where rows are long it also returns the rest,
+    /// whose frame is the next to send.
+    pub fn encode(mut self) -> Result<(VecDeque<Bytes>, Option<Cut>)> {
         let source = self.source.clone();
         let Source {
             replica,
@@ -214,20 +223,38 @@ impl Cut {
             .begun_between(self.start, reach)
             .map(|span| self.head(span))
             .collect::<Result<Vec<_>>>()?;
-        let beginning = self.begins.then_some((source.round, manifest));
         let collected_in = manifest.collected_in.iter().filter(|_| self.is_first);
         let censuses = collected_in
             .map(|scope| snapshot.census(*scope))
             .collect::<Result<Vec<_>, _>>()?;
-        let frame = Frame::encode(
-            beginning,
-            &censuses,
-            (!(is_done && self.ends)).then_some(reach),
-            &heads,
-            &encoded.chunk,
-        );
+        let reach_unless_last = (!(is_done && self.ends)).then_some(reach);
+        let encode = |beginning| {
+            Frame::encode(
+                beginning,
+                &censuses,
+                reach_unless_last,
+                &heads,
+                &encoded.chunk,
+            )
+        };
+
+        let mut frames = VecDeque::new();
+        let is_small_batch = reach_unless_last.is_none()
+            && censuses.is_empty()
+            && encoded.chunk.len() + heads.len() * HEAD_BYTES <= SMALL_BATCH_BYTES;
+        match &source.retained {
+            Some((retained, serial)) if !(self.begins && is_small_batch) => {
+                if self.begins {
+                    frames.push_back(Frame::heading(source.round, manifest));
+                }
+                let frame = encode(None);
+                retained.keep(*serial, manifest, self.start, frame.clone());
+                frames.push_back(frame);
+            }
+            _ => frames.push_back(encode(self.begins.then_some((source.round, manifest)))),
+        }
         Ok((
-            frame,
+            frames,
             (!is_done).then_some(Cut {
                 begins: false,
                 is_first: false,

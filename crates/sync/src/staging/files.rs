@@ -9,6 +9,9 @@
 //! A frame is written as soon as it arrives, and its flag once it is checked. Checking takes far
 //! longer, and a crash meanwhile would lose the frame.
 //!
+//! A frame that is slow to arrive is written as it does. So a file may end with a *partial* record,
+//! and after a break or a crash the sender is asked only for the rest.
+//!
 //! A file is flushed to the disk every few seconds while it grows, which bounds what a power cut
 //! costs. No more is needed, since the peer still has the rows and the checksums show where a torn
 //! file ends. Files are opened for each use, because there can be many.
@@ -67,11 +70,21 @@ pub(crate) struct Record {
     pub frame: Vec<u8>,
 }
 
+/// Some bytes of a frame that has not all arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct FramePart<'a> {
+    pub frame_length: usize,
+    pub offset: usize,
+    pub bytes: &'a [u8],
+}
+
 /// The file of one transfer. It outlives the process, unless it is removed.
 pub(crate) struct StagingFile {
     path: PathBuf,
     /// The end of the last record that has passed its checks, which is where the next goes.
     length: u64,
+    /// How much of the next record's frame is in the file.
+    partial_bytes: usize,
     /// When it was last flushed, or else when its first frame was written.
     flushed_at: Option<Instant>,
     is_name_flushed: bool,
@@ -82,6 +95,7 @@ impl StagingFile {
         Self {
             path: directory.join(id.to_string()).with_extension(EXTENSION),
             length: 0,
+            partial_bytes: 0,
             flushed_at: None,
             is_name_flushed: false,
         }
@@ -91,7 +105,7 @@ impl StagingFile {
         assert_unlocked();
         let mut header =
             postcard::to_stdvec(&(transfer.peer, conditions)).expect("headers serialise");
-        transfer.manifest.encode(&mut header);
+        transfer.manifest.encode(&mut header, true);
         let header = seal(header);
 
         let mut file = Self::at(directory, transfer.id);
@@ -130,6 +144,55 @@ impl StagingFile {
         let mut file = self.open_at(self.length)?;
         file.write_all(&record_prefix(frame.len()))?;
         file.write_all(frame)?;
+        if std::mem::take(&mut self.partial_bytes) > frame.len() {
+            file.set_len(self.length + PREFIX_BYTES + frame.len() as u64)?;
+        }
+        Ok(())
+    }
+
+    /// Writes more of the next frame. What does not join on to the part that is here is ignored.
+    pub fn append_partial(&mut self, part: &FramePart) -> Result<()> {
+        let FramePart { offset, bytes, .. } = *part;
+        if offset > self.partial_bytes {
+            return Ok(());
+        }
+        let start = self.length + PREFIX_BYTES + offset as u64;
+        check_scratch_room(&self.path, start, bytes.len())?;
+        let mut file = self.open_at(self.length)?;
+        if offset < self.partial_bytes {
+            file.set_len(start)?;
+        }
+        file.write_all(&record_prefix(part.frame_length))?;
+        file.seek(SeekFrom::Start(start))?;
+        file.write_all(bytes)?;
+        self.partial_bytes = offset + bytes.len();
+        Ok(())
+    }
+
+    pub fn partial_bytes(&self) -> usize {
+        self.partial_bytes
+    }
+
+    /// What has arrived of the next frame. It has not been checked in any way.
+    pub fn read_partial(&self) -> Result<Vec<u8>> {
+        let mut partial = vec![0; self.partial_bytes];
+        let mut file = self.open_at(self.length + PREFIX_BYTES)?;
+        file.read_exact(&mut partial)?;
+        Ok(partial)
+    }
+
+    /// Takes whatever follows the records that were passed for a part of the next frame.
+    pub fn find_partial(&mut self) -> Result<()> {
+        let file = self.open_at(0)?;
+        let rest = file
+            .metadata()?
+            .len()
+            .saturating_sub(self.length + PREFIX_BYTES);
+        if rest > MAX_FRAME_BYTES as u64 {
+            file.set_len(self.length)?;
+        } else {
+            self.partial_bytes = rest as usize;
+        }
         Ok(())
     }
 

@@ -17,14 +17,18 @@ use crate::error::{Error, Result};
 use crate::proto::manifest::Manifest;
 use crate::staging::files::{HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
 use crate::staging::payload::Payload;
-use crate::staging::transfer::{Addition, Blocker, Handle, State, Transfer, TransferId, Transfers};
+use crate::staging::transfer::{
+    Addition, Blocker, Handle, State, Timing, Transfer, TransferId, Transfers,
+};
 use crate::staging::view::{InboxView, PositionCache};
 
 /// The rows of a transfer that has waited this long are kept only in its file.
 const SHELVE_AFTER: Duration = Duration::from_secs(120);
-/// An interrupted transfer that nobody has gone on with for this long is given up. A blocked one
-/// never is.
-const ABANDON_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// An interrupted transfer that nobody has gone on with for this long is given up. A crew can be
+/// out of reach for a week. A blocked one never is.
+pub(super) const ABANDON_AFTER: Duration = Duration::from_secs(14 * 24 * 3600);
+/// The same for one whose rows have all been applied from elsewhere.
+const ABANDON_OVERTAKEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// Well above a sender's window, so only batches that are held back for long come to this.
 const MAX_IN_MEMORY_PER_PEER: usize = 192;
 /// How many of them then stay. The oldest do, since their conditions will be met first.
@@ -68,7 +72,7 @@ impl SharedInbox {
         let id = handle.id;
         let mut inbox = self.lock_after_loans(|lent, _| lent == id);
         let transfer = inbox.transfers.get(id)?;
-        if !transfer.is_receiving() || transfer.is_lent {
+        if !transfer.is_received_by(handle) || transfer.is_lent {
             return None;
         }
         if to_disk {
@@ -176,6 +180,7 @@ impl Drop for Loan<'_> {
             return;
         };
         transfer.is_lent = false;
+        transfer.partial_bytes = payload.partial_bytes();
         if let Some((addition, now)) = self.addition.take() {
             transfer.add(addition, now);
         }
@@ -292,16 +297,42 @@ impl Inbox {
     }
 
     /// No more frames will come from its session. It stays if another could go on from it.
-    pub fn interrupt(&mut self, id: TransferId) {
-        let Some(transfer) = self.transfers.get_mut(id).filter(|it| it.is_receiving()) else {
+    pub fn interrupt(&mut self, handle: &Handle) {
+        let id = handle.id;
+        let Some(transfer) = self
+            .transfers
+            .get_mut(id)
+            .filter(|it| it.is_received_by(handle))
+        else {
             return;
         };
         self.has_changed = true;
-        if transfer.is_on_disk && (transfer.positions_done > 0 || transfer.is_lent) {
+        let has_anything =
+            transfer.positions_done > 0 || transfer.partial_bytes > 0 || transfer.is_lent;
+        if transfer.is_on_disk && has_anything {
             transfer.set_state(State::Interrupted);
         } else {
             self.finish(id, State::Discarded);
         }
+    }
+
+    /// Gives a transfer to a new session, and takes it from the one that has it, if any. `None` if
+    /// it is no longer as it was `seen`.
+    pub fn resume(&mut self, seen: &Transfer, now: Instant) -> Option<Handle> {
+        let transfer = self.transfers.get_mut(seen.id)?;
+        let is_same = transfer.cursor == seen.cursor && transfer.attempt == seen.attempt;
+        let is_unfinished = transfer.is_interrupted() || transfer.is_receiving();
+        if !is_same || !is_unfinished || transfer.is_lent {
+            return None;
+        }
+        if transfer.is_interrupted() {
+            transfer.set_state(State::Receiving);
+        }
+        transfer.attempt += 1;
+        transfer.timing = Timing::new(now);
+        transfer.timing.positions_before = transfer.positions_done;
+        self.has_changed = true;
+        Some(transfer.handle())
     }
 
     /// Ends a transfer, unless it is applying. If it is lost, so are those that must follow it.
@@ -492,7 +523,7 @@ impl Inbox {
         let (mut memory, mut bytes) = (0, 0);
         for transfer in self.transfers.iter().filter(|it| is_waiting_of(peer, it)) {
             memory += transfer.memory;
-            bytes += transfer.bytes.max(LEAST_BYTES);
+            bytes += (transfer.bytes + transfer.partial_bytes as u64).max(LEAST_BYTES);
         }
         if memory > MAX_MEMORY_PER_PEER {
             return Err(Error::StagingFull(MAX_MEMORY_PER_PEER as u64));
@@ -518,7 +549,14 @@ impl Inbox {
                 self.shelved_items.extend(payload.shelve());
             }
         }
-        self.discard_where(|it| it.is_interrupted() && idle_for(it) > ABANDON_AFTER);
+        self.discard_where(|transfer| {
+            let limit = if transfer.is_overtaken {
+                ABANDON_OVERTAKEN_AFTER
+            } else {
+                ABANDON_AFTER
+            };
+            transfer.is_interrupted() && idle_for(transfer) > limit
+        });
     }
 }
 

@@ -11,7 +11,7 @@ use crate::proto::chunk;
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Cursor, Manifest, Span};
 use crate::reconcile::sets::position;
-use crate::staging::files::{Finding, StagingFile, assert_unlocked};
+use crate::staging::files::{Finding, FramePart, StagingFile, assert_unlocked};
 use crate::staging::moves;
 use crate::staging::transfer::{Addition, Handle};
 
@@ -124,6 +124,27 @@ impl Payload {
             }
         }
         Ok(addition)
+    }
+
+    /// Keeps a part of the next frame, if there is a file to keep it in.
+    pub fn receive_partial(&mut self, part: &FramePart, now: Instant) -> Result<()> {
+        if let Some(file) = &mut self.file {
+            file.append_partial(part)?;
+            file.flush_if_due(now)?;
+        }
+        Ok(())
+    }
+
+    /// How much of the next frame is kept.
+    pub fn partial_bytes(&self) -> usize {
+        self.file.as_ref().map_or(0, StagingFile::partial_bytes)
+    }
+
+    pub fn read_partial(&self) -> Result<Vec<u8>> {
+        match &self.file {
+            Some(file) => file.read_partial(),
+            None => Ok(Vec::new()),
+        }
     }
 
     /// Takes in a frame from a staging file at the start. Its rows are left there, and are read

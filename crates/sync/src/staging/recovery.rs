@@ -70,5 +70,7 @@ fn read_transfer(
         transfer.add(addition, now);
         file.pass(&record.frame);
     }
+    file.find_partial().ok()?;
+    transfer.partial_bytes = file.partial_bytes();
     Some((transfer, payload))
 }

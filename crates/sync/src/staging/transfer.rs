@@ -121,7 +121,11 @@ impl Addition {
 /// How a transfer is getting on. Only the choice between peers depends on it.
 #[derive(Clone)]
 pub(crate) struct Timing {
+    /// When its present session began it, and how many positions it had by then.
     pub began: Instant,
+    pub positions_before: u64,
+    /// Of its connection.
+    pub round_trip: Duration,
     /// When some of it last arrived.
     pub last_arrival: Instant,
     /// The time between the last two arrivals.
@@ -137,6 +141,8 @@ impl Timing {
     pub fn new(now: Instant) -> Self {
         Self {
             began: now,
+            positions_before: 0,
+            round_trip: Duration::ZERO,
             last_arrival: now,
             interval: Duration::ZERO,
             is_silent: false,
@@ -151,23 +157,36 @@ impl Timing {
     }
 }
 
+/// The final state of a transfer, and the attempt in which it came to that.
+type Ending = Arc<OnceLock<(State, u32)>>;
+
 /// Names a transfer, and tells how it ended once it has left the inbox.
 #[derive(Clone)]
 pub(crate) struct Handle {
     pub id: TransferId,
     pub peer: NodeId,
     pub manifest: Arc<Manifest>,
-    final_state: Arc<OnceLock<State>>,
+    /// The transfer's at the time. Once that has moved on, this handle can no longer add to it.
+    pub attempt: u32,
+    ending: Ending,
 }
 
 impl Handle {
     /// `None` while the transfer is in the inbox.
     pub fn final_state(&self) -> Option<&State> {
-        self.final_state.get()
+        self.ending.get().map(|(state, _)| state)
     }
 
     pub fn is_applied(&self) -> bool {
         matches!(self.final_state(), Some(State::Applied))
+    }
+
+    /// Why it failed, unless another session had taken it over by then.
+    pub fn failure(&self) -> Option<&Error> {
+        match self.ending.get() {
+            Some((State::Failed(error), attempt)) if *attempt == self.attempt => Some(error),
+            _ => None,
+        }
     }
 
     /// Whether it was discarded or has failed.
@@ -186,7 +205,7 @@ pub(crate) struct Transfer {
     pub peer: NodeId,
     pub manifest: Arc<Manifest>,
     state: State,
-    final_state: Arc<OnceLock<State>>,
+    ending: Ending,
 
     /// The node must hold these to apply it. That goes for a new scope without rows too, or its
     /// offer would be lost.
@@ -207,7 +226,15 @@ pub(crate) struct Transfer {
     /// Whether a session has its payload, to add a frame.
     pub is_lent: bool,
 
+    /// How often a session has resumed it, and whether its sender may be able to again.
+    pub attempt: u32,
+    pub is_resumable: bool,
+    /// Whether it is interrupted, and the rows that it has were applied from elsewhere.
+    pub is_overtaken: bool,
+
     pub cursor: Cursor,
+    /// How much of the frame after the cursor is in its file.
+    pub partial_bytes: usize,
     pub has_last_frame: bool,
     has_live_set: bool,
     pub positions_done: u64,
@@ -229,7 +256,7 @@ impl Transfer {
             id,
             peer,
             state: State::Receiving,
-            final_state: Arc::default(),
+            ending: Arc::default(),
             scopes,
             after: None,
             conditions: Arc::default(),
@@ -238,7 +265,11 @@ impl Transfer {
             is_large: false,
             is_on_disk: false,
             is_lent: false,
+            attempt: 0,
+            is_overtaken: false,
+            is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
+            partial_bytes: 0,
             has_last_frame: false,
             has_live_set: false,
             positions_done: 0,
@@ -256,7 +287,8 @@ impl Transfer {
             id: self.id,
             peer: self.peer,
             manifest: self.manifest.clone(),
-            final_state: self.final_state.clone(),
+            attempt: self.attempt,
+            ending: self.ending.clone(),
         }
     }
 
@@ -278,7 +310,7 @@ impl Transfer {
         };
         assert!(is_allowed, "from {:?} to {next:?}", self.state);
         if next.is_final() {
-            self.final_state.get_or_init(|| next.clone());
+            self.ending.get_or_init(|| (next.clone(), self.attempt));
         }
         self.state = next;
     }
@@ -342,6 +374,11 @@ impl Transfer {
             self.has_last_frame = true;
             self.state = State::Complete;
         }
+    }
+
+    /// Whether the session that has `handle` may add to it.
+    pub fn is_received_by(&self, handle: &Handle) -> bool {
+        self.is_receiving() && self.attempt == handle.attempt
     }
 
     /// The heads that must be covered for it to be applied. Those that an interrupted transfer

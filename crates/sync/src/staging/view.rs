@@ -47,6 +47,22 @@ impl InboxView {
         Ok(applied)
     }
 
+    /// Whether `transfer` is interrupted, and has rows, and all of them have been applied.
+    pub fn is_overtaken(&self, transfer: &Transfer) -> Result<bool> {
+        if !transfer.is_interrupted() || transfer.positions_done == 0 {
+            return Ok(false);
+        }
+        for (_, part) in transfer
+            .manifest
+            .between(Cursor::default(), transfer.cursor)
+        {
+            if self.applied(part.lane)? < part.to {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// What to tell a peer that shares `scopes`, so that it need not send again what `transfer`
     /// has. `None` if that peer could not go on from it.
     pub fn describe(&self, transfer: &Transfer, scopes: &ScopeSet) -> Result<Option<Staged>> {

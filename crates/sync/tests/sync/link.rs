@@ -219,6 +219,15 @@ impl Link {
         Ok(true)
     }
 
+    /// Lets the first `length` bytes of the next bulk frame of the end `from` arrive.
+    pub fn deliver_prefix(&mut self, from: usize, length: usize, now: Instant) -> Result<()> {
+        let Some(frame) = self.ends[from].bulk.front().filter(|_| !self.is_silent) else {
+            return Ok(());
+        };
+        let receiver = &self.ends[1 - from].session;
+        receiver.receive_bulk_prefix(&frame[..length], frame.len(), now)
+    }
+
     /// Takes each of `steps` for both ends as often as it can be taken.
     pub fn exhaust(&mut self, steps: &[Step], now: Instant) -> Result<bool> {
         let mut has_moved = false;

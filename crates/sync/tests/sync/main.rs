@@ -12,6 +12,7 @@ mod link;
 mod membership;
 mod overtaking;
 mod relays;
+mod resuming;
 mod settling;
 mod simulation;
 mod strictness;

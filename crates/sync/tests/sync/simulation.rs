@@ -8,6 +8,7 @@
 //! ```
 
 mod clocks;
+mod patchy;
 mod photos;
 mod restored;
 mod settling;
@@ -56,6 +57,8 @@ struct Troubles {
     lost_forwarding: bool,
     /// Clocks that step, and forged versions.
     clocks: bool,
+    /// Connections that are lost in the middle of a frame.
+    patchy: bool,
 }
 
 /// A call of `ask`, and the heads that both nodes must cover when it is answered.
@@ -109,6 +112,7 @@ impl Simulation {
             strict,
             lost_forwarding,
             clocks: false,
+            patchy: false,
         };
         let (chunk_positions, small_rows) = (
             *[2, 4, 8, 32].choose(&mut random).unwrap(),
@@ -206,6 +210,9 @@ impl Simulation {
             }
             if self.troubles.clocks {
                 self.trouble_clocks();
+            }
+            if self.troubles.patchy {
+                self.trouble_windows();
             }
             self.undertake();
             self.steal();
@@ -776,6 +783,16 @@ fn unrelated_work_reaches_a_restored_depot_while_halves_are_held_back() {
 #[test]
 fn large_values_come_with_their_rows_and_no_photograph_is_lost() {
     run_seeds(Simulation::photographing);
+}
+
+#[test]
+fn transfers_that_resume_inside_a_frame_tear_nothing_and_end() {
+    run_seeds(Simulation::patchy);
+    // A corrupt frame once ended the session that its transfer had been taken from, too.
+    Simulation::patchy(252, false).run();
+    let continuations = patchy::CONTINUATIONS.load(std::sync::atomic::Ordering::Relaxed);
+    println!("{continuations} frames were continued");
+    assert!(continuations > 0 || seeds().len() == 1);
 }
 
 #[test]

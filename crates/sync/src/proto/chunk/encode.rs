@@ -11,8 +11,8 @@ use siding_values::cell::{View, split_conversion};
 use super::numbers::NumberWriter;
 use super::strings::{StringWriter, Strings};
 use super::{
-    Age, COLUMN_SLOTS, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS, REFERENCE_COLUMNS,
-    step, text,
+    Age, COLUMN_SLOTS, FULL_LONG_VALUE_BYTES, FULL_VALUE_BYTES, Form, Layout, MAX_ITEMS, MAX_SLOTS,
+    REFERENCE_COLUMNS, SHORT_VALUE_BYTES, step, text,
 };
 use crate::error::Result;
 use crate::proto::codec::{Put, zigzag};
@@ -33,6 +33,7 @@ pub(crate) struct Builder {
     seals: Vec<u8>,
     slots: usize,
     value_bytes: usize,
+    long_value_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -64,8 +65,10 @@ impl Builder {
             (self.len() + COLUMN_SLOTS) * item.cells.len() + self.slots / COLUMN_SLOTS;
         let is_roomy =
             || self.slots + most_growth <= MAX_SLOTS || self.slots + self.growth(item) <= MAX_SLOTS;
-        self.len() == 0
-            || (self.len() < MAX_ITEMS && self.value_bytes < FULL_VALUE_BYTES && is_roomy())
+        let is_full = self.len() >= MAX_ITEMS
+            || self.value_bytes >= FULL_VALUE_BYTES
+            || self.long_value_bytes >= FULL_LONG_VALUE_BYTES;
+        self.len() == 0 || (!is_full && is_roomy())
     }
 
     /// The slots that `item` would add.
@@ -128,6 +131,7 @@ impl Builder {
 
         for cell in &item.cells {
             self.value_bytes += cell.value.len();
+            self.long_value_bytes += cell.value.len().saturating_sub(SHORT_VALUE_BYTES);
             if let Some(seal) = &cell.seal {
                 self.seals.extend_from_slice(&seal.signer.0);
                 self.seals.extend_from_slice(seal.signature.as_bytes());
