@@ -55,7 +55,7 @@ pub use records::note_backed_up;
 pub(crate) use records::{hold, release_holds};
 
 use crate::authority::Authority;
-use crate::staging::quota::Quotas;
+use crate::quota::Quotas;
 use custody::Custody;
 use link::{Link, LinkId};
 use message::{Control, Role};

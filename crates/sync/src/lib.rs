@@ -29,6 +29,7 @@ mod fanout;
 mod gc;
 pub mod inspect;
 mod proto;
+mod quota;
 mod reconcile;
 mod replica;
 mod session;

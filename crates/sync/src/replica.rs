@@ -1,7 +1,7 @@
 //! What all of a node's sessions share, and the choice of what to apply next.
 //!
 //! Locks are taken in this order: a session's, the schedule, the relays or the shortages, and last
-//! the inbox. No other lock of sync's is taken while the collector's is held.
+//! the inbox.
 
 pub(crate) mod reissue;
 pub(crate) mod task;
@@ -9,7 +9,7 @@ pub(crate) mod task;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{Dependency, NodeId, ScopeId, Store};
@@ -22,14 +22,14 @@ use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::fanout::cache::ChunkCache;
 use crate::fanout::relay::Relays;
-use crate::gc::collector::Collector;
+use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
+use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::is_within;
 use crate::replica::reissue::Reissuers;
 use crate::replica::task::{Publication, ScopeDrop, Work};
 use crate::staging::inbox::SharedInbox;
-use crate::staging::quota::Quotas;
 use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
@@ -50,7 +50,7 @@ pub struct Replica {
     pub(crate) chunks: ChunkCache,
     pub(crate) relays: Mutex<Relays>,
     pub(crate) reissuers: Arc<Reissuers>,
-    pub(crate) collector: Mutex<Collector>,
+    pub(crate) collector: Collector,
     pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
     config: Config,
     is_alone: AtomicBool,
@@ -98,7 +98,7 @@ impl Replica {
             chunks: ChunkCache::new(config.chunk_cache_bytes),
             relays: Mutex::default(),
             reissuers: Arc::default(),
-            collector: Mutex::new(Collector::load(&store.snapshot())?),
+            collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             is_alone: AtomicBool::new(false),
             store,
             authority,
@@ -327,6 +327,18 @@ impl Replica {
     pub fn awaited_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
         let scopes = BTreeSet::from_iter(self.awaited(peer).iter().map(|it| it.scope));
         Vec::from_iter(scopes)
+    }
+
+    /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,
+    /// from one thread. On a node where nothing changes it reads nothing.
+    pub fn collect(&self, interval: Duration) -> Result<u64> {
+        let clear_cache = || self.chunks.clear(self.store.snapshot().sequence());
+        self.collector.collect(interval, clear_cache)
+    }
+
+    /// The scopes that have tombstones here, or whose GC epoch others wait for.
+    pub fn collections(&self) -> Result<Vec<Collection>> {
+        self.collector.collections()
     }
 
     /// Why nothing is being taken from `peer`, if that is because of this node's disk.

@@ -502,6 +502,10 @@ impl State {
         self.unsent.extend(body.map(|body| Message { round, body }));
     }
 
+    fn view(&self) -> Result<View> {
+        View::new(&self.replica.store, &*self.replica.authority, &self.peer)
+    }
+
     fn round_number(&self) -> u64 {
         self.round.as_ref().map_or(0, |round| round.number)
     }
@@ -551,7 +555,7 @@ impl State {
     /// even, so if both open one at once, both know which counts.
     fn open_round(&mut self, after: u64, within: &ScopeSet, now: Instant) -> Result<()> {
         let number = after + 1 + u64::from((after % 2 == 1) == (self.role == Role::Dialler));
-        let view = View::new(&self.replica, &self.peer)?;
+        let view = self.view()?;
         let scopes = view.scopes.intersection(within);
         let opening = self.enter_round(number, view, scopes, now)?.open()?;
         self.send(Some(opening));
@@ -580,7 +584,7 @@ impl State {
             if number > u64::from(u32::MAX) << 16 {
                 return Err(Error::Malformed("its round is out of range"));
             }
-            let view = View::new(&self.replica, &self.peer)?;
+            let view = self.view()?;
             // The peer's scopes may be an answer to what this node proposed under rights that it no longer has.
             if self
                 .round
@@ -610,9 +614,7 @@ impl State {
     /// Nothing is sent or taken in under rights that have changed.
     fn check_view(&mut self, now: Instant) -> Result<()> {
         match &self.round {
-            Some(round) if round.setting.view != View::new(&self.replica, &self.peer)? => {
-                self.reopen(now)
-            }
+            Some(round) if round.setting.view != self.view()? => self.reopen(now),
             _ => Ok(()),
         }
     }
@@ -633,7 +635,7 @@ impl State {
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_request(now)?);
         bodies.extend(round.next_audit(now)?);
-        bodies.extend(std::iter::from_fn(|| round.next_roll_calls()));
+        bodies.extend(std::iter::from_fn(|| round.next_epochs()));
         self.status.caught_up |= round.inflow.has_caught_up();
         round
             .questions

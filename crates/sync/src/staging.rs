@@ -9,7 +9,6 @@ pub(crate) mod files;
 pub(crate) mod inbox;
 pub(crate) mod moves;
 pub(crate) mod payload;
-pub(crate) mod quota;
 pub(crate) mod recovery;
 pub(crate) mod refusal;
 pub(crate) mod retained;

@@ -1,36 +1,48 @@
-//! Deciding when this node collects its tombstones: once a roll call (`gc/epoch.rs`) shows that every node of their
+//! Deciding when this node collects its tombstones: once a GC epoch (`gc/epoch.rs`) shows that every node of their
 //! scope has them.
 //!
 //! ```text
-//! l | "roll-call/" | scope        how the scope stands
+//! l | "gc-epoch/" | scope        how the scope stands
 //! ```
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use siding_store::{Cutoff, NodeId, ScopeId, ScopeSet, Snapshot};
+use parking_lot::Mutex;
+use siding_store::{Cutoff, NodeId, ScopeId, ScopeSet, Snapshot, Store};
 
+use crate::authority::Authority;
 use crate::error::Result;
-use crate::gc::epoch::{RollCall, initials};
-use crate::proto::message::{Body, News};
+use crate::gc::epoch::{GcEpoch, initials};
+use crate::proto::message::{Body, EpochNews};
 use crate::reconcile::sets::ALL_WRITERS;
-use crate::replica::Replica;
-use crate::session::sender::Sender;
 
-const PREFIX: &[u8] = b"roll-call/";
-/// A larger fleet calls less often, so that a depot hears about as many answers a second whatever the size.
+const PREFIX: &[u8] = b"gc-epoch/";
+/// A larger fleet starts epochs less often, so that a depot hears about as many answers a second whatever the size.
 const MEMBERS_AT_FULL_PACE: u32 = 5;
 /// Collecting reads every deleted row, also those that must stay. The collector rests this long for
 /// each of those, so that a node with millions of them does not read them without end. It does not
 /// rest for what it removed, which it never reads again, nor for time that it spent waiting.
 const REST_PER_ROW_PASSED_OVER: Duration = Duration::from_micros(2);
 
-#[derive(Default)]
+/// A node's part in collecting tombstones.
 pub(crate) struct Collector {
-    scopes: BTreeMap<ScopeId, RollCall>,
+    store: Arc<Store>,
+    authority: Arc<dyn Authority>,
+    /// No other lock of sync's is taken while it is held.
+    epochs: Mutex<Epochs>,
+    /// Called when the sessions have news for their peers.
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+/// How all scopes stand.
+#[derive(Default)]
+struct Epochs {
+    scopes: BTreeMap<ScopeId, GcEpoch>,
     edition: u64,
     saved: u64,
-    /// When a depot last looked for calls to start, and how long it then decided to wait, in microseconds.
+    /// When a depot last looked for epochs to start, and how long it then decided to wait, in microseconds.
     looked: (u64, u64),
     /// The sequence of the last snapshot that was searched for new tombstones.
     searched: Option<u64>,
@@ -48,10 +60,10 @@ pub struct Collection {
     pub since: u64,
 }
 
-impl Collector {
+impl Epochs {
     /// A record that cannot be read only puts collection off.
-    pub fn load(snapshot: &Snapshot) -> Result<Self> {
-        let (mut scopes, mut records) = (BTreeMap::<_, RollCall>::new(), snapshot.locals(PREFIX));
+    fn load(snapshot: &Snapshot) -> Result<Self> {
+        let (mut scopes, mut records) = (BTreeMap::<_, GcEpoch>::new(), snapshot.locals(PREFIX));
         while let Some((key, value)) = records.advance()? {
             scopes.extend(
                 postcard::from_bytes(&key[PREFIX.len()..])
@@ -61,7 +73,7 @@ impl Collector {
         }
         let edition = scopes
             .values()
-            .map(|call| call.changed_in)
+            .map(|epoch| epoch.changed_in)
             .max()
             .unwrap_or(0);
         Ok(Self {
@@ -79,36 +91,49 @@ impl Collector {
     }
 
     /// Runs `change` with the next edition, which counts only if it changes anything.
-    fn change<T>(&mut self, scope: ScopeId, change: impl FnOnce(&mut RollCall, u64) -> T) -> T {
-        let call = self.scopes.entry(scope).or_default();
-        let outcome = change(call, self.edition + 1);
-        self.edition = self.edition.max(call.changed_in);
+    fn change<T>(&mut self, scope: ScopeId, change: impl FnOnce(&mut GcEpoch, u64) -> T) -> T {
+        let epoch = self.scopes.entry(scope).or_default();
+        let outcome = change(epoch, self.edition + 1);
+        self.edition = self.edition.max(epoch.changed_in);
         outcome
     }
 }
 
-impl Replica {
-    /// Does what is due, and says how many tombstones it collected. Call it once in each `interval`, from one thread.
-    /// On a node where nothing changes it reads nothing.
-    pub fn collect(&self, interval: Duration) -> Result<u64> {
-        let edition = self.collector.lock().edition;
-        self.start_calls(interval);
-        // Other nodes wait for a depot's calls, so those go on while it rests.
-        let is_resting = self.collector.lock().take_rest(interval);
+impl Collector {
+    pub fn open(
+        store: Arc<Store>,
+        authority: Arc<dyn Authority>,
+        wake: Arc<dyn Fn() + Send + Sync>,
+    ) -> Result<Self> {
+        Ok(Self {
+            epochs: Mutex::new(Epochs::load(&store.snapshot())?),
+            store,
+            authority,
+            wake,
+        })
+    }
+
+    /// Does what is due, and says how many tombstones it collected. `history_changed` is called
+    /// as soon as any are gone.
+    pub fn collect(&self, interval: Duration, history_changed: impl Fn()) -> Result<u64> {
+        let edition = self.epochs.lock().edition;
+        self.start_epochs(interval);
+        // Other nodes wait for a depot's epochs, so those go on while it rests.
+        let is_resting = self.epochs.lock().take_rest(interval);
         let mut count = 0;
         if !is_resting {
-            count = self.collect_due()?;
+            count = self.collect_due(history_changed)?;
             self.wait_for_new_tombstones()?;
         }
-        if self.collector.lock().edition > edition {
+        if self.epochs.lock().edition > edition {
             (self.wake)();
         }
-        self.save_roll_calls()?;
+        self.save_epochs()?;
         self.store.trim_outbox()?;
         Ok(count)
     }
 
-    /// The scopes that have tombstones here, or whose roll call others wait for.
+    /// The scopes that have tombstones here, or whose GC epoch others wait for.
     pub fn collections(&self) -> Result<Vec<Collection>> {
         let (snapshot, mut collections) = (self.store.snapshot(), Vec::new());
         let members = if self.is_depot(&self.store.node()) {
@@ -117,18 +142,19 @@ impl Replica {
             Vec::new()
         };
         for scope in snapshot.scopes()? {
-            let (tombstones, collector) = (snapshot.tombstone_count(scope)?, self.collector.lock());
-            let call = collector.scopes.get(&scope).filter(|call| call.is_wanted());
+            let (tombstones, epochs) = (snapshot.tombstone_count(scope)?, self.epochs.lock());
+            let epoch = epochs.scopes.get(&scope).filter(|epoch| epoch.is_wanted());
             let waiting_for = Vec::from_iter(
-                call.into_iter()
-                    .flat_map(|call| self.silent(scope, call, &members)),
+                epoch
+                    .into_iter()
+                    .flat_map(|epoch| self.silent(scope, epoch, &members)),
             );
             if tombstones > 0 || !waiting_for.is_empty() {
                 collections.push(Collection {
                     scope,
                     tombstones,
                     waiting_for,
-                    since: call.map_or(0, |call| call.since),
+                    since: epoch.map_or(0, |epoch| epoch.since),
                 });
             }
         }
@@ -149,7 +175,7 @@ impl Replica {
     fn silent(
         &self,
         scope: ScopeId,
-        call: &RollCall,
+        epoch: &GcEpoch,
         members: &[(NodeId, ScopeSet)],
     ) -> impl Iterator<Item = NodeId> {
         let (own, holders) = (
@@ -160,15 +186,15 @@ impl Replica {
         );
         holders
             .map(|(node, _)| *node)
-            .filter(move |node| *node != own && !call.has_answered(node))
+            .filter(move |node| *node != own && !epoch.has_answered(node))
     }
 
-    fn start_calls(&self, interval: Duration) {
-        let (clock, collector) = (self.clock(), self.collector.lock());
-        let (looked_at, pause) = collector.looked;
-        let is_time = clock.abs_diff(looked_at) >= pause
-            && collector.scopes.values().any(RollCall::is_wanted);
-        drop(collector);
+    fn start_epochs(&self, interval: Duration) {
+        let (clock, epochs) = (self.clock(), self.epochs.lock());
+        let (looked_at, pause) = epochs.looked;
+        let is_time =
+            clock.abs_diff(looked_at) >= pause && epochs.scopes.values().any(GcEpoch::is_wanted);
+        drop(epochs);
         if !is_time || *self.store.snapshot().holdings() != ScopeSet::Everything {
             return;
         }
@@ -180,58 +206,59 @@ impl Replica {
         // One interval passes between two looks anyway.
         let pause = (interval * (members.len() as u32 / MEMBERS_AT_FULL_PACE).saturating_sub(1))
             .as_micros() as u64;
-        let mut collector = self.collector.lock();
-        collector.looked = (clock, pause);
-        let is_over = |(scope, call): &(&ScopeId, &RollCall)| {
-            let has_lasted = clock.abs_diff(call.since) >= pause / 2;
-            call.is_wanted() && has_lasted && self.silent(**scope, call, &members).next().is_none()
+        let mut epochs = self.epochs.lock();
+        epochs.looked = (clock, pause);
+        let is_over = |(scope, epoch): &(&ScopeId, &GcEpoch)| {
+            let has_lasted = clock.abs_diff(epoch.since) >= pause / 2;
+            epoch.is_wanted()
+                && has_lasted
+                && self.silent(**scope, epoch, &members).next().is_none()
         };
         for scope in Vec::from_iter(
-            collector
+            epochs
                 .scopes
                 .iter()
                 .filter(is_over)
                 .map(|(scope, _)| *scope),
         ) {
-            collector.change(scope, |call, edition| call.start_next(edition, clock));
+            epochs.change(scope, |epoch, edition| epoch.start_next(edition, clock));
         }
     }
 
-    fn collect_due(&self) -> Result<u64> {
+    fn collect_due(&self, history_changed: impl Fn()) -> Result<u64> {
         let due = self.take_due();
         if due.is_empty() {
             return Ok(0);
         }
         let sweep = self.store.collect(&due)?;
         if sweep.collected > 0 {
-            self.chunks.clear(self.store.snapshot().sequence());
+            history_changed();
         }
         let passed_over = u32::try_from(sweep.passed_over).unwrap_or(u32::MAX);
-        self.collector.lock().rest = REST_PER_ROW_PASSED_OVER * passed_over;
+        self.epochs.lock().rest = REST_PER_ROW_PASSED_OVER * passed_over;
         Ok(sweep.collected)
     }
 
     fn take_due(&self) -> BTreeMap<ScopeId, Cutoff> {
-        let mut collector = self.collector.lock();
-        let scopes = Vec::from_iter(collector.scopes.keys().copied()).into_iter();
+        let mut epochs = self.epochs.lock();
+        let scopes = Vec::from_iter(epochs.scopes.keys().copied()).into_iter();
         scopes
-            .filter_map(|scope| Some((scope, collector.change(scope, RollCall::take_due)?)))
+            .filter_map(|scope| Some((scope, epochs.change(scope, GcEpoch::take_due)?)))
             .collect()
     }
 
     fn wait_for_new_tombstones(&self) -> Result<()> {
         let (snapshot, mut scopes) = (self.store.snapshot(), Vec::new());
-        if self.collector.lock().searched.replace(snapshot.sequence()) == Some(snapshot.sequence())
-        {
+        if self.epochs.lock().searched.replace(snapshot.sequence()) == Some(snapshot.sequence()) {
             return Ok(());
         }
         for scope in snapshot.scopes()? {
             let is_waiting = self
-                .collector
+                .epochs
                 .lock()
                 .scopes
                 .get(&scope)
-                .is_some_and(RollCall::is_waiting);
+                .is_some_and(GcEpoch::is_waiting);
             scopes.extend((!is_waiting && snapshot.tombstone_count(scope)? > 0).then_some(scope));
         }
         if scopes.is_empty() {
@@ -242,46 +269,43 @@ impl Replica {
             .into_iter()
             .filter_map(|scope| Some((scope, cutoffs.remove(&scope)?)))
         {
-            self.collector
-                .lock()
-                .change(scope, |call, edition| call.wait_for(cutoff, edition, clock));
+            self.epochs.lock().change(scope, |epoch, edition| {
+                epoch.wait_for(cutoff, edition, clock)
+            });
         }
         Ok(())
     }
 
     /// Tablets come by once a week, so a depot must not forget their answers whenever it starts.
-    fn save_roll_calls(&self) -> Result<()> {
-        let (mut draft, collector) = (
-            self.store.draft(&self.store.snapshot()),
-            self.collector.lock(),
-        );
-        for (scope, call) in collector
+    fn save_epochs(&self) -> Result<()> {
+        let (mut draft, epochs) = (self.store.draft(&self.store.snapshot()), self.epochs.lock());
+        for (scope, epoch) in epochs
             .scopes
             .iter()
-            .filter(|(_, call)| call.changed_in > collector.saved)
+            .filter(|(_, epoch)| epoch.changed_in > epochs.saved)
         {
             let key = postcard::to_extend(scope, PREFIX.to_vec()).expect("scopes serialise");
             draft.put_local(
                 &key,
-                &postcard::to_stdvec(call).expect("roll calls serialise"),
+                &postcard::to_stdvec(epoch).expect("GC epochs serialise"),
             );
         }
-        let edition = collector.edition;
-        drop(collector);
+        let edition = epochs.edition;
+        drop(epochs);
         draft.skip_gate();
         self.store.commit(draft)?;
-        self.collector.lock().saved = edition;
+        self.epochs.lock().saved = edition;
         Ok(())
     }
 
     /// `scopes` are those that the peer may speak of.
-    pub(crate) fn hear_roll_calls(
+    pub fn hear_epochs(
         &self,
         peer: &NodeId,
         scopes: &ScopeSet,
-        news: Vec<News>,
+        news: Vec<EpochNews>,
     ) -> Result<()> {
-        // A tablet can know of a call before this depot does, but is not believed that all answered the last.
+        // A tablet can know of an epoch before this depot does, but is not believed that all answered the last.
         let may_lead = self.is_depot(peer) || !self.is_depot(&self.store.node());
         let (clock, snapshot, mut known) = (self.clock(), self.store.snapshot(), Vec::new());
         for news in news.into_iter().filter(|news| scopes.contains(news.scope)) {
@@ -289,72 +313,78 @@ impl Replica {
                 (snapshot.head_summary(news.scope, ALL_WRITERS)?.count > 0).then_some(news),
             );
         }
-        let mut collector = self.collector.lock();
-        let edition = collector.edition;
+        let mut epochs = self.epochs.lock();
+        let edition = epochs.edition;
         for news in known {
-            collector.change(news.scope, |call, edition| {
-                call.hear(news, may_lead, edition, clock)
+            epochs.change(news.scope, |epoch, edition| {
+                epoch.hear(news, may_lead, edition, clock)
             });
         }
-        if collector.edition > edition {
+        if epochs.edition > edition {
             (self.wake)();
         }
         Ok(())
     }
 }
 
-/// What one round has told its peer of the roll calls.
+/// What one round has told its peer of the GC epochs.
 #[derive(Default)]
-pub(crate) struct Herald {
+pub(crate) struct EpochAnnouncer {
     told: u64,
     /// The scopes that this node held then. It could say nothing of others.
     held: Option<ScopeSet>,
     /// News, and the snapshot that the peer must show first.
-    waiting: Option<(u64, Vec<News>)>,
+    waiting: Option<(u64, Vec<EpochNews>)>,
 }
 
-impl Herald {
+impl EpochAnnouncer {
+    /// What to tell `peer`, which has applied this store up to the sequence `peer_applied`. News is
+    /// gathered only while it is sent each change of some scopes, which are `live_scopes`.
     pub fn next_message(
         &mut self,
-        replica: &Replica,
+        collector: &Collector,
         peer: &NodeId,
-        outflow: &Sender,
+        live_scopes: Option<&ScopeSet>,
+        peer_applied: Option<u64>,
     ) -> Option<Body> {
-        if self.waiting.is_none() && outflow.is_live() {
-            self.waiting = self.gather(replica, peer, &outflow.scopes);
+        if self.waiting.is_none()
+            && let Some(scopes) = live_scopes
+        {
+            self.waiting = self.gather(collector, peer, scopes);
         }
         let (_, news) = self
             .waiting
-            .take_if(|(sequence, _)| outflow.shown_sequence >= Some(*sequence))?;
-        Some(Body::RollCalls { news })
+            .take_if(|(sequence, _)| peer_applied >= Some(*sequence))?;
+        Some(Body::GcEpochs { news })
     }
 
     fn gather(
         &mut self,
-        replica: &Replica,
+        collector: &Collector,
         peer: &NodeId,
         scopes: &ScopeSet,
-    ) -> Option<(u64, Vec<News>)> {
-        let snapshot = replica.store.snapshot();
+    ) -> Option<(u64, Vec<EpochNews>)> {
+        let snapshot = collector.store.snapshot();
         if self.held.as_ref() != Some(snapshot.holdings()) {
             (self.told, self.held) = (0, Some(snapshot.holdings().clone()));
         }
-        if replica.collector.lock().edition == self.told {
+        if collector.epochs.lock().edition == self.told {
             return None;
         }
         // Answers flow towards the depots. A tablet has no use for those of 3,000 others.
-        let own = replica.store.node();
-        let own = (replica.is_depot(peer) || !replica.is_depot(&own)).then(|| initials(&own));
-        let collector = replica.collector.lock();
+        let own = collector.store.node();
+        let own = (collector.is_depot(peer) || !collector.is_depot(&own)).then(|| initials(&own));
+        let epochs = collector.epochs.lock();
         let (told, snapshot) = (
-            std::mem::replace(&mut self.told, collector.edition),
-            replica.store.snapshot(),
+            std::mem::replace(&mut self.told, epochs.edition),
+            collector.store.snapshot(),
         );
-        let shared = collector
+        let shared = epochs
             .scopes
             .iter()
             .filter(|(scope, _)| scopes.contains(**scope) && snapshot.holdings().contains(**scope));
-        let news = Vec::from_iter(shared.filter_map(|(scope, call)| call.news(*scope, told, own)));
+        let news =
+            Vec::from_iter(shared.filter_map(|(scope, epoch)| epoch.news(*scope, told, own)));
         (!news.is_empty()).then(|| (snapshot.sequence(), news))
     }
 }

@@ -1,17 +1,17 @@
 //! Finding out that every node of a scope has what this one had, at the cost of one number for each node.
 //!
-//! A scope has numbered *calls*. A node answers a call by hearing of it, and a depot starts the next once every member
-//! that holds the scope has answered. Calls and answers spread from peer to peer, and are passed on only once the peer
+//! A scope has numbered *epochs*. A node answers an epoch by hearing of it, and a depot starts the next once every member
+//! that holds the scope has answered. Epochs and answers spread from peer to peer, and are passed on only once the peer
 //! shows all that this node had. So whoever hears of an answer has the rows of the node that gave it. For what a node
-//! has during call `n`:
+//! has during epoch `n`:
 //!
 //! ```text
 //! n + 1   it answers, after having it
-//! n + 2   the depot that starts this has heard that answer, so it has it, and so has whoever hears of this call
+//! n + 2   the depot that starts this has heard that answer, so it has it, and so has whoever hears of this epoch
 //! n + 3   everybody has answered n + 2. So everybody has it, and all that they wrote before they had it is here.
 //! ```
 //!
-//! Calls are made only while some node waits for one. Nothing here is signed: a lie makes nodes collect tombstones
+//! Epochs are started only while some node waits for one. Nothing here is signed: a lie makes nodes collect tombstones
 //! sooner, which is safe, or later, as silence would.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,9 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use siding_store::{Cutoff, NodeId, ScopeId};
 
-use crate::proto::message::{Initials, News};
+use crate::proto::message::{EpochNews, Initials};
 
-const CALLS_TO_WAIT: u64 = 3;
+const EPOCHS_TO_WAIT: u64 = 3;
 /// Far more than a scope has nodes. It bounds what a liar can make a node keep.
 const ANSWERS_MAX: usize = 1 << 16;
 
@@ -31,29 +31,29 @@ pub(crate) fn initials(node: &NodeId) -> Initials {
 
 /// How one scope stands. `edition`, here and below, counts the changes to all scopes.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct RollCall {
-    call: u64,
-    /// When this node heard of the call, in microseconds since 1970.
+pub(crate) struct GcEpoch {
+    number: u64,
+    /// When this node heard of the epoch, in microseconds since 1970.
     pub since: u64,
-    /// The last call that any node waits for.
+    /// The last epoch that any node waits for.
     wanted: u64,
     /// Who else has answered, each with the edition in which that was heard.
     answers: BTreeMap<Initials, u64>,
-    /// Those of them who have answered the next call too.
+    /// Those of them who have answered the next epoch too.
     early: BTreeSet<Initials>,
-    /// The call at which this node collects these tombstones.
+    /// The epoch at which this node collects these tombstones.
     due: Option<(u64, Cutoff)>,
     /// The editions in which anything last changed, and in which a number did.
     pub changed_in: u64,
     numbered_in: u64,
-    /// False after a start, since the last run may have answered a later call than it wrote down.
+    /// False after a start, since the last run may have answered a later epoch than it wrote down.
     #[serde(skip)]
     is_certain: bool,
 }
 
-impl RollCall {
+impl GcEpoch {
     pub fn is_wanted(&self) -> bool {
-        self.call < self.wanted
+        self.number < self.wanted
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -66,43 +66,49 @@ impl RollCall {
 
     /// Starts to wait until every node has the tombstones that `cutoff` marks off.
     pub fn wait_for(&mut self, cutoff: Cutoff, edition: u64, clock: u64) {
-        let due = self.call + CALLS_TO_WAIT + u64::from(!self.is_certain);
+        let due = self.number + EPOCHS_TO_WAIT + u64::from(!self.is_certain);
         self.due = Some((due, cutoff));
         self.want(due, edition, clock);
     }
 
     /// The tombstones whose wait is over.
     pub fn take_due(&mut self, edition: u64) -> Option<Cutoff> {
-        let (_, cutoff) = self.due.take_if(|(due, _)| *due <= self.call)?;
+        let (_, cutoff) = self.due.take_if(|(due, _)| *due <= self.number)?;
         self.changed_in = edition;
         Some(cutoff)
     }
 
     /// For a depot, once all have answered.
     pub fn start_next(&mut self, edition: u64, clock: u64) {
-        self.move_to(self.call + 1, edition, clock);
+        self.move_to(self.number + 1, edition, clock);
     }
 
-    /// `may_lead` is whether the peer is believed that the next call has begun.
-    pub fn hear(&mut self, news: News, may_lead: bool, edition: u64, clock: u64) {
-        // No scope has had a call for each microsecond, so a liar cannot use the numbers up.
-        if news.call > clock {
+    /// `may_lead` is whether the peer is believed that the next epoch has begun.
+    pub fn hear(&mut self, news: EpochNews, may_lead: bool, edition: u64, clock: u64) {
+        // No scope has had an epoch for each microsecond, so a liar cannot use the numbers up.
+        if news.number > clock {
             return;
         }
-        if news.call > self.call + u64::from(!may_lead) {
-            self.move_to(news.call, edition, clock);
+        if news.number > self.number + u64::from(!may_lead) {
+            self.move_to(news.number, edition, clock);
         }
         self.want(
-            news.wanted.min(news.call + CALLS_TO_WAIT + 1),
+            news.wanted.min(news.number + EPOCHS_TO_WAIT + 1),
             edition,
             clock,
         );
-        for node in news.answers.into_iter().filter(|_| news.call >= self.call) {
+        for node in news
+            .answers
+            .into_iter()
+            .filter(|_| news.number >= self.number)
+        {
             if self.answers.len() < ANSWERS_MAX && !self.answers.contains_key(&node) {
                 self.answers.insert(node, edition);
                 self.changed_in = edition;
             }
-            if news.call > self.call && self.answers.contains_key(&node) && self.early.insert(node)
+            if news.number > self.number
+                && self.answers.contains_key(&node)
+                && self.early.insert(node)
             {
                 self.changed_in = edition;
             }
@@ -110,7 +116,7 @@ impl RollCall {
     }
 
     /// What has changed since the edition `told`. `own` is this node, if the peer is to hear of answers.
-    pub fn news(&self, scope: ScopeId, told: u64, own: Option<Initials>) -> Option<News> {
+    pub fn news(&self, scope: ScopeId, told: u64, own: Option<Initials>) -> Option<EpochNews> {
         let (is_renumbered, own) = (
             self.numbered_in > told,
             own.filter(|_| self.is_wanted() && self.changed_in > told),
@@ -122,9 +128,9 @@ impl RollCall {
         let answers = own.map_or_else(Vec::new, |own| {
             heard.map(|(node, _)| *node).chain([own]).collect()
         });
-        (is_renumbered || answers.len() > 1).then_some(News {
+        (is_renumbered || answers.len() > 1).then_some(EpochNews {
             scope,
-            call: self.call,
+            number: self.number,
             wanted: self.wanted,
             answers,
         })
@@ -137,12 +143,12 @@ impl RollCall {
         }
     }
 
-    /// A leap means calls that this node never answered, as after a restore. They prove nothing, so the wait grows to
+    /// A leap means epochs that this node never answered, as after a restore. They prove nothing, so the wait grows to
     /// match.
-    fn move_to(&mut self, call: u64, edition: u64, clock: u64) {
-        let is_leap = call > self.call + 1;
+    fn move_to(&mut self, number: u64, edition: u64, clock: u64) {
+        let is_leap = number > self.number + 1;
         if let Some((due, _)) = self.due.as_mut().filter(|_| is_leap) {
-            *due += call - self.call;
+            *due += number - self.number;
             self.wanted = self.wanted.max(*due);
         }
         self.answers = std::mem::take(&mut self.early)
@@ -150,7 +156,7 @@ impl RollCall {
             .filter(|_| !is_leap)
             .map(|node| (node, edition))
             .collect();
-        (self.call, self.since, self.is_certain) = (call, clock, true);
+        (self.number, self.since, self.is_certain) = (number, clock, true);
         (self.changed_in, self.numbered_in) = (edition, edition);
     }
 }

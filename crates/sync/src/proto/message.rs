@@ -62,9 +62,9 @@ pub(crate) enum Body {
     Differing {
         indices: Vec<u16>,
     },
-    /// How the roll calls of some scopes stood in a snapshot that you show.
-    RollCalls {
-        news: Vec<News>,
+    /// How the GC epochs of some scopes stood in a snapshot that you show.
+    GcEpochs {
+        news: Vec<EpochNews>,
     },
     /// I hold your batches back. Send me what can pass them.
     Overtake(Request),
@@ -151,9 +151,9 @@ pub(crate) type Initials = [u8; 8];
 
 /// What one node tells another of a scope.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct News {
+pub(crate) struct EpochNews {
     pub scope: ScopeId,
-    pub call: u64,
+    pub number: u64,
     pub wanted: u64,
     pub answers: Vec<Initials>,
 }

@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_store::{Dependency, Dot, DotSet, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot};
 
+use crate::authority::Authority;
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Early, Lane, Manifest, Span};
 use crate::proto::message::Request;
@@ -32,7 +33,8 @@ use crate::replica::Replica;
 use crate::replica::reissue::{Reissue, Reissuer};
 use crate::session::receiver::Receiver;
 use crate::session::upload::{Cut, Source};
-use crate::staging::inbox::RANGES_MAX;
+use crate::staging::inbox::{RANGES_MAX, SharedInbox};
+use crate::staging::view::InboxView;
 
 /// How long a batch is held before anything overtakes it. The rest of a transaction is usually on
 /// its way between two depots, and is then not worth sending rows twice for.
@@ -87,8 +89,8 @@ impl Requester {
         }
         (self.considered, self.not_before) = (Some(state), Some(now + PAUSE));
 
-        let heads = self.untold_heads(replica, inflow)?;
-        let early = self.untold_early(replica, inflow);
+        let heads = self.untold_heads(&replica.view(), &*replica.authority, inflow)?;
+        let early = self.untold_early(&replica.inbox, inflow);
         let is_first = self.requests == 0;
         let has_news = !heads.is_empty() || !early.is_empty() || self.batches < inflow.begun();
         if !is_first && !has_news && !inflow.has_more_to_ask_for {
@@ -108,15 +110,19 @@ impl Requester {
         inflow.expects_answer = true;
         Ok(Some(Request {
             holdings: snapshot.holdings().clone(),
-            takes_early: takes_heads_of(replica, peer, inflow),
+            takes_early: takes_heads_of(&*replica.authority, peer, inflow),
             heads,
             early,
             awaited: self.awaited.clone(),
         }))
     }
 
-    fn untold_heads(&self, replica: &Replica, inflow: &Receiver) -> Result<Vec<Dependency>> {
-        let view = replica.view();
+    fn untold_heads(
+        &self,
+        view: &InboxView,
+        authority: &dyn Authority,
+        inflow: &Receiver,
+    ) -> Result<Vec<Dependency>> {
         let snapshot = &view.snapshot;
         let mut heads = BTreeMap::new();
         for lane in inflow.unshown_lanes() {
@@ -137,7 +143,7 @@ impl Requester {
             let is_met = !snapshot.holdings().contains(need.scope)
                 || view.applied(lane)? >= need.position
                 || review
-                    .get_or_insert_with(|| replica.authority.review(&[]))
+                    .get_or_insert_with(|| authority.review(&[]))
                     .is_released(need);
             if is_met {
                 heads.insert(lane, need.position);
@@ -156,8 +162,8 @@ impl Requester {
         Ok(untold)
     }
 
-    fn untold_early(&self, replica: &Replica, inflow: &Receiver) -> DotSet {
-        let inbox = replica.inbox.lock();
+    fn untold_early(&self, inbox: &SharedInbox, inflow: &Receiver) -> DotSet {
+        let inbox = inbox.lock();
         let mut untold = DotSet::default();
         for lane in inflow.unshown_lanes() {
             for (from, to) in inbox.early.ranges_of(lane) {
@@ -170,8 +176,8 @@ impl Requester {
     }
 }
 
-fn takes_heads_of(replica: &Replica, peer: NodeId, inflow: &Receiver) -> bool {
-    let review = replica.authority.review(&[]);
+fn takes_heads_of(authority: &dyn Authority, peer: NodeId, inflow: &Receiver) -> bool {
+    let review = authority.review(&[]);
     let scopes = BTreeSet::from_iter(inflow.unshown_lanes().into_iter().map(|(scope, _)| scope));
     let mut verdicts = scopes.into_iter().map(|it| review.check_writer(peer, it));
     verdicts.all(|verdict| verdict.is_ok())

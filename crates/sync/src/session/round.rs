@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
-use siding_store::{NodeId, ScopeSet};
+use siding_store::{NodeId, ScopeSet, Store};
 
+use crate::authority::Authority;
 use crate::error::{Error, Result};
 use crate::fanout::sharing::Setbacks;
-use crate::gc::collector::Herald;
+use crate::gc::collector::EpochAnnouncer;
 use crate::proto::message::{Body, Terms};
 use crate::reconcile::audit::Audit;
 use crate::reconcile::hand_over::{self, HandOver};
@@ -45,23 +46,18 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(replica: &Replica, peer: &NodeId) -> Result<Self> {
+    pub fn new(store: &Store, authority: &dyn Authority, peer: &NodeId) -> Result<Self> {
         let rights = |node, who| {
-            replica
-                .authority
+            authority
                 .rights(node)
                 .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
         };
-        let (ours, theirs) = (
-            rights(&replica.store.node(), "this node")?,
-            rights(peer, "it")?,
-        );
-        let involved = replica.store.snapshot().holdings().union(&ours.read);
+        let (ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
+        let involved = store.snapshot().holdings().union(&ours.read);
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
-        let may_hand_over =
-            !is_within(&involved, &ours.read) && replica.authority.may_take_over(peer);
+        let may_hand_over = !is_within(&involved, &ours.read) && authority.may_take_over(peer);
         Ok(Self {
             scopes,
             reads: ours.read,
@@ -108,7 +104,7 @@ pub(crate) struct Round {
     pub questions: Questions,
     pub audit: Audit,
     pub requester: Requester,
-    herald: Herald,
+    announcer: EpochAnnouncer,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
     has_settled: bool,
@@ -191,7 +187,7 @@ impl Round {
             questions: Questions::default(),
             audit: Audit::default(),
             requester: Requester::default(),
-            herald: Herald::default(),
+            announcer: EpochAnnouncer::default(),
             acknowledged: (0, false),
             has_settled: false,
             hand_over: None,
@@ -202,7 +198,7 @@ impl Round {
     }
 
     pub fn open(&mut self) -> Result<Body> {
-        let guesses = guesses(&self.setting.replica, &self.scopes);
+        let guesses = guesses(&self.setting.replica.store, &self.scopes);
         let turn = self
             .comparison
             .as_mut()
@@ -281,10 +277,11 @@ impl Round {
             ) => outflow.acknowledge(batches, holds_back)?,
             (Body::Take { lengths }, Some(outflow)) => outflow.receive_take(&lengths)?,
             (Body::Overtake(request), Some(outflow)) => outflow.responder.receive(request)?,
-            (Body::RollCalls { news }, _) => {
+            (Body::GcEpochs { news }, _) => {
                 self.setting
                     .replica
-                    .hear_roll_calls(&self.setting.peer, &mutual, news)?
+                    .collector
+                    .hear_epochs(&self.setting.peer, &mutual, news)?
             }
             (Body::Ask { ticket, batches }, _) => self.questions.receive_question(ticket, batches),
             (Body::Answer { ticket, batches }, _) => self.questions.receive_answer(ticket, batches),
@@ -321,7 +318,8 @@ impl Round {
             .comparison
             .as_mut()
             .expect("there is no outflow until the comparison ends");
-        let reply = comparison.receive(turn, || guesses(&self.setting.replica, &self.scopes))?;
+        let reply =
+            comparison.receive(turn, || guesses(&self.setting.replica.store, &self.scopes))?;
         if let Some(comparison) = self
             .comparison
             .take_if(|comparison| comparison.is_finished())
@@ -457,11 +455,15 @@ impl Round {
         Ok(request.map(Body::Overtake))
     }
 
-    pub fn next_roll_calls(&mut self) -> Option<Body> {
-        self.herald.next_message(
-            &self.setting.replica,
-            &self.setting.peer,
-            self.outflow.as_ref()?,
+    pub fn next_epochs(&mut self) -> Option<Body> {
+        let Setting { replica, peer, .. } = &self.setting;
+        let outflow = self.outflow.as_ref()?;
+        let live_scopes = outflow.is_live().then_some(&outflow.scopes);
+        self.announcer.next_message(
+            &replica.collector,
+            peer,
+            live_scopes,
+            outflow.shown_sequence,
         )
     }
 
@@ -541,9 +543,8 @@ impl Round {
     }
 }
 
-fn guesses(replica: &Replica, scopes: &ScopeSet) -> Vec<Point> {
-    replica
-        .store
+fn guesses(store: &Store, scopes: &ScopeSet) -> Vec<Point> {
+    store
         .recent_heads(scopes, GUESSES)
         .into_iter()
         .map(head_point)

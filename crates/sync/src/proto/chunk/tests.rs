@@ -96,7 +96,7 @@ fn encode(items: &[Item]) -> Vec<u8> {
     builder.finish().unwrap()
 }
 
-fn decode_all(bytes: &[u8]) -> crate::Result<Vec<Item>> {
+fn decode_all(bytes: &[u8]) -> crate::error::Result<Vec<Item>> {
     let mut items = Vec::new();
     decode(bytes, |item| {
         items.push(item);
