@@ -38,7 +38,7 @@ pub use namespace::{Family, Hop, Host, RoutedPath};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;
-pub use process::{Usage, raise_open_file_limit, wait_until};
+pub use process::{Usage, WakeUps, raise_open_file_limit, wait_until};
 pub use proxy::Proxy;
 pub use small_disk::SmallDisk;
 pub use virtual_machine::VirtualMachine;

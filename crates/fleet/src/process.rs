@@ -1,8 +1,9 @@
 //! Child processes that never outlive their launcher, and what they cost.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
@@ -100,6 +101,61 @@ impl Drop for Process {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// How often the threads of a process went to sleep and were woken.
+pub struct WakeUps {
+    /// By the threads' names, without those that slept on.
+    pub by_thread: BTreeMap<String, u64>,
+}
+
+impl WakeUps {
+    /// Watches the process with this id for `time`.
+    pub fn during(process: u32, time: Duration) -> Result<Self> {
+        // A thread's count ends with it, so it is read more often than an idle one is let go.
+        const SAMPLE: Duration = Duration::from_millis(500);
+
+        let started = Instant::now();
+        let before = context_switches(process)?;
+        let mut after = before.clone();
+        while started.elapsed() < time {
+            std::thread::sleep(SAMPLE.min(time.saturating_sub(started.elapsed())));
+            after.extend(context_switches(process)?);
+        }
+        let mut by_thread = BTreeMap::new();
+        for (thread, (name, count)) in after {
+            let earlier = before.get(&thread).map_or(0, |(_, count)| *count);
+            if count > earlier {
+                *by_thread.entry(name).or_default() += count - earlier;
+            }
+        }
+        Ok(Self { by_thread })
+    }
+
+    /// Of all threads together.
+    pub fn total(&self) -> u64 {
+        self.by_thread.values().sum()
+    }
+}
+
+/// Each thread's name, and how often it has given up its core to wait, by the thread's folder.
+fn context_switches(process: u32) -> Result<BTreeMap<PathBuf, (String, u64)>> {
+    let mut threads = BTreeMap::new();
+    for folder in fs::read_dir(format!("/proc/{process}/task"))? {
+        let folder = folder?.path();
+        // It may have ended just now.
+        let Ok(status) = fs::read_to_string(folder.join("status")) else {
+            continue;
+        };
+        let field = |key| {
+            let line = status.lines().find_map(|line| line.strip_prefix(key));
+            line.map(str::trim)
+                .context("the kernel's status has changed")
+        };
+        let count = field("voluntary_ctxt_switches:")?.parse()?;
+        threads.insert(folder, (field("Name:")?.to_owned(), count));
+    }
+    Ok(threads)
 }
 
 /// What a process has used.

@@ -14,6 +14,7 @@ mod idle_session;
 mod large_writer;
 mod local;
 mod logical_replication;
+mod quiet;
 mod repair;
 mod replay;
 mod report;
@@ -34,6 +35,7 @@ pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots
 pub use hosts::HostOptions;
 pub use idle::idle;
 pub use local::{LocalOptions, ReadsOptions, local, reads};
+pub use quiet::quiet;
 pub use repair::repair;
 pub use replay::{ReplayOptions, replay};
 pub use report::Report;

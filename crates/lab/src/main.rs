@@ -46,6 +46,8 @@ enum Command {
     CommitSizes(Scenario<bench::CommitSizesOptions>),
     /// Two nodes with a long history reconnect.
     Idle(Options),
+    /// The bytes and wake-ups of a tablet that is idle, and of one whose depot does not answer.
+    Quiet(Options),
     /// A tablet finds and mends rows that it has lost.
     Repair(Options),
     /// An empty tablet joins.
@@ -162,6 +164,7 @@ fn main() -> Result<()> {
         }
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
         Command::Regress(options) => print!("{}", regress::run(&options)?),
+        Command::Quiet(options) => print!("{}", bench::quiet(&options)?),
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
         Command::Strict(options) => print!("{}", bench::strict(&options)?),
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),

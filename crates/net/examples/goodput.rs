@@ -51,7 +51,7 @@ async fn run(
     let socket = UdpSocket::bind("127.0.0.1:0")?;
     let emulator = siding_fleet::Link::start(socket.local_addr()?, profile, seed)?;
     let mut listener = Listener::new(socket, &key)?;
-    let dialler = Dialler::new(emulator.address(), &key)?;
+    let dialler = Dialler::new(&key)?;
 
     let started = Instant::now();
     let dialled = async { exchange(dialler.dial(emulator.address()).await?, up, down).await };

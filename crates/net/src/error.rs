@@ -54,6 +54,10 @@ pub(crate) enum Trouble {
 }
 
 impl Trouble {
+    pub fn silence() -> Self {
+        Self::Link("the peer fell silent".to_owned())
+    }
+
     /// Whether it is no longer worth showing once the two nodes are in sync again.
     pub fn passes(&self) -> bool {
         !matches!(self, Self::Failed(_) | Self::PeerFailed(_))
@@ -88,7 +92,7 @@ impl From<io::Error> for Trouble {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::InvalidData => Self::Failed(error.to_string()),
-            io::ErrorKind::TimedOut => Self::Link("the peer fell silent".to_owned()),
+            io::ErrorKind::TimedOut => Self::silence(),
             _ => Self::Link("the connection was closed".to_owned()),
         }
     }

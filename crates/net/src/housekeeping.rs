@@ -11,7 +11,7 @@ use crate::fleet::last_seen;
 use crate::node::{Node, briefly};
 use crate::peer::connection::Connection;
 use crate::peer::partners::RESTING_INTERVAL;
-use crate::{Result, local};
+use crate::{Result, local, timer};
 
 /// The pause after passing a change on, for each connection. One peer hears of a commit at once; a hundred peers hear of
 /// many commits together, rather than costing a hundred exchanges for each.
@@ -19,7 +19,7 @@ const PAUSE_PER_CONNECTION: Duration = Duration::from_micros(500);
 /// A link that rests and is in sync seldom has anything to do about a change, so it is told of them only this often.
 const RESTING_DELAY: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-/// How often a node with nothing to do looks for abandoned staging.
+/// How often a node with nothing to do looks round.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const BLOB_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 const BLOB_COLLECTION_INTERVAL_MAX: Duration = Duration::from_secs(3600);
@@ -32,6 +32,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     tokio::spawn(publish(node.clone()));
     tokio::spawn(review(node.clone()));
     tokio::spawn(visit_resting_links(node.clone()));
+    tokio::spawn(look_round(node.clone()));
     tokio::spawn(scrub(node.clone()));
     tokio::spawn(collect_blobs(node.clone()));
     tokio::spawn(last_seen::keep_saving(node.clone()));
@@ -74,7 +75,7 @@ async fn publish(node: Arc<Node>) {
             if began.elapsed() > Duration::from_millis(1) {
                 sleep((3 * began.elapsed()).min(LONGEST_PAUSE)).await;
             }
-            _ = timeout(IDLE_INTERVAL, node.wakers.publications.notified()).await;
+            node.wakers.publications.notified().await;
             continue;
         };
         tokio::task::spawn_blocking(move || {
@@ -91,30 +92,42 @@ async fn review(node: Arc<Node>) {
         let connections = reviewed.inspect_err(
             |error| tracing::error!(%error, hint = "it is tried again; check the disk", "could not review the peers"),
         );
-        // Catching up has time limits, and a choice of partners must notice silence.
-        let interval = match connections {
-            _ if node.catch_up.waiting().is_some() => Duration::from_millis(50),
-            Ok(0 | 1) => IDLE_INTERVAL,
-            _ => Duration::from_millis(500),
+        // Catching up has time limits.
+        let retry = match connections {
+            _ if node.catch_up.waiting().is_some() => Some(Duration::from_millis(50)),
+            Ok(_) => None,
+            Err(_) => Some(Duration::from_millis(500)),
         };
         sleep(
             Duration::from_millis(20) + 2 * PAUSE_PER_CONNECTION * connections.unwrap_or(0) as u32,
         )
         .await;
-        _ = timeout(interval, node.wakers.review.notified()).await;
+        let woken = node.wakers.review.notified();
+        match retry {
+            Some(interval) => _ = timeout(interval, woken).await,
+            None => woken.await,
+        }
+    }
+}
+
+/// Has what only time can change looked at: abandoned staging, and rights that expire.
+async fn look_round(node: Arc<Node>) {
+    loop {
+        timer::sleep(IDLE_INTERVAL).await;
+        node.wakers.publications.notify_one();
+        node.wakers.review.notify_one();
     }
 }
 
 async fn visit_resting_links(node: Arc<Node>) {
     loop {
         sleep(RESTING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-        if node
-            .connections()
-            .iter()
-            .any(|connection| connection.is_resting())
-        {
-            let node = node.clone();
-            _ = tokio::task::spawn_blocking(move || node.sync_over_a_resting_link()).await;
+        let sequence = node.store.snapshot().sequence();
+        match node.unvisited_resting_link(sequence) {
+            Some(connection) => {
+                _ = tokio::task::spawn_blocking(move || connection.visit(sequence)).await;
+            }
+            None => node.wakers.resting.notified().await,
         }
     }
 }
@@ -131,9 +144,9 @@ async fn scrub(node: Arc<Node>) {
 
 /// Frees the large values that nothing refers to any more.
 async fn collect_blobs(node: Arc<Node>) {
-    let mut pause = BLOB_COLLECTION_INTERVAL;
+    let (mut pause, mut idle_pause) = (BLOB_COLLECTION_INTERVAL, BLOB_COLLECTION_INTERVAL);
     loop {
-        sleep(pause).await;
+        timer::sleep(pause).await;
         let began = Instant::now();
         if let Err(error) = node.blocking(|node| node.store.collect_blobs()).await {
             tracing::warn!(%error, hint = "it is tried again; check the disk", "could not free deleted large values");
@@ -141,6 +154,11 @@ async fn collect_blobs(node: Arc<Node>) {
         // Each pass looks at every blob, so a node that has millions makes fewer.
         pause =
             (200 * began.elapsed()).clamp(BLOB_COLLECTION_INTERVAL, BLOB_COLLECTION_INTERVAL_MAX);
+        // Without a change, a blob is freed only by a snapshot that ends or a grace that runs out.
+        idle_pause = match timer::timeout(idle_pause, node.wakers.blobs.notified()).await {
+            Ok(()) => BLOB_COLLECTION_INTERVAL,
+            Err(_) => (4 * idle_pause).min(BLOB_COLLECTION_INTERVAL_MAX),
+        };
     }
 }
 
@@ -214,6 +232,7 @@ impl Node {
         drop(peers);
         self.wakers.wake_all();
         self.wakers.sightings.notify_one();
+        self.wakers.contacts.send_replace(());
         self.progress.raise();
     }
 

@@ -6,7 +6,7 @@
 //!
 //! A connection's life, by module:
 //!
-//! 1. `calls` dials each configured peer for ever, and accepts callers, over [`transport`].
+//! 1. `dialling` dials each configured peer for ever, and `calls` accepts callers, over [`transport`].
 //! 2. [`greeting`] exchanges credentials and versions.
 //! 3. `peers` lists the connection, unless there is already one to that peer.
 //! 4. `connection` drives a sync session until something fails. Only that connection ends; then back to 1.
@@ -24,8 +24,10 @@ mod local;
 mod network;
 mod node;
 mod peer;
+mod platform;
 mod signal;
 mod strict;
+mod timer;
 pub mod transport;
 
 pub use config::Config;

@@ -15,11 +15,12 @@ use tokio::runtime::{Builder, Runtime};
 use crate::error::Trouble;
 use crate::fleet::collection;
 use crate::node::Node;
-use crate::peer::calls::{self, Diallers};
 use crate::peer::connection::Connection;
 use crate::peer::fallback::Paths;
+use crate::peer::udp::UdpPath;
+use crate::peer::{calls, dialling};
 use crate::strict::StrictGate;
-use crate::transport::{Listener, TcpDialler, TcpListener};
+use crate::transport::{Dialler, Listener, TcpDialler, TcpListener};
 use crate::{
     Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, Undelivered,
     housekeeping,
@@ -89,6 +90,7 @@ impl Network {
         let collection_interval = config.collection_interval;
         let (proxy, most_tcp_callers) = (config.proxy.clone(), config.most_tcp_callers);
         let node = Arc::new(Node::open(store, config)?);
+        node.pause_routers();
         node.review()?;
         if let Some(strict) = node.strict {
             node.store
@@ -100,26 +102,28 @@ impl Network {
         if let Some(socket) = socket {
             let _for_endpoint = runtimes.packets.enter();
             let tcp = listen_by_tcp(socket.local_addr()?, &key, most_tcp_callers);
-            let udp = Listener::new(socket, &key)?;
+            let udp = Listener::with_router(socket, &key, node.listening.clone())?;
             runtimes
                 .sessions
                 .spawn(calls::keep_listening(node.clone(), udp, tcp));
         }
-        let diallers = Arc::new(Diallers::new(runtimes.packets.handle().clone()));
         let tcp = Arc::new(TcpDialler::new(
             &key,
             proxy,
             runtimes.packets.handle().clone(),
         ));
         let dials = node.peers.lock().dials.len();
-        for index in 0..dials {
-            let paths = Paths::new(node.clone(), tcp.clone(), index);
-            tokio::spawn(calls::keep_dialling(
-                node.clone(),
-                diallers.clone(),
-                paths,
-                index,
-            ));
+        if dials > 0 {
+            let dialler = {
+                let _for_endpoint = runtimes.packets.enter();
+                Dialler::with_router(&key, node.calling.clone())?
+            };
+            for index in 0..dials {
+                let udp = UdpPath::new(node.clone(), dialler.clone(), index);
+                let paths = Paths::new(node.clone(), tcp.clone(), index);
+                tokio::spawn(dialling::keep_dialling(node.clone(), udp, paths, index));
+            }
+            tokio::spawn(dialling::follow_network(node.clone()));
         }
         housekeeping::start(&node);
         crate::blobs::start(&node);
@@ -199,7 +203,7 @@ impl Network {
 
     /// Dials every absent peer at once, whatever the back-off. It does nothing while sync is paused.
     pub fn sync_now(&self) {
-        self.node.dialling.hurry();
+        self.node.hurry();
     }
 
     /// How much this node syncs.
@@ -322,7 +326,7 @@ impl Network {
             return;
         };
         self.node.is_stopping.store(true, Ordering::Relaxed);
-        let connections = self.node.connections();
+        let connections = Vec::from_iter(self.node.peers.lock().kept_connections().cloned());
         connections.iter().for_each(|connection| {
             connection.end(Trouble::Link("this node is stopping".to_owned()))
         });

@@ -22,7 +22,7 @@ use crate::peer::connection::Connection;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
 use crate::signal::Signal;
-use crate::transport::Line;
+use crate::transport::{Line, Router, Transport};
 use crate::{Config, Error, Result, Strict, local};
 
 /// What to do about a folder that is in the wrong fleet.
@@ -39,19 +39,33 @@ pub(crate) struct Wakers {
     pub publications: Notify,
     /// A connection has come, gone or got further, or the membership may have changed.
     pub review: Notify,
+    /// There may be tombstones to collect, or a roll call to go on with.
+    pub collection: Notify,
+    /// There may be large values that nothing refers to any more.
+    pub blobs: Notify,
+    /// There may be something that a resting link has not carried.
+    pub resting: Notify,
     /// A connection has come or gone.
     pub sightings: Notify,
+    /// A connection has come or gone, or answers again.
+    pub contacts: watch::Sender<()>,
     /// There may be sightings to tell other depots of.
     pub gossip: watch::Sender<()>,
-    /// While it is false, commits wake nobody, and so cost a lone node nothing.
+    /// While it is false, commits wake only the collectors, and so cost a lone node next to nothing.
     pub is_connected: AtomicBool,
 }
 
 impl Wakers {
     pub fn wake_all(&self) {
-        [&self.sessions, &self.publications, &self.review]
-            .into_iter()
-            .for_each(Notify::notify_one);
+        [
+            &self.sessions,
+            &self.publications,
+            &self.review,
+            &self.collection,
+            &self.resting,
+        ]
+        .into_iter()
+        .for_each(Notify::notify_one);
     }
 }
 
@@ -66,6 +80,9 @@ pub(crate) struct Node {
     pub catch_up: CatchUp,
     pub standing: Standing,
     pub dialling: Schedule,
+    /// The routers of the two UDP sockets.
+    pub listening: Arc<Router>,
+    pub calling: Arc<Router>,
     pub listens: bool,
     pub strict: Option<Strict>,
     pub clerk: Arc<Coordinator>,
@@ -108,8 +125,11 @@ impl Node {
         let wakers = Arc::<Wakers>::default();
         let (for_store, for_sync) = (wakers.clone(), wakers.clone());
         store.listen(move |_| {
+            for_store.blobs.notify_one();
             if for_store.is_connected.load(Ordering::SeqCst) {
                 for_store.wake_all();
+            } else {
+                for_store.collection.notify_one();
             }
         });
         let authority = Arc::new(Authority::new(store.clone()));
@@ -140,6 +160,8 @@ impl Node {
             replica,
             peers: Mutex::new(peers),
             dialling: Schedule::load(&store, catch_up.is_joining())?,
+            listening: Router::new(false, Transport::Udp),
+            calling: Router::new(true, Transport::Udp),
             catch_up,
             standing,
             listens: config.listen.is_some(),

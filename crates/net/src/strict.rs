@@ -166,12 +166,7 @@ impl Node {
         else {
             return Ok(false);
         };
-        if self
-            .peers
-            .lock()
-            .connection_to(copy.writer)
-            .is_some_and(|connection| !connection.line.is_lost())
-        {
+        if self.peers.lock().connection_to(copy.writer).is_some() {
             return Err(Error::Unsettled(
                 "its writer is connected, and will settle it by itself",
             ));

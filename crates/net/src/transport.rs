@@ -2,11 +2,17 @@
 //!
 //! It knows nothing of fleets or sync: it connects two keys, carries frames between them, and notices silence.
 
+mod alarm;
 mod congestion;
 mod endpoint;
 mod handshake;
 mod link;
+mod liveness;
 mod meter;
+mod probe;
+mod route;
+mod router;
+mod target;
 mod tcp;
 mod tls;
 mod token;
@@ -14,4 +20,7 @@ mod token;
 pub use endpoint::{Dialler, Listener};
 pub use handshake::HANDSHAKE_LIMIT;
 pub use link::{BlobLanes, FrameReader, FrameWriter, Lanes, Line, Link, Transport};
+pub use route::{DiallingBytes, Reading};
+pub use router::Router;
+pub use target::{Found, Target};
 pub use tcp::{DialError, PeerAddress, Proxy, TcpDialler, TcpListener, Usage};

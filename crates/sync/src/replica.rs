@@ -336,6 +336,12 @@ impl Replica {
         self.collector.collect(interval, clear_cache)
     }
 
+    /// Whether [`Replica::collect`] may find something to do merely because time has passed.
+    /// Otherwise it need not be called again until the store changes or the replica wakes its owner.
+    pub fn has_timed_collection(&self) -> bool {
+        self.collector.has_timed_work()
+    }
+
     /// The scopes that have tombstones here, or whose GC epoch others wait for.
     pub fn collections(&self) -> Result<Vec<Collection>> {
         self.collector.collections()

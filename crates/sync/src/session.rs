@@ -395,6 +395,7 @@ impl Session {
         let round = state.round.as_ref()?;
         [
             round.audit.due,
+            round.audit.review_due,
             round.requester.deadline(),
             state.challenge_due(),
             next_look,
@@ -601,7 +602,7 @@ impl State {
             self.check_view(now)?;
         }
         if let Some(round) = self.round.as_mut().filter(|round| round.number == number) {
-            let reply = round.receive(body)?;
+            let reply = round.receive(body, now)?;
             self.send(reply);
         }
         if self.unsent.len() > MAX_UNSENT {

@@ -165,13 +165,18 @@ impl RoutedPath {
     /// Adds an nftables rule, such as `numgen random mod 100 < 5 drop`, for the packets that enter
     /// the middle hop in one direction.
     pub fn add_rule(&self, direction: Direction, rule: &str) -> Result<()> {
-        let interface = match direction {
-            Direction::Up => "up",
-            Direction::Down => "down",
-        };
-        self.router(direction).run(&format!(
-            "nft 'add rule inet path forward oifname {interface} {rule}'"
-        ))?;
+        self.router(direction)
+            .run(&format!("nft '{}'", adding(direction, rule)))?;
+        Ok(())
+    }
+
+    /// Makes `rule` the only one of its direction, in one step.
+    pub fn replace_rules(&self, direction: Direction, rule: &str) -> Result<()> {
+        let script = format!(
+            "nft 'flush chain inet path forward; {}'",
+            adding(direction, rule)
+        );
+        self.router(direction).run(&script)?;
         Ok(())
     }
 
@@ -184,14 +189,59 @@ impl RoutedPath {
 
     /// How many packets have reached the first `counter` in the rules of one direction.
     pub fn counted_packets(&self, direction: Direction) -> Result<u64> {
+        self.counted(direction, "packets")
+    }
+
+    /// The bytes of those packets, with their IP headers.
+    pub fn counted_bytes(&self, direction: Direction) -> Result<u64> {
+        self.counted(direction, "bytes")
+    }
+
+    fn counted(&self, direction: Direction, unit: &str) -> Result<u64> {
         let rules = self
             .router(direction)
             .run("nft list chain inet path forward")?;
-        let (_, rest) = rules
-            .split_once("counter packets ")
-            .context("no rule counts")?;
-        let (count, _) = rest.split_once(' ').context("nft's listing has changed")?;
-        Ok(count.parse()?)
+        let (_, counter) = rules.split_once("counter ").context("no rule counts")?;
+        let mut words = counter.split_whitespace().skip_while(|word| *word != unit);
+        Ok(words.nth(1).context("nft's listing has changed")?.parse()?)
+    }
+
+    /// Gives the dialler another address in place of the one that it has, and returns it.
+    pub fn renumber_dialler(&self, family: Family, number: u8) -> Result<IpAddr> {
+        let (new, version): (IpAddr, _) = match family {
+            Family::V4 => (Ipv4Addr::new(198, 51, 100, number).into(), "-4"),
+            Family::V6 => (
+                Ipv6Addr::new(0x2001, 0xdb8, 0xff, 0, 0, 0, 0, number.into()).into(),
+                "-6",
+            ),
+        };
+        let gateway = address(family, 0, 1);
+        self.hosts[1].run(&format!("ip route replace {new} dev down"))?;
+        self.hosts[0].run(&format!(
+            "ip {version} address flush dev up scope global
+             ip address add {new} dev up
+             ip route replace {gateway} dev up
+             ip route replace default via {gateway}"
+        ))?;
+        Ok(new)
+    }
+
+    /// Makes the first router a NAT for UDP on IPv4, which forgets its bindings and makes the next
+    /// at `port`.
+    pub fn translate_to_port(&self, port: u16) -> Result<()> {
+        let own = address(Family::V4, 1, 0);
+        // The kernel drops the bindings of an address that is taken away.
+        self.hosts[1].run(&format!(
+            "nft 'add table ip nat
+                  add chain ip nat out {{ type nat hook postrouting priority 100; }}
+                  flush chain ip nat out
+                  add rule ip nat out oifname up meta l4proto udp masquerade to :{port}'
+             ip address del {own}/30 dev up
+             ip address add {own}/30 dev up
+             ip route replace default via {}",
+            address(Family::V4, 1, 1)
+        ))?;
+        Ok(())
     }
 
     /// The router that sends into the middle hop in this direction.
@@ -201,6 +251,15 @@ impl RoutedPath {
             Direction::Down => &self.hosts[2],
         }
     }
+}
+
+/// The command of nftables that adds a rule for one direction.
+fn adding(direction: Direction, rule: &str) -> String {
+    let interface = match direction {
+        Direction::Up => "up",
+        Direction::Down => "down",
+    };
+    format!("add rule inet path forward oifname {interface} {rule}")
 }
 
 /// `end` is 0 for the end of the hop that is nearer to the dialler, and 1 for the other.

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use siding_fleet::{Direction, Node, Profile, Traffic, Usage};
+use anyhow::{Context, Result, ensure};
+use siding_fleet::{Direction, Node, Outages, Profile, Traffic, Usage};
 
 use super::arrival::{self, Watcher};
 use super::idle_session::IdleSession;
@@ -13,10 +13,13 @@ use super::{Options, Report, WEEK, logical_replication, steady_writer};
 use crate::harrowgate::{Crew, Lane, Record, clashes};
 use crate::parallel;
 
+/// The rows that change in all, at full size, when the link is `dire`.
+const DIRE_ROWS: u64 = 5000;
+
 /// The variants of `return`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ReturnOptions {
-    /// The link: poor, awful, flapping, yard, backbone or perfect.
+    /// The link: poor, awful, flapping, patchy, dire, yard, backbone or perfect.
     #[arg(long, value_name = "PROFILE", default_value = "poor")]
     pub link: Profile,
     /// Commit 50 small transactions a second on both sides throughout, and some of 5,000 rows and of 2 MB, and
@@ -63,7 +66,19 @@ struct Resync {
 
 /// Runs `return`.
 pub fn tablet_return(options: &Options, variant: &ReturnOptions) -> Result<Report> {
+    let options = &sized_for(variant.link, options);
     let mut report = run(options, variant)?;
+    if let Some(link) = reference_link(variant.link) {
+        let reference = run(
+            options,
+            &ReturnOptions {
+                link,
+                ..variant.clone()
+            },
+        )?;
+        eprintln!("for comparison, {reference}");
+        compare_with_steady(variant.link, &reference, &mut report)?;
+    }
     if variant.tenfold {
         let table_scale = Some(options.table_scale.unwrap_or(options.scale) / 10.0);
         let small = run(
@@ -86,6 +101,50 @@ pub fn tablet_return(options: &Options, variant: &ReturnOptions) -> Result<Repor
         logical_replication::compare(&options.dataset(), &turns(options), &mut report)?;
     }
     Ok(report)
+}
+
+/// A week would take `dire` an hour, so it carries less. The tables keep their size.
+fn sized_for(link: Profile, options: &Options) -> Options {
+    let mut options = options.clone();
+    if link == Profile::DIRE {
+        options.table_scale.get_or_insert(options.scale);
+        options.scale *= DIRE_ROWS as f64 / (WEEK + WEEK / 3) as f64;
+    }
+    options
+}
+
+/// The link whose bytes a return on `link` is judged by, if not its own.
+fn reference_link(link: Profile) -> Option<Profile> {
+    if link == Profile::DIRE {
+        Some(Profile::POOR)
+    } else if link == Profile::PATCHY {
+        Some(Profile {
+            name: "patchy without its outages",
+            outages: Outages::Never,
+            ..link
+        })
+    } else {
+        None
+    }
+}
+
+/// Adds how the run on `link` compares with what the same rows took on a steady link.
+fn compare_with_steady(link: Profile, steady: &Report, report: &mut Report) -> Result<()> {
+    let figure =
+        |report: &Report, name| report.figure(name).context("every return has this figure");
+    let busier = figure(steady, "bytes up")?.max(figure(steady, "bytes down")?);
+    let floor = link.time_to_send(busier as u64);
+    let time_up = link.time_up(Duration::from_secs_f64(figure(report, "time")?));
+    let bytes = figure(report, "bytes")? / figure(steady, "bytes")?;
+    report.seconds("time that the link was up", time_up);
+    report.seconds("floor of a steady link's bytes", floor);
+    report.add("bytes over a steady link's", bytes, "x");
+    report.add(
+        "time up over that floor",
+        time_up.div_duration_f64(floor),
+        "x",
+    );
+    Ok(())
 }
 
 /// The rows that the depot changes, and then the tablet.

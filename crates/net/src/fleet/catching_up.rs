@@ -29,8 +29,13 @@ use crate::{Result, local};
 
 /// How long a peer has to answer a starting node.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// A caller takes longer, since it may first have to miss a heartbeat of this node's last run.
-const CALLER_PATIENCE: Duration = Duration::from_millis(1900);
+/// A caller takes longer, since it may be idle and learn of the restart only by its next keepalive.
+/// Those are further apart on IPv6.
+const CALLER_PATIENCE: Duration = Duration::from_millis(2000);
+const IPV6_CALLER_PATIENCE: Duration = Duration::from_millis(2650);
+/// A caller that has been heard has this long for each next step of its call, and so long in all.
+const CALL_STEP: Duration = Duration::from_millis(700);
+const LONGEST_CALL: Duration = Duration::from_secs(2);
 /// How long an old folder waits for a peer that it had begun to catch up with.
 const RETURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it waits for one that is connected and sends nothing, which may be stuck or lying.
@@ -330,9 +335,7 @@ impl Node {
             state.copied_at.get_or_insert_with(Instant::now).elapsed(),
         );
         let is_absent = |dial: &Dial| !dial.is_itself() && peers.connection_for(dial).is_none();
-        let may_call = self.listens
-            && self.catch_up.started.elapsed() < CALLER_PATIENCE
-            && self.has_absent_members(&peers);
+        let may_call = self.listens && self.may_yet_be_called() && self.has_absent_members(&peers);
         let is_sending = peers
             .connections()
             .any(|it| !it.peer_joining && !it.status().caught_up);
@@ -371,7 +374,7 @@ impl Node {
         };
         let is_deciding = peers
             .connections()
-            .any(|connection| !has_answered(connection) && !connection.line.is_lost());
+            .any(|connection| !has_answered(connection));
         let dials: Vec<_> = peers
             .dials
             .iter()
@@ -397,12 +400,27 @@ impl Node {
         // A node with no peers of its own can only be told by those that call it. One that is known to be old may have
         // acknowledged a strict caller's writes that its own peers never got.
         let may_call = (dials.is_empty() || was_old)
-            && elapsed < CALLER_PATIENCE
+            && self.may_yet_be_called()
             && self.listens
             && self.has_absent_members(&peers);
         let is_asking = (is_deciding || may_answer) && elapsed < LONGEST_WAIT;
         (is_asking || may_call)
             .then(|| "it is asking its peers whether its folder is up to date".to_owned())
+    }
+
+    /// Whether it is too soon after the start for all callers that are online to have got through.
+    fn may_yet_be_called(&self) -> bool {
+        let elapsed = self.catch_up.started.elapsed();
+        let patience = if self.listening.has_ipv6_socket() {
+            IPV6_CALLER_PATIENCE
+        } else {
+            CALLER_PATIENCE
+        };
+        let is_being_called = self
+            .listening
+            .called_at()
+            .is_some_and(|at| at.elapsed() < CALL_STEP);
+        elapsed < patience || (is_being_called && elapsed < patience + LONGEST_CALL)
     }
 
     fn has_namesake(&self) -> Result<bool> {

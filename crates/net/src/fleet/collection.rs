@@ -39,6 +39,9 @@ pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
             }
         }
         has_failed = outcome.is_err();
+        if !has_failed && !node.replica.has_timed_collection() {
+            node.wakers.collection.notified().await;
+        }
     }
 }
 

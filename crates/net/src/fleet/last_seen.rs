@@ -122,7 +122,7 @@ impl Node {
     pub fn sightings(&self) -> LastSeenTable {
         let peers = self.peers.lock();
         let mut sightings = peers.last_seen.clone();
-        sightings.extend(peers.connections().map(|it| {
+        sightings.extend(peers.kept_connections().map(|it| {
             (
                 it.peer,
                 LastSeen {

@@ -60,7 +60,6 @@ impl Node {
         }
         peers
             .connections()
-            .filter(|it| !it.line.is_lost())
             .map(|it| Target::Caller(it.peer, it.run))
             .collect()
     }

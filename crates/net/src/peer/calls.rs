@@ -1,28 +1,17 @@
-//! Making and taking calls, up to the point where a peer is admitted.
-//!
-//! A dialler does not back off. While its peer is away it starts a fresh handshake several times a second, each of them
-//! one packet, so it notices a working link as soon after a week as after a second. It dials beside a connection that has
-//! fallen silent, and keeps whichever answers: a short outage then costs no handshake, and a long one no time-out.
-//!
-//! Most of those attempts are dropped before QUIC would retransmit them, or each would cost several
-//! packets, and all would complete when the link came back. Now and then one is *patient*, and is
-//! seen through. That one connects where the round trip is longer than the others wait.
+//! Taking calls, and the greeting of any call, up to the point where a peer is admitted.
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use siding_members::{Caller, Refusal, Witness};
 use siding_store::NodeId;
 use siding_sync::{Role, Session};
-use tokio::runtime::Handle;
-use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
 use crate::greeting::{
@@ -30,194 +19,36 @@ use crate::greeting::{
 };
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::peer::connection::{self, Connection, Opened};
-use crate::peer::fallback::Paths;
-use crate::transport::{Dialler, FrameWriter, HANDSHAKE_LIMIT, Line, Link, Listener, TcpListener};
+use crate::transport::{FrameWriter, Line, Link, Listener, TcpListener};
 use crate::{Result, local};
 
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
-/// How long an attempt that is not patient is waited for.
-const BRIEF_ATTEMPT_LIMIT: Duration = Duration::from_millis(2500);
-/// With their retransmissions, patient attempts then send at least every 6 s.
-const PATIENT_ATTEMPT_INTERVAL: Duration = Duration::from_secs(15);
-/// After this many unanswered attempts the peer's name is looked up again, and the silence is reported.
-const ATTEMPTS_PER_LOOKUP: usize = 4;
-/// How long a silent connection that is not in sync has to come back, once a new handshake shows that the link has.
-const GRACE: Duration = Duration::from_millis(150);
-/// The pause after a refusal or an error, which the next call may well meet again.
-const PAUSE_AFTER_TROUBLE: Duration = Duration::from_secs(1);
 /// A greeting may take this long, and [`GREETING_ROUND_TRIPS`] besides.
 const GREETING_LIMIT: Duration = Duration::from_secs(15);
 const GREETING_ROUND_TRIPS: u32 = 6;
+/// The same for a last frame.
+const FAREWELL_LIMIT: Duration = Duration::from_secs(2);
+const FAREWELL_ROUND_TRIPS: u32 = 3;
 /// How many callers may be between their handshake and their admission.
 const MOST_GREETINGS: usize = 512;
 /// What each of them may send meanwhile.
 const MOST_GREETING_BYTES: u64 = 2 * LARGEST_FRAME as u64;
 
-/// The sockets that calls are made from: one for each address family, opened when it is first needed.
-pub(crate) struct Diallers {
-    sockets: Mutex<[Option<Dialler>; 2]>,
-    /// Where their packets are handled.
-    runtime: Handle,
-}
-
-impl Diallers {
-    pub fn new(runtime: Handle) -> Self {
-        Self {
-            sockets: Mutex::default(),
-            runtime,
-        }
-    }
-
-    fn for_peer(&self, node: &Node, peer: SocketAddr) -> io::Result<Dialler> {
-        let (slot, _inside) = (
-            &mut self.sockets.lock()[usize::from(peer.is_ipv6())],
-            self.runtime.enter(),
-        );
-        match slot {
-            Some(dialler) => Ok(dialler.clone()),
-            None => Ok(slot
-                .insert(Dialler::new(peer, &node.store.key().to_pkcs8())?)
-                .clone()),
-        }
-    }
-}
-
-/// Keeps a connection to the configured peer numbered `index`, for ever.
-pub(crate) async fn keep_dialling(
-    node: Arc<Node>,
-    diallers: Arc<Diallers>,
-    paths: Paths,
+/// Greets the configured peer numbered `index`, which has answered on `link`.
+pub(crate) async fn greet(
+    node: &Arc<Node>,
     index: usize,
-) {
-    loop {
-        node.dialling.until_paused(false).await;
-        tokio::select! {
-            biased;
-            () = node.dialling.until_paused(true) => node.note_call(index, None),
-            () = stay_connected(node.clone(), diallers.clone(), &paths, index) => return,
-        }
+    link: Link,
+) -> Result<Arc<Connection>, Trouble> {
+    node.peers.lock().dials[index].greeting = true;
+    let line = link.line.clone();
+    let outcome = within_limits(node, &line, call(node, index, link)).await;
+    let trouble = outcome.as_ref().err().cloned();
+    if let Some(trouble) = trouble.clone() {
+        let (node, peer) = (node.clone(), NodeId(line.peer_key));
+        _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
     }
-}
-
-/// Returns only if the address turns out to be this node's own.
-async fn stay_connected(node: Arc<Node>, diallers: Arc<Diallers>, paths: &Paths, index: usize) {
-    let current = || {
-        let peers = node.peers.lock();
-        peers.connection_for(&peers.dials[index]).cloned()
-    };
-    let is_answering = || current().is_some_and(|connection| !connection.line.is_silent());
-    loop {
-        let link =
-            if let Some(connection) = current().filter(|connection| !connection.line.is_silent()) {
-                let by_udp = || dial(&node, &diallers, index, || false);
-                tokio::select! {
-                    trouble = connection.ended() => {
-                        drop(connection);
-                        pause_after(&node, &trouble).await;
-                        continue;
-                    }
-                    () = connection.line.missed_heartbeat() => continue,
-                    link = paths.return_to_udp(&connection.line, by_udp) => link,
-                }
-            } else {
-                let by_udp = dial(&node, &diallers, index, is_answering);
-                let needless = async {
-                    while !is_answering() {
-                        sleep(ATTEMPT_INTERVAL).await;
-                    }
-                };
-                let Some(link) = paths.dial(by_udp, needless).await else {
-                    continue;
-                };
-                if let Some(status) = current().map(|connection| connection.status()) {
-                    // Not only while it is `sending`, which ends when the last frames are handed out, megabytes before they arrive.
-                    if !status.in_sync {
-                        sleep(GRACE).await;
-                    }
-                    if is_answering() {
-                        link.line.close();
-                        continue;
-                    }
-                }
-                link
-            };
-        node.peers.lock().dials[index].greeting = true;
-        let line = link.line.clone();
-        let outcome = within_limits(&node, &line, call(&node, index, link)).await;
-        if let Err(trouble) = outcome.clone() {
-            let (node, peer) = (node.clone(), NodeId(line.peer_key));
-            _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
-        }
-        node.note_call(index, outcome.clone().err());
-        match outcome {
-            Ok(()) => {}
-            Err(Trouble::Rejected(Rejection::Itself)) => return,
-            Err(trouble) => pause_after(&node, &trouble).await,
-        }
-    }
-}
-
-async fn pause_after(node: &Arc<Node>, trouble: &Trouble) {
-    if let Trouble::Rejected(Rejection::Membership(Refusal::Revoked | Refusal::InviteUsed)) =
-        trouble
-    {
-        match node.blocking(|node| node.join_again()).await {
-            Ok(true) => return node.forget_refusals(),
-            Ok(false) => {}
-            Err(error) => tracing::debug!(%error, "cannot use the invite in --join"),
-        }
-    }
-    node.check_join();
-    match trouble {
-        Trouble::Link(_) => sleep(ATTEMPT_INTERVAL / 4).await,
-        _ if trouble.is_duplicate() => {
-            sleep(ATTEMPT_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await
-        }
-        _ => _ = timeout(PAUSE_AFTER_TROUBLE, node.dialling.hurried().changed()).await,
-    }
-}
-
-/// Starts handshakes at a steady rate until one succeeds, or until the call `is_needless`.
-async fn dial(
-    node: &Node,
-    diallers: &Diallers,
-    index: usize,
-    is_needless: impl Fn() -> bool,
-) -> Option<Link> {
-    let address = node.peers.lock().dials[index].address.clone();
-    let mut attempts = JoinSet::new();
-    let mut next_patient_attempt = Instant::now();
-    loop {
-        let mut trouble = "the peer does not answer".to_owned();
-        let found = tokio::net::lookup_host(&address).await;
-        let found =
-            found.inspect_err(|error| trouble = format!("could not look the address up: {error}"));
-        let candidates = found.map(Vec::from_iter).unwrap_or_default();
-        for _ in 0..ATTEMPTS_PER_LOOKUP {
-            let mut limit = BRIEF_ATTEMPT_LIMIT;
-            if Instant::now() >= next_patient_attempt && !candidates.is_empty() {
-                next_patient_attempt = Instant::now() + PATIENT_ATTEMPT_INTERVAL;
-                limit = HANDSHAKE_LIMIT;
-            }
-            for peer in &candidates {
-                match diallers.for_peer(node, *peer) {
-                    Ok(dialler) => _ = attempts.spawn(timeout(limit, dialler.dial(*peer))),
-                    Err(error) => trouble = format!("could not open a socket: {error}"),
-                }
-            }
-            let next_round = (Instant::now() + ATTEMPT_INTERVAL).into();
-            while let Ok(Some(attempt)) = timeout_at(next_round, attempts.join_next()).await {
-                if let Ok(Ok(Ok(link))) = attempt {
-                    return Some(link);
-                }
-            }
-            sleep_until(next_round).await;
-            if is_needless() {
-                return None;
-            }
-        }
-        node.note_call(index, Some(Trouble::Link(trouble)));
-    }
+    node.note_call(index, trouble);
+    outcome
 }
 
 /// Takes calls for ever.
@@ -270,8 +101,8 @@ async fn within_limits<T>(
         biased;
         outcome = greeting => outcome,
         silence = line.watch() => Err(silence.into()),
-        // Nothing is lost by starting again, and the peer may have restarted.
-        () = line.missed_retransmission(), if line.dialled => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
+        // Nothing is lost by starting again.
+        () = line.until_lost(), if line.dialled => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
         () = line.received_more_than(MOST_GREETING_BYTES), if !line.dialled => {
             Err(Trouble::Link("the peer sent too much before it was admitted".to_owned()))
         }
@@ -284,7 +115,7 @@ async fn within_limits<T>(
 }
 
 /// The dialler's side of the greeting.
-async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<(), Trouble> {
+async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<Arc<Connection>, Trouble> {
     let (line, peer) = (link.line.clone(), NodeId(link.line.peer_key));
     let mut ours = link.open_lanes().await?;
     let (hello, session, opening) = node.blocking(move |node| node.first_words(peer)).await?;
@@ -312,11 +143,17 @@ async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<(), Trou
         .and_then(|(connection, _)| node.peers.lock().add(&connection).map(|()| connection))
     {
         Ok(connection) => {
-            connection::start(node, connection, Opened { link, ours, theirs }, None);
-            Ok(())
+            connection::start(
+                node,
+                connection.clone(),
+                Opened { link, ours, theirs },
+                None,
+            );
+            Ok(connection)
         }
         Err(rejection) => {
             say_last(
+                &link.line,
                 &mut ours.greeting,
                 encode(&Notice::Rejection(rejection.clone())),
             )
@@ -352,6 +189,7 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
         }
         Err(rejection) => {
             say_last(
+                &link.line,
                 &mut ours.greeting,
                 encode_opening(&Err::<Hello, _>(&rejection)),
             )
@@ -362,9 +200,10 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
 }
 
 /// Gives a last frame a fair chance to arrive before the connection is closed.
-pub(crate) async fn say_last(lane: &mut FrameWriter, frame: Bytes) {
+pub(crate) async fn say_last(line: &Line, lane: &mut FrameWriter, frame: Bytes) {
+    let limit = FAREWELL_LIMIT + FAREWELL_ROUND_TRIPS * line.reading().round_trip;
     let send = async { lane.write(frame).await.and(lane.flush().await) };
-    if let Ok(Ok(())) = timeout(Duration::from_secs(2), send).await {
+    if let Ok(Ok(())) = timeout(limit, send).await {
         // The peer's QUIC has it, but would throw it away unread if the close came hard on its heels.
         sleep(Duration::from_millis(100)).await;
     }
@@ -490,7 +329,7 @@ impl Node {
         }
     }
 
-    fn forget_refusals(&self) {
+    pub fn forget_refusals(&self) {
         self.peers
             .lock()
             .dials
@@ -514,7 +353,7 @@ impl Node {
     }
 
     /// Gives up joining once every configured peer has refused the invite for good.
-    fn check_join(&self) {
+    pub fn check_join(&self) {
         if !self.catch_up.is_joining() {
             return self.check_founding();
         }

@@ -25,7 +25,7 @@ use crate::greeting::{Hello, LARGEST_FRAME, Notice, Rejection, Run, encode};
 use crate::node::{Node, briefly};
 use crate::peer::calls::say_last;
 use crate::peer::pace::Paces;
-use crate::peer::table::Acquaintance;
+use crate::peer::table::{Acquaintance, Peer};
 use crate::transport::{FrameReader, FrameWriter, Lanes, Line, Link};
 use crate::{blobs, local, strict};
 
@@ -42,8 +42,6 @@ const TINY_FRAME: usize = 24;
 /// How often the part of a frame that has arrived is staged. A crash loses this much of the link.
 const STAGING_INTERVAL: Duration = Duration::from_millis(250);
 const LARGE_FRAME: usize = 4 << 20;
-/// How soon sending goes on once a silent peer is heard again.
-const SILENT_INTERVAL: Duration = Duration::from_millis(25);
 /// Clocks further apart than this are worth a warning.
 const NOTABLE_SKEW: Duration = Duration::from_secs(5);
 const LONGEST_FAILURE: usize = 500;
@@ -96,6 +94,8 @@ pub(crate) struct Connection {
     our_neighbours: watch::Sender<Vec<u64>>,
     their_neighbours: Mutex<BTreeSet<u64>>,
     is_resting: AtomicBool,
+    /// The store's sequence when the link, while resting, was last synced over.
+    visited_at: Mutex<Option<u64>>,
 }
 
 impl Connection {
@@ -139,6 +139,7 @@ impl Connection {
             our_neighbours: watch::Sender::default(),
             their_neighbours: Mutex::default(),
             is_resting: AtomicBool::new(false),
+            visited_at: Mutex::default(),
         })
     }
 
@@ -247,6 +248,17 @@ impl Connection {
         self.is_resting.load(Ordering::Relaxed)
     }
 
+    /// Syncs once in both directions, although the link rests.
+    pub fn visit(&self, sequence: u64) {
+        *self.visited_at.lock() = Some(sequence);
+        self.session.ask();
+        self.wake();
+    }
+
+    pub fn was_visited_at(&self, sequence: u64) -> bool {
+        *self.visited_at.lock() == Some(sequence)
+    }
+
     pub fn set_resting(&self, rest: bool) {
         if self.is_resting.swap(rest, Ordering::Relaxed) != rest {
             self.session.follow(!rest);
@@ -326,10 +338,20 @@ pub(crate) fn start(
         tokio::task::spawn_blocking(move || node.remember(peer));
         match trouble {
             Trouble::Failed(text) => {
-                say_last(&mut ours.greeting, encode(&Notice::Failure(text))).await
+                say_last(
+                    &link.line,
+                    &mut ours.greeting,
+                    encode(&Notice::Failure(text)),
+                )
+                .await
             }
             Trouble::Rejecting(why) => {
-                say_last(&mut ours.greeting, encode(&Notice::Rejection(why))).await
+                say_last(
+                    &link.line,
+                    &mut ours.greeting,
+                    encode(&Notice::Rejection(why)),
+                )
+                .await
             }
             _ => {}
         }
@@ -374,17 +396,32 @@ impl Driver<'_> {
 
     /// Has other peers take this one's place while it is silent.
     async fn report_silence(self) -> Ending {
-        let Connection { line, session, .. } = &**self.connection;
+        let Connection {
+            line,
+            session,
+            name,
+            ..
+        } = &**self.connection;
         loop {
-            line.missed_heartbeat().await;
+            line.until_silent().await;
             session.set_silent(true, Instant::now());
             self.connection.blobs.channel.set_silent(true);
             self.node.wakers.review.notify_one();
-            while line.is_silent() {
-                tokio::time::sleep(SILENT_INTERVAL).await;
+            let was_lost = tokio::select! {
+                () = line.until_heard() => false,
+                () = line.until_lost() => true,
+            };
+            if was_lost {
+                tracing::info!(peer = name, "disconnected: the peer fell silent");
+                self.node.note_connections_changed();
+                let (node, peer) = (self.node.clone(), self.connection.peer);
+                tokio::task::spawn_blocking(move || node.remember(peer));
+                line.until_heard().await;
+                tracing::info!(peer = name, address = %line.present_address(), "connected again");
             }
             session.set_silent(false, Instant::now());
             self.connection.blobs.channel.set_silent(false);
+            self.node.note_connections_changed();
             self.connection.wake();
         }
     }
@@ -449,6 +486,7 @@ impl Driver<'_> {
             loop {
                 while drained_at > sent() + MOST_UNSENT_BYTES {
                     tokio::time::sleep(UNSENT_INTERVAL).await;
+                    self.connection.line.until_heard().await;
                 }
                 if demand.has_ended() {
                     break;
@@ -673,7 +711,7 @@ impl Node {
     fn remember(&self, node: NodeId) -> crate::Result<()> {
         self.store.save_tally()?;
         let peers = self.peers.lock();
-        let last_synced_at = peers.met.get(&node).and_then(|peer| peer.last_synced_at);
+        let last_synced_at = peers.met.get(&node).and_then(Peer::latest_sync);
         let dials = peers.dials.iter().filter(|dial| dial.node == Some(node));
         let keys: Vec<_> = dials.map(|dial| local::dial_key(&dial.address)).collect();
         drop(peers);

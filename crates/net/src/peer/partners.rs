@@ -10,7 +10,8 @@
 //! of their centres. Each change crosses each link once, in at most four hops, and no depot feeds more than about a dozen.
 //!
 //! When a centre falls silent, its neighbours say so within a second or two and the next in rank takes over. In case the way
-//! round is connected but stuck, each node now and then syncs over one of its resting links.
+//! round is connected but stuck, each node now and then syncs over one of its resting links,
+//! until all have been used since its last change.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -75,15 +76,12 @@ fn may_rest<'a>(ours: End, theirs: End, mut shared: impl Iterator<Item = &'a u64
 }
 
 impl Node {
-    pub fn sync_over_a_resting_link(&self) {
-        let resting = self
-            .connections()
-            .into_iter()
-            .filter(|connection| connection.is_resting());
-        if let Some(connection) = resting.choose(&mut rand::rng()) {
-            connection.session.ask();
-            connection.wake();
-        }
+    /// A link that rests, and has not been synced over since the store had this sequence. If only
+    /// the peer has changed, it is the peer that visits.
+    pub fn unvisited_resting_link(&self, sequence: u64) -> Option<Arc<Connection>> {
+        let is_due = |it: &Arc<Connection>| it.is_resting() && !it.was_visited_at(sequence);
+        let due = self.connections().into_iter().filter(is_due);
+        due.choose(&mut rand::rng())
     }
 
     /// Tells each peer who our neighbours are, if that has changed, and decides which links rest.
@@ -125,6 +123,9 @@ impl Node {
                 neighbours.intersection(&connection.neighbours()),
             );
             connection.set_resting(self.strict.is_none() && may_rest);
+            if connection.is_resting() {
+                self.wakers.resting.notify_one();
+            }
         }
     }
 }

@@ -140,11 +140,13 @@ impl Node {
         {
             let peers = self.peers.lock();
             for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
-                let peer = dial
+                let mut peer = dial
                     .node
                     .and_then(|node| peers.met.get(&node))
                     .cloned()
                     .unwrap_or_default();
+                peer.totals.bytes_sent += dial.bytes.sent.load(Ordering::Relaxed);
+                peer.totals.bytes_received += dial.bytes.received.load(Ordering::Relaxed);
                 rows.push((dial.node, dial.address.clone(), peer, dial.explanation()));
             }
             for (node, peer) in &peers.met {
@@ -152,6 +154,8 @@ impl Node {
                     .address
                     .filter(|_| peers.dials.iter().all(|dial| dial.node != Some(*node)))
                 {
+                    let newest = peer.connections.last();
+                    let address = newest.map_or(address, |it| it.line.present_address());
                     rows.push((Some(*node), address.to_string(), peer.clone(), None));
                 }
             }
@@ -195,9 +199,10 @@ impl Node {
         let held_back = !awaited.is_empty();
         // A failure says more than the silence that follows it.
         let failure = peer.trouble.clone().filter(|trouble| !trouble.passes());
+        let silence = (!peer.connections.is_empty()).then(Trouble::silence);
         let absence = dialling
             .filter(|trouble| !trouble.is_duplicate())
-            .or_else(|| peer.trouble.clone());
+            .or_else(|| silence.or(peer.trouble.clone()));
         let trouble = match (live, absence) {
             (Some(_), _) => failure,
             (None, Some(refusal @ (Trouble::Rejected(_) | Trouble::Rejecting(_)))) => Some(refusal),

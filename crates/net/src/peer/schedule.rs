@@ -113,7 +113,15 @@ impl Node {
             tracing::info!(mode = mode.name(), "the sync mode has changed");
         }
         self.follow_sync_mode();
+        self.pause_routers();
         self.wakers.wake_all();
         Ok(())
+    }
+
+    /// Keeps the sockets from answering anybody while sync is paused.
+    pub fn pause_routers(&self) {
+        for router in [&self.listening, &self.calling] {
+            router.set_paused(self.dialling.is_paused());
+        }
     }
 }

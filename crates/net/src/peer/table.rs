@@ -14,6 +14,7 @@ use crate::error::Trouble;
 use crate::fleet::last_seen::{LastSeen, LastSeenTable};
 use crate::greeting::Rejection;
 use crate::peer::connection::Connection;
+use crate::transport::DiallingBytes;
 
 /// One `--peer`.
 pub(crate) struct Dial {
@@ -24,8 +25,10 @@ pub(crate) struct Dial {
     pub trouble: Option<Trouble>,
     /// What was in the way of the last try by TCP, while UDP is being tried too.
     pub tcp_obstacle: Option<String>,
-    /// Whether a handshake is done and the greeting is not.
+    /// Whether the peer has answered and the greeting is not done.
     pub greeting: bool,
+    /// What dialling has cost, on any path.
+    pub bytes: Arc<DiallingBytes>,
 }
 
 impl Dial {
@@ -88,6 +91,14 @@ pub(crate) struct Peer {
     pub large_frame: Arc<tokio::sync::Mutex<()>>,
 }
 
+impl Peer {
+    /// When it was last in sync, on any connection.
+    pub fn latest_sync(&self) -> Option<SystemTime> {
+        let times = self.connections.iter().map(|it| it.last_synced_at());
+        times.fold(self.last_synced_at, Option::max)
+    }
+}
+
 pub(crate) struct Peers {
     own: NodeId,
     pub dials: Vec<Dial>,
@@ -122,15 +133,23 @@ impl Peers {
             trouble: None,
             tcp_obstacle: None,
             greeting: false,
+            bytes: Arc::default(),
         });
     }
 
-    pub fn connections(&self) -> impl Iterator<Item = &Arc<Connection>> {
+    /// All connections, even those whose peers are lost, and which are kept in case they come back.
+    pub fn kept_connections(&self) -> impl Iterator<Item = &Arc<Connection>> {
         self.met.values().flat_map(|peer| &peer.connections)
     }
 
+    /// The connections that count. To the rest of the node, a lost one is as good as ended.
+    pub fn connections(&self) -> impl Iterator<Item = &Arc<Connection>> {
+        self.kept_connections().filter(|it| !it.line.is_lost())
+    }
+
     pub fn connection_to(&self, node: NodeId) -> Option<&Arc<Connection>> {
-        self.met.get(&node)?.connections.last()
+        let newest = self.met.get(&node)?.connections.last();
+        newest.filter(|it| !it.line.is_lost())
     }
 
     /// The connection to whoever answers at a dialled address, whichever side made the call.
@@ -159,6 +178,7 @@ impl Peers {
         for oldest in peer.connections.iter().rev().skip(MOST_CONNECTIONS - 1) {
             oldest.end(Trouble::Rejecting(Rejection::Duplicate));
         }
+        new.line.end_dialling();
         peer.address = Some(new.line.address);
         peer.connections.push(new.clone());
         Ok(())

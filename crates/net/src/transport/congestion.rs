@@ -9,17 +9,30 @@
 //! Unlike BBR it never drains the queue to measure the round trip: a connection is idle between transfers, and
 //! measures it then. Loss matters only when it is too heavy to be the radio's.
 
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use s2n_quic::provider::congestion_controller::{
     CongestionController, Endpoint, PathInfo, Publisher, RandomGenerator, RttEstimator, Timestamp,
 };
 
+use super::route::Route;
+use super::router::Router;
+
 const PACKET: f64 = 1472.0;
 /// Fits the queue of a 1 Mbit/s link with a 600 ms round trip, and fills a 5 Mbit/s link in two rounds.
 const FIRST_WINDOW: f64 = 48.0 * PACKET;
+/// A handshake that takes longer than this has crossed a link that is slow or very long. The first
+/// window shrinks with the square of the excess, since on a slow one it would be a minute's queue.
+const SLOW_HANDSHAKE: Duration = Duration::from_millis(700);
+const SLOW_FIRST_WINDOW: f64 = 6.0 * PACKET;
 /// A receiver acknowledges every tenth packet at once. A smaller window would wait for its timer.
 const LEAST_WINDOW: f64 = 12.0 * PACKET;
+/// That wait is nothing to a link which needs longer than this for so many packets.
+const LEAST_WINDOW_TIME: Duration = Duration::from_millis(250);
+const SLOW_LEAST_WINDOW: f64 = 4.0 * PACKET;
 const GREATEST_WINDOW: f64 = 8e6;
 /// Added to the round trip, for delayed acknowledgements and threads that wake late.
 const SLACK: Duration = Duration::from_millis(3);
@@ -30,22 +43,28 @@ const LEAST_REST: u8 = 3;
 const LONGEST_REST: u8 = 16;
 /// The share of a round's bytes that must be lost before we take the blame.
 const HEAVY_LOSS: f64 = 0.12;
-/// While the window is full and nothing is acknowledged, one packet may leave this often. QUIC's own probes back
-/// off exponentially, and so would sleep through the end of an outage.
-pub const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Makes a [`Controller`] for each path.
-#[derive(Debug)]
-pub struct Controllers;
+/// Makes a [`Controller`] for each connection.
+pub struct Controllers(pub Arc<Router>);
+
+impl fmt::Debug for Controllers {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Controllers")
+    }
+}
 
 impl Endpoint for Controllers {
     type CongestionController = Controller;
 
-    fn new_congestion_controller(&mut self, _: PathInfo) -> Controller {
+    fn new_congestion_controller(&mut self, path: PathInfo) -> Controller {
         Controller {
+            route: self.0.route_of(SocketAddr::from(&path.remote_address)),
             phase: Phase::Starting { flat_rounds: 0 },
             window: FIRST_WINDOW,
+            first_window: FIRST_WINDOW,
             in_flight: 0,
+            written_off: 0,
+            resumptions: 0,
             rates: [0.0; REMEMBERED_ROUNDS],
             round_trip: None,
             rest_rounds: LEAST_REST,
@@ -54,7 +73,6 @@ impl Endpoint for Controllers {
             progress: None,
             idle_until: 0,
             next_departure: None,
-            last_sent: Instant::now(),
         }
     }
 }
@@ -91,6 +109,8 @@ pub struct Progress {
     delivered_at: Timestamp,
     /// When the newest of the delivered packets was sent.
     sent_at: Timestamp,
+    /// The route's count, which tells whether the packet has been written off.
+    resumptions: u32,
 }
 
 /// What was seen between a packet leaving and its acknowledgement.
@@ -121,9 +141,17 @@ impl Round {
 /// The model of one path, and the window and pace that follow from it.
 #[derive(Clone, Debug)]
 pub struct Controller {
+    /// `None` only for a connection that is about to be closed.
+    route: Option<Arc<Route>>,
     phase: Phase,
     window: f64,
+    first_window: f64,
     in_flight: u32,
+    /// The part of that which was sent before an outage ended. It is lost, though QUIC has yet to
+    /// find that out, and takes no room in the window.
+    written_off: u32,
+    /// The route's count when that was last looked at.
+    resumptions: u32,
     /// The best rate of each recent busy round in bytes a second, newest first.
     rates: [f64; REMEMBERED_ROUNDS],
     round_trip: Option<Duration>,
@@ -135,8 +163,6 @@ pub struct Controller {
     /// Until this much is delivered, rates reflect a sender that had run out of data.
     idle_until: u64,
     next_departure: Option<Timestamp>,
-    /// By the real clock, because QUIC does not give the time when it asks whether it may send.
-    last_sent: Instant,
 }
 
 impl Controller {
@@ -151,13 +177,17 @@ impl Controller {
         self.round_trip.unwrap_or_default() + SLACK
     }
 
+    fn least_window(&self) -> f64 {
+        (self.rate() * LEAST_WINDOW_TIME.as_secs_f64()).clamp(SLOW_LEAST_WINDOW, LEAST_WINDOW)
+    }
+
     /// Bytes a second.
     fn pace(&self) -> f64 {
         let round_trip = self.padded_round_trip().as_secs_f64();
         let least = if let Phase::Starting { .. } = self.phase {
-            FIRST_WINDOW
+            self.first_window
         } else {
-            LEAST_WINDOW
+            self.least_window()
         };
         self.phase.gains().1 * self.rate().max(least / round_trip)
     }
@@ -167,11 +197,11 @@ impl Controller {
             + 2.0 * PACKET;
         let window = match self.phase {
             Phase::Starting { .. } => {
-                (self.window + acknowledged as f64).min(target.max(1.5 * FIRST_WINDOW))
+                (self.window + acknowledged as f64).min(target.max(1.5 * self.first_window))
             }
             _ => target,
         };
-        self.window = window.clamp(LEAST_WINDOW, GREATEST_WINDOW);
+        self.window = window.clamp(self.least_window(), GREATEST_WINDOW);
     }
 
     fn end_round(&mut self, delivered: u64) {
@@ -225,15 +255,45 @@ impl Controller {
         self.slow_rounds = if slow { self.slow_rounds + 1 } else { 0 };
         if self.slow_rounds == 3 {
             self.slow_rounds = 0;
-            self.round_trip = Some(shortest_trip);
             self.rates = [0.0; REMEMBERED_ROUNDS];
-            self.window = self.window.min(FIRST_WINDOW);
-            self.phase = Phase::Starting { flat_rounds: 0 };
+            self.start_with(shortest_trip);
         }
     }
 
-    fn leave_flight(&mut self, bytes: usize) {
+    /// Begins to search for the rate of a path with this round trip.
+    fn start_with(&mut self, round_trip: Duration) {
+        let share = SLOW_HANDSHAKE.div_duration_f64(round_trip.max(SLOW_HANDSHAKE));
+        self.first_window = (FIRST_WINDOW * share * share).max(SLOW_FIRST_WINDOW);
+        self.window = self.window.min(self.first_window);
+        self.round_trip = Some(round_trip);
+        self.phase = Phase::Starting { flat_rounds: 0 };
+    }
+
+    fn route_resumptions(&self) -> u32 {
+        let count = |route: &Arc<Route>| route.with(|state| state.liveness.resumptions());
+        self.route.as_ref().map_or(0, count)
+    }
+
+    /// Writes off all that is in flight, if an outage has ended since it was sent.
+    fn notice_resumption(&mut self) {
+        let resumptions = self.route_resumptions();
+        if resumptions != self.resumptions {
+            (self.resumptions, self.written_off) = (resumptions, self.in_flight);
+        }
+    }
+
+    fn leave_flight(&mut self, bytes: usize, resumptions: u32) {
+        self.notice_resumption();
         self.in_flight = self.in_flight.saturating_sub(bytes as u32);
+        if resumptions != self.resumptions {
+            self.written_off = self.written_off.saturating_sub(bytes as u32);
+        }
+        self.written_off = self.written_off.min(self.in_flight);
+        if self.in_flight == 0
+            && let Some(route) = &self.route
+        {
+            route.update(|state| state.liveness.on_settled());
+        }
     }
 }
 
@@ -249,8 +309,8 @@ impl CongestionController for Controller {
     }
 
     fn is_congestion_limited(&self) -> bool {
-        f64::from(self.in_flight) + PACKET > self.window
-            && self.last_sent.elapsed() < PROBE_INTERVAL
+        f64::from(self.in_flight - self.written_off) + PACKET > self.window
+            && self.route_resumptions() == self.resumptions
     }
 
     fn requires_fast_retransmission(&self) -> bool {
@@ -265,21 +325,26 @@ impl CongestionController for Controller {
         _: &RttEstimator,
         _: &mut P,
     ) -> Progress {
+        self.notice_resumption();
         let progress = self.progress.get_or_insert(Progress {
+            resumptions: 0,
             delivered: 0,
             delivered_at: now,
             sent_at: now,
         });
-        if self.in_flight == 0 {
+        progress.resumptions = self.resumptions;
+        if self.in_flight == self.written_off {
             (progress.delivered_at, progress.sent_at) = (now, now);
         }
         let progress = *progress;
         // A packet of acknowledgements alone counts as no bytes.
         if bytes > 0 {
             self.in_flight = self.in_flight.saturating_add(bytes as u32);
-            self.last_sent = Instant::now();
+            if let Some(route) = &self.route {
+                route.update(|state| state.liveness.on_sent(Instant::now()));
+            }
             if out_of_data.unwrap_or(true) {
-                self.idle_until = progress.delivered + u64::from(self.in_flight);
+                self.idle_until = progress.delivered + u64::from(self.in_flight - self.written_off);
             }
             // A sender that woke late may catch up, but only by a short burst.
             let earliest = now.checked_sub(SLACK).unwrap_or(now);
@@ -301,7 +366,15 @@ impl CongestionController for Controller {
     ) {
         let trip = estimator.latest_rtt();
         self.round.shortest_trip = self.round.shortest_trip.min(trip);
-        self.round_trip = Some(self.round_trip.map_or(trip, |shortest| shortest.min(trip)));
+        match self.round_trip {
+            // The tablet is back on the yard's Wi-Fi, say, which is likely to be far faster too.
+            Some(shortest) if 2 * (trip + SLACK) < shortest => self.start_with(trip),
+            Some(shortest) => self.round_trip = Some(shortest.min(trip)),
+            None => self.start_with(trip),
+        }
+        if let Some(route) = &self.route {
+            route.with(|state| state.liveness.measure(trip));
+        }
     }
 
     fn on_ack<P: Publisher>(
@@ -314,13 +387,18 @@ impl CongestionController for Controller {
         now: Timestamp,
         _: &mut P,
     ) {
-        self.leave_flight(bytes);
+        self.leave_flight(bytes, then.resumptions);
         let delivered = self.progress.map_or(0, |progress| progress.delivered) + bytes as u64;
         self.progress = Some(Progress {
             delivered,
             delivered_at: now,
             sent_at,
+            resumptions: self.resumptions,
         });
+        // The time that it took says nothing about the path.
+        if then.resumptions != self.resumptions {
+            return;
+        }
 
         // Acknowledgements can arrive bunched, so the data is taken to be no faster than it was sent.
         let sending = sent_at.saturating_duration_since(then.sent_at);
@@ -340,15 +418,15 @@ impl CongestionController for Controller {
     fn on_packet_lost<P: Publisher>(
         &mut self,
         bytes: u32,
-        _: Progress,
+        then: Progress,
         outage: bool,
         _: bool,
         _: &mut dyn RandomGenerator,
         _: Timestamp,
         _: &mut P,
     ) {
-        self.leave_flight(bytes as usize);
-        if !outage {
+        self.leave_flight(bytes as usize, then.resumptions);
+        if !outage && then.resumptions == self.resumptions {
             self.round.lost += u64::from(bytes);
         }
     }
@@ -368,7 +446,7 @@ impl CongestionController for Controller {
     fn on_mtu_update<P: Publisher>(&mut self, _: u16, _: &mut P) {}
 
     fn on_packet_discarded<P: Publisher>(&mut self, bytes: usize, _: &mut P) {
-        self.leave_flight(bytes);
+        self.leave_flight(bytes, self.resumptions);
     }
 
     fn earliest_departure_time(&self) -> Option<Timestamp> {

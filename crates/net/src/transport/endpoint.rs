@@ -6,26 +6,29 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
 
 use s2n_quic::client::Connect;
-use s2n_quic::provider::connection_id::default::Format;
 use s2n_quic::provider::io::Provider;
-use s2n_quic::provider::limits::Limits;
+use s2n_quic::provider::limits::{ConnectionInfo, Limiter, Limits};
 use s2n_quic::provider::tls::rustls as quic_tls;
 use s2n_quic::{Client, Server};
+use socket2::{Domain, Socket, Type};
 
 use super::congestion::Controllers;
-use super::handshake::{ASSUMED_ROUND_TRIP, Doorman, HANDSHAKE_LIMIT, Interest, Supervisor};
+use super::handshake::{ASSUMED_ROUND_TRIP, Doorman, HANDSHAKE_LIMIT};
 use super::link::{Link, Transport};
-use super::meter::Meters;
+use super::meter::{ConnectionIds, Meters};
+use super::route::{DiallingBytes, Route};
+use super::router::{Routed, Router};
+use super::target::Target;
 use super::tls;
 use super::token::Tokens;
 
 /// What a peer may send that we have not yet read, and what we keep for it until it is acknowledged. Enough for
 /// 200 Mbit/s at 20 ms, and for 5 Mbit/s at 200 ms while a packet is lost three times over.
 const STREAM_WINDOW: u32 = 2 << 20;
-/// Every packet carries one. They are random, and this is plenty to tell a node's connections apart.
-const CONNECTION_ID_BYTES: usize = 8;
 
 /// Takes calls from peers.
 pub struct Listener(Server, Transport);
@@ -33,7 +36,16 @@ pub struct Listener(Server, Transport);
 impl Listener {
     /// Listens on `socket` with the key in `pkcs8`. Must be called inside a Tokio runtime.
     pub fn new(socket: UdpSocket, pkcs8: &[u8]) -> io::Result<Listener> {
-        Listener::over(io_for(socket, 4 << 20)?, pkcs8, Transport::Udp)
+        Listener::with_router(socket, pkcs8, Router::new(false, Transport::Udp))
+    }
+
+    /// The same, for a caller that keeps a hold on the router.
+    pub fn with_router(
+        socket: UdpSocket,
+        pkcs8: &[u8],
+        router: Arc<Router>,
+    ) -> io::Result<Listener> {
+        Listener::start(io_for(socket, 4 << 20, &router)?, pkcs8, router)
     }
 
     pub(super) fn over(
@@ -41,19 +53,26 @@ impl Listener {
         pkcs8: &[u8],
         transport: Transport,
     ) -> io::Result<Listener> {
+        Listener::start(io, pkcs8, Router::new(false, transport))
+    }
+
+    fn start(io: impl Provider, pkcs8: &[u8], router: Arc<Router>) -> io::Result<Listener> {
         let start = || -> Result<Server, Box<dyn std::error::Error + Send + Sync>> {
             Ok(Server::builder()
                 .with_tls(quic_tls::Server::from(tls::server(pkcs8)?))?
-                .with_io(io)?
+                .with_io(Routed(router.clone(), io))?
                 .with_limits(limits()?)?
-                .with_endpoint_limits(Doorman::new(transport))?
+                .with_endpoint_limits(Doorman::new(router.transport))?
                 .with_address_token(Tokens::new())?
-                .with_congestion_controller(Controllers)?
-                .with_connection_id(connection_ids())?
-                .with_event((Meters, Supervisor))?
+                .with_congestion_controller(Controllers(router.clone()))?
+                .with_connection_id(ConnectionIds(router.clone()))?
+                .with_event(Meters(router.clone()))?
                 .start()?)
         };
-        Ok(Listener(start().map_err(io::Error::other)?, transport))
+        Ok(Listener(
+            start().map_err(io::Error::other)?,
+            router.transport,
+        ))
     }
 
     /// The next peer that has finished its handshake, or `None` if the socket has failed.
@@ -66,18 +85,23 @@ impl Listener {
     }
 }
 
-/// Makes calls to peers of one address family.
+/// Makes calls to peers.
 #[derive(Clone)]
-pub struct Dialler(Client, Transport);
+pub struct Dialler(Client, Arc<Router>);
 
 impl Dialler {
-    /// Opens a socket that can reach `peer`, and others like it. Must be called inside a Tokio runtime.
-    pub fn new(peer: SocketAddr, pkcs8: &[u8]) -> io::Result<Dialler> {
-        let socket = match peer {
-            SocketAddr::V4(_) => UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?,
-            SocketAddr::V6(_) => UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0))?,
-        };
-        Dialler::over(io_for(socket, 256 << 10)?, pkcs8, Transport::Udp)
+    /// Opens a socket for IPv4 and IPv6 alike, so that a connection can go from one to the other.
+    /// Must be called inside a Tokio runtime.
+    pub fn new(pkcs8: &[u8]) -> io::Result<Dialler> {
+        Dialler::with_router(pkcs8, Router::new(true, Transport::Udp))
+    }
+
+    /// The same, for a caller that keeps a hold on the router.
+    pub fn with_router(pkcs8: &[u8], router: Arc<Router>) -> io::Result<Dialler> {
+        // A kernel may have been built or started without IPv6.
+        let socket =
+            dual_stack_socket().or_else(|_| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)))?;
+        Dialler::start(io_for(socket, 256 << 10, &router)?, pkcs8, router)
     }
 
     pub(super) fn over(
@@ -85,32 +109,100 @@ impl Dialler {
         pkcs8: &[u8],
         transport: Transport,
     ) -> io::Result<Dialler> {
+        Dialler::start(io, pkcs8, Router::new(true, transport))
+    }
+
+    fn start(io: impl Provider, pkcs8: &[u8], router: Arc<Router>) -> io::Result<Dialler> {
         let start = || -> Result<Client, Box<dyn std::error::Error + Send + Sync>> {
             Ok(Client::builder()
                 .with_tls(quic_tls::Client::from(tls::client(pkcs8)?))?
-                .with_io(io)?
-                .with_limits(limits()?)?
-                .with_congestion_controller(Controllers)?
-                .with_connection_id(connection_ids())?
-                .with_event((Meters, Supervisor))?
+                .with_io(Routed(router.clone(), io))?
+                .with_limits(ProbedLimits(limits()?, router.clone()))?
+                .with_congestion_controller(Controllers(router.clone()))?
+                .with_connection_id(ConnectionIds(router.clone()))?
+                .with_event(Meters(router.clone()))?
                 .start()?)
         };
-        Ok(Dialler(start().map_err(io::Error::other)?, transport))
+        Ok(Dialler(start().map_err(io::Error::other)?, router))
     }
 
     /// Makes one attempt at a handshake. Unanswered, it sends its one packet again after 3, 9 and
-    /// 21 s, and fails after 30. Dropping the future ends the attempt.
+    /// 21 s, and fails after [`HANDSHAKE_LIMIT`]. Dropping the future ends the attempt.
     pub async fn dial(self, peer: SocketAddr) -> io::Result<Link> {
-        let interest = Interest::default();
-        let mut attempt = self
-            .0
-            .connect(Connect::new(peer).with_server_name("siding"));
-        attempt.set_application_context(interest.context());
-        Link::new(attempt.await?, true, self.1)
+        self.connect(self.1.add_call(peer, None)).await
+    }
+
+    /// A peer to look for. What that costs is added to `bytes`.
+    pub fn target(&self, bytes: Arc<DiallingBytes>) -> Arc<Target> {
+        self.1.add_target(bytes)
+    }
+
+    /// Like [`Dialler::dial`], at one of a target's addresses. A `round_trip` that is known times
+    /// the retransmissions.
+    pub async fn call(
+        &self,
+        target: &Arc<Target>,
+        address: SocketAddr,
+        round_trip: Option<Duration>,
+    ) -> io::Result<Link> {
+        let route = self.1.add_call(address, Some(target.clone()));
+        route.with(|state| state.probed_round_trip = round_trip);
+        target.set_call(&route);
+        let link = self.connect(route.clone()).await?;
+        target.set_route(&route);
+        Ok(link)
+    }
+
+    async fn connect(&self, route: Arc<Route>) -> io::Result<Link> {
+        let call = Connect::new(route.alias).with_server_name("siding");
+        let mut attempt = Attempt(Some(route));
+        let link = Link::new(self.0.connect(call).await?, true, self.1.transport)?;
+        attempt.0 = None;
+        Ok(link)
     }
 }
 
-fn io_for(socket: UdpSocket, queue_bytes: usize) -> io::Result<s2n_quic::provider::io::Default> {
+/// Finishes the route of a handshake that has failed, or that nobody waits for any more.
+struct Attempt(Option<Arc<Route>>);
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        if let Some(route) = &self.0 {
+            route.finish();
+        }
+    }
+}
+
+/// Starts each call from the round trip that its probe has measured.
+struct ProbedLimits(Limits, Arc<Router>);
+
+impl Limiter for ProbedLimits {
+    fn on_connection(&mut self, info: &ConnectionInfo) -> Limits {
+        let route = self.1.route_of(SocketAddr::from(&info.remote_address));
+        let Some(probed) = route.and_then(|route| route.with(|it| it.probed_round_trip)) else {
+            return self.0;
+        };
+        self.0
+            .with_initial_round_trip_time(probed)
+            .unwrap_or(self.0)
+    }
+}
+
+fn dual_stack_socket() -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::IPV6, Type::DGRAM, None)?;
+    socket.set_only_v6(false)?;
+    socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)).into())?;
+    Ok(socket.into())
+}
+
+fn io_for(
+    socket: UdpSocket,
+    queue_bytes: usize,
+    router: &Router,
+) -> io::Result<s2n_quic::provider::io::Default> {
+    if socket.local_addr()?.is_ipv6() {
+        router.use_ipv6_socket();
+    }
     s2n_quic::provider::io::Default::builder()
         .with_rx_socket(socket)?
         .with_recv_buffer_size(4 << 20)?
@@ -124,6 +216,8 @@ fn limits() -> Result<Limits, Box<dyn std::error::Error + Send + Sync>> {
     let window = u64::from(STREAM_WINDOW);
     Ok(Limits::new()
         .with_max_handshake_duration(HANDSHAKE_LIMIT)?
+        // QUIC sees no keepalive, so it must not be the one to judge silence.
+        .with_max_idle_timeout(Duration::ZERO)?
         .with_initial_round_trip_time(ASSUMED_ROUND_TRIP)?
         .with_max_open_remote_bidirectional_streams(0)?
         .with_max_open_remote_unidirectional_streams(super::link::LANES)?
@@ -133,10 +227,4 @@ fn limits() -> Result<Limits, Box<dyn std::error::Error + Send + Sync>> {
         .with_max_send_buffer_size(STREAM_WINDOW)?
         .with_max_active_connection_ids(2)?
         .with_packet_buffer_size(4096)?)
-}
-
-fn connection_ids() -> Format {
-    let builder = Format::builder().with_len(CONNECTION_ID_BYTES);
-    let Ok(format) = builder.expect("QUIC allows this length").build();
-    format
 }

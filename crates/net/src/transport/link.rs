@@ -9,7 +9,6 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -17,15 +16,11 @@ use s2n_quic::Connection;
 use s2n_quic::connection::{Handle, StreamAcceptor};
 use s2n_quic::stream::{ReceiveStream, SendStream};
 
-use super::congestion::PROBE_INTERVAL;
-use super::meter::{Meter, Reading};
+use super::liveness::Contact;
+use super::meter::Meter;
+use super::route::{Reading, Route, Stage};
 
 pub const LANES: u64 = 6;
-
-/// How often the dialler of an idle connection asks for a sign of life.
-const HEARTBEAT: Duration = Duration::from_secs(1);
-/// After this much silence a connection is closed. Transfers resume, so a wrong guess costs little.
-const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
 /// What carries a connection's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,15 +75,20 @@ impl Link {
         dialled: bool,
         transport: Transport,
     ) -> io::Result<Link> {
-        let meter = connection
-            .query_event_context(|meter: &Meter| meter.clone())
+        let (route, peer_key) = connection
+            .query_event_context(|meter: &Meter| (meter.route.clone(), meter.peer_key))
             .map_err(io::Error::other)?;
-        let peer_key = meter
-            .lock()
-            .peer_key
-            .ok_or_else(|| io::Error::other("the peer showed no key"))?;
-        let address = connection.remote_addr()?;
+        let route = route.ok_or_else(closed)?;
+        let peer_key = peer_key.ok_or_else(|| io::Error::other("the peer showed no key"))?;
         let (handle, acceptor) = connection.split();
+        let handle = Arc::new(handle);
+        let address = route.update(|state| {
+            if state.stage == Stage::Handshaking {
+                state.stage = Stage::Established;
+            }
+            state.handle = Arc::downgrade(&handle);
+            state.path.remote
+        });
         Ok(Link {
             line: Line {
                 peer_key,
@@ -96,8 +96,7 @@ impl Link {
                 dialled,
                 transport,
                 handle,
-                meter,
-                doubted: Arc::default(),
+                route,
             },
             acceptor,
         })
@@ -105,7 +104,8 @@ impl Link {
 
     /// Opens our lanes. The peer learns of them all with the first frame of the last, which is the hello.
     pub async fn open_lanes(&mut self) -> io::Result<Lanes<FrameWriter>> {
-        let mut open = async || self.line.handle.open_send_stream().await.map(FrameWriter);
+        let mut handle = Handle::clone(&self.line.handle);
+        let mut open = async || handle.open_send_stream().await.map(FrameWriter);
         Ok(Lanes {
             control: open().await?,
             bulk: open().await?,
@@ -148,60 +148,75 @@ impl Link {
 #[derive(Clone)]
 pub struct Line {
     pub peer_key: [u8; 32],
+    /// Where the peer was at the handshake.
     pub address: SocketAddr,
     /// Whether this node made the call.
     pub dialled: bool,
     pub transport: Transport,
-    handle: Handle,
-    meter: Meter,
-    doubted: Arc<AtomicBool>,
+    handle: Arc<Handle>,
+    route: Arc<Route>,
 }
 
 impl Line {
     pub fn reading(&self) -> Reading {
-        *self.meter.lock()
+        self.route.reading()
     }
 
-    /// Whether a heartbeat is overdue, so that it is worth dialling again beside this connection.
+    /// Where the peer is now.
+    pub fn present_address(&self) -> SocketAddr {
+        self.route.with(|state| state.path.remote)
+    }
+
+    /// Whether the peer has stopped answering, so that others should take its place.
     pub fn is_silent(&self) -> bool {
-        self.until_silent().is_zero()
+        *self.route.contact.borrow() >= Contact::Silent
     }
 
-    /// Whether the silence has lasted too long to be a lost packet or two.
+    /// Whether the silence has lasted too long to be bad luck. The connection may still come back.
     pub fn is_lost(&self) -> bool {
-        let reading = self.reading();
-        reading.heard_at.elapsed() > 2 * (HEARTBEAT + reading.round_trip)
+        *self.route.contact.borrow() >= Contact::Lost
+    }
+
+    /// Whether the connection has closed, or is given up.
+    pub fn has_ended(&self) -> bool {
+        *self.route.contact.borrow() == Contact::Ended
     }
 
     /// Waits until [`Line::is_silent`].
-    pub async fn missed_heartbeat(&self) {
-        while !self.is_silent() {
-            tokio::time::sleep(self.until_silent()).await;
-        }
+    pub async fn until_silent(&self) {
+        self.until(|contact| contact >= Contact::Silent).await;
     }
 
-    /// Waits until [`Line::is_silent`], and a lost packet has had time to be sent again and answered.
-    pub async fn missed_retransmission(&self) {
-        loop {
-            self.missed_heartbeat().await;
-            let reading = self.reading();
-            let left = recovery_time(&reading).saturating_sub(reading.heard_at.elapsed());
-            if left.is_zero() {
-                return;
-            }
-            tokio::time::sleep(left).await;
-        }
+    /// Waits until [`Line::is_lost`].
+    pub async fn until_lost(&self) {
+        self.until(|contact| contact >= Contact::Lost).await;
     }
 
-    fn until_silent(&self) -> Duration {
-        let reading = self.reading();
-        (HEARTBEAT + reading.round_trip + 2 * PROBE_INTERVAL)
-            .saturating_sub(reading.heard_at.elapsed())
+    /// Waits until the peer is not silent, which may be never.
+    pub async fn until_heard(&self) {
+        self.until(|contact| contact == Contact::Heard).await;
     }
 
-    /// Gives the connection up at its first missed heartbeat: its peer seems to have restarted.
+    async fn until(&self, is_awaited: impl Fn(Contact) -> bool) {
+        let mut contacts = self.route.contact.subscribe();
+        _ = contacts.wait_for(|contact| is_awaited(*contact)).await;
+    }
+
+    /// Gives the connection up unless the peer answers promptly: it seems to have restarted.
     pub fn doubt(&self) {
-        self.doubted.store(true, Ordering::Relaxed);
+        self.route
+            .update(|state| state.liveness.doubt(Instant::now()));
+        self.route.send_ping();
+    }
+
+    /// Asks at once whether the peer is still to be reached: the network has changed.
+    pub fn probe(&self) {
+        self.route.update(|state| state.liveness.hurry());
+    }
+
+    /// The peer is admitted, so the connection's bytes no longer count as dialling.
+    pub fn end_dialling(&self) {
+        self.route.with(|state| state.end_dialling());
     }
 
     /// Waits until the peer has sent more than `bytes`. QUIC buffers what nobody reads, up to the lanes' windows.
@@ -215,46 +230,15 @@ impl Line {
         self.handle.close(0u32.into());
     }
 
-    /// Pings whenever the peer has been quiet for too long, and returns when it is to be given up.
-    ///
-    /// In an outage the pings go on at a steady rate. The first to get through is acknowledged, which tells QUIC that
-    /// all before it was lost, so a transfer restarts within a round trip of the link's return.
+    /// Waits until the connection has closed, or is given up.
     pub async fn watch(&self) -> io::Error {
-        let mut handle = self.handle.clone();
-        loop {
-            let reading = self.reading();
-            let quiet = reading.heard_at.elapsed();
-            let doubted = self.doubted.load(Ordering::Relaxed);
-            let limit = (SILENCE_LIMIT + 2 * reading.round_trip).max(recovery_time(&reading));
-            if quiet > limit || (doubted && self.is_silent()) {
-                return io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent");
-            }
-            let busy = reading
-                .busy_at
-                .is_some_and(|at| at + reading.round_trip / 2 > reading.heard_at);
-            let patience = match (busy, self.dialled) {
-                (true, _) => reading.round_trip + PROBE_INTERVAL,
-                (false, true) => HEARTBEAT,
-                (false, false) => HEARTBEAT + reading.round_trip + PROBE_INTERVAL,
-            };
-            let pause = if quiet < patience {
-                patience - quiet
-            } else if let Err(error) = handle.ping() {
-                return error.into();
-            } else if busy || quiet > patience + reading.round_trip {
-                PROBE_INTERVAL + Duration::from_millis(2)
-            } else {
-                reading.round_trip + 2 * PROBE_INTERVAL
-            };
-            tokio::time::sleep_until((Instant::now() + pause).into()).await;
+        self.until(|contact| contact == Contact::Ended).await;
+        if self.route.with(|state| state.liveness.is_muted()) {
+            io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent")
+        } else {
+            closed()
         }
     }
-}
-
-/// How long one lost packet can keep a connection quiet. QUIC sends the last flight of a handshake
-/// again after three round trips, and the answer takes a fourth.
-fn recovery_time(reading: &Reading) -> Duration {
-    4 * reading.round_trip + 2 * PROBE_INTERVAL
 }
 
 /// The sending end of a lane.

@@ -1,48 +1,64 @@
-//! What QUIC tells us about each connection: the peer's key, the bytes each way, and when it was last heard.
+//! What QUIC tells us about each connection, passed on to its [`Route`], and what QUIC asks about it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use parking_lot::Mutex;
-use s2n_quic::provider::event::{ConnectionInfo, ConnectionMeta, Subscriber, events};
+use s2n_quic::provider::connection_id::{self, Generator, LocalId, Validator};
+use s2n_quic::provider::event::{ConnectionInfo, ConnectionMeta, Subscriber, events, supervisor};
 
+use super::handshake::{SLOW_HANDSHAKES, SUPERVISION_INTERVAL};
+use super::route::{CONNECTION_ID_BYTES, Route, RouteId, Stage};
+use super::router::Router;
 use super::tls;
 
 /// Packets up to this size carry only acknowledgements, pings or a short message.
-const SMALL_PACKET: u16 = 200;
+const SMALL_PACKET: usize = 200;
 
-/// A connection's figures at one moment.
-#[derive(Clone, Copy, Debug)]
-pub struct Reading {
+/// Goes with one QUIC connection, for as long as that exists.
+#[derive(Default)]
+pub struct Meter {
+    /// `None` if the connection has no route of its own. It is then closed.
+    pub route: Option<Arc<Route>>,
     /// Known once the handshake is done.
     pub peer_key: Option<[u8; 32]>,
-    /// UDP payload, so with QUIC's headers and retransmissions.
-    pub bytes_sent: u64,
-    pub bytes_received: u64,
-    pub round_trip: Duration,
-    /// When an authentic packet last arrived.
-    pub heard_at: Instant,
-    /// When a packet with a good deal of data last left.
-    pub busy_at: Option<Instant>,
 }
 
-pub type Meter = Arc<Mutex<Reading>>;
+impl Drop for Meter {
+    fn drop(&mut self) {
+        if let Some(route) = &self.route {
+            route.finish();
+        }
+    }
+}
 
-/// Gives each connection a [`Meter`].
-pub struct Meters;
+/// Gives each connection of an endpoint a [`Meter`].
+pub struct Meters(pub Arc<Router>);
 
 impl Subscriber for Meters {
     type ConnectionContext = Meter;
 
     fn create_connection_context(&mut self, _: &ConnectionMeta, _: &ConnectionInfo) -> Meter {
-        Arc::new(Mutex::new(Reading {
-            peer_key: None,
-            bytes_sent: 0,
-            bytes_received: 0,
-            round_trip: Duration::ZERO,
-            heard_at: Instant::now(),
-            busy_at: None,
-        }))
+        Meter::default()
+    }
+
+    fn on_connection_started(
+        &mut self,
+        meter: &mut Meter,
+        _: &ConnectionMeta,
+        event: &events::ConnectionStarted,
+    ) {
+        let Some(route) = self.0.route_of(SocketAddr::from(&event.path.remote_addr)) else {
+            return;
+        };
+        let is_free = route.with(|state| {
+            let is_free = state.stage == Stage::Proposed;
+            if is_free {
+                state.stage = Stage::Handshaking;
+            }
+            is_free
+        });
+        meter.route = is_free.then_some(route);
     }
 
     fn on_tls_exporter_ready(
@@ -52,46 +68,106 @@ impl Subscriber for Meters {
         event: &events::TlsExporterReady,
     ) {
         let presented = event.session.peer_cert_chain_der().unwrap_or_default();
-        meter.lock().peer_key = presented.first().and_then(|key| tls::public_key(key));
-    }
-
-    fn on_datagram_sent(
-        &mut self,
-        meter: &mut Meter,
-        _: &ConnectionMeta,
-        event: &events::DatagramSent,
-    ) {
-        let mut reading = meter.lock();
-        reading.bytes_sent += u64::from(event.len);
-        if event.len > SMALL_PACKET {
-            reading.busy_at = Some(Instant::now());
-        }
-    }
-
-    fn on_datagram_received(
-        &mut self,
-        meter: &mut Meter,
-        _: &ConnectionMeta,
-        event: &events::DatagramReceived,
-    ) {
-        meter.lock().bytes_received += u64::from(event.len);
+        meter.peer_key = presented.first().and_then(|key| tls::public_key(key));
     }
 
     fn on_packet_received(
         &mut self,
         meter: &mut Meter,
         _: &ConnectionMeta,
-        _: &events::PacketReceived,
+        event: &events::PacketReceived,
     ) {
-        meter.lock().heard_at = Instant::now();
+        let Some(route) = &meter.route else { return };
+        let now = Instant::now();
+        route.update(|state| {
+            match event.packet_header {
+                // A packet that is late, or played again, says nothing about where the peer is now.
+                events::PacketHeader::OneRtt { number, .. } => {
+                    if state.newest_packet.is_some_and(|newest| number <= newest) {
+                        return;
+                    }
+                    state.newest_packet = Some(number);
+                }
+                events::PacketHeader::Handshake { .. } if state.newest_packet.is_none() => {}
+                // Anyone can make the others.
+                _ => return,
+            }
+            let (path, bytes) = state.arrival;
+            state.liveness.on_packet(bytes > SMALL_PACKET, now);
+            // A dialler sends only to the addresses that it was given.
+            if !self.0.dials && path != state.path {
+                let is_other_host = path.remote.ip() != state.path.remote.ip();
+                state.liveness.on_moved(is_other_host, now);
+                state.path = path;
+            }
+        });
     }
 
-    fn on_recovery_metrics(
+    fn on_connection_closed(
         &mut self,
         meter: &mut Meter,
         _: &ConnectionMeta,
-        event: &events::RecoveryMetrics,
+        _: &events::ConnectionClosed,
     ) {
-        meter.lock().round_trip = event.smoothed_rtt;
+        if let Some(route) = &meter.route {
+            route.update(|state| state.liveness.end());
+        }
+    }
+
+    fn supervisor_timeout(
+        &mut self,
+        _: &mut Meter,
+        _: &ConnectionMeta,
+        context: &supervisor::Context,
+    ) -> Option<std::time::Duration> {
+        context.is_handshaking.then_some(SUPERVISION_INTERVAL)
+    }
+
+    /// Closes the handshakes that are not worth finishing, without a word to the peer.
+    fn on_supervisor_timeout(
+        &mut self,
+        meter: &mut Meter,
+        _: &ConnectionMeta,
+        context: &supervisor::Context,
+    ) -> supervisor::Outcome {
+        let is_finished = |route: &Arc<Route>| route.with(|state| state.stage == Stage::Finished);
+        let is_crowded = !self.0.dials && context.inflight_handshakes > SLOW_HANDSHAKES;
+        if context.is_handshaking && (is_crowded || meter.route.as_ref().is_none_or(is_finished)) {
+            supervisor::Outcome::ImmediateClose {
+                reason: "the handshake was given up",
+            }
+        } else {
+            supervisor::Outcome::Continue
+        }
+    }
+}
+
+/// Makes connection ids that name their routes.
+pub struct ConnectionIds(pub Arc<Router>);
+
+impl Generator for ConnectionIds {
+    fn generate(&mut self, info: &connection_id::ConnectionInfo) -> LocalId {
+        let alias = SocketAddr::from(&info.remote_address);
+        let serial = match self.0.route_of(alias) {
+            Some(route) => route.with(|state| {
+                state.connection_ids = state.connection_ids.saturating_add(1);
+                state.next_serial = state.next_serial.wrapping_add(1);
+                state.next_serial
+            }),
+            None => rand::random(),
+        };
+        let id = [&RouteId::of_alias(alias).0[..], &serial.to_be_bytes()].concat();
+        LocalId::try_from_bytes(&id).expect("QUIC allows this length")
+    }
+
+    /// A new one would hide nothing.
+    fn rotate_handshake_connection_id(&self) -> bool {
+        false
+    }
+}
+
+impl Validator for ConnectionIds {
+    fn validate(&self, _: &connection_id::ConnectionInfo, packet: &[u8]) -> Option<usize> {
+        (packet.len() >= CONNECTION_ID_BYTES).then_some(CONNECTION_ID_BYTES)
     }
 }

@@ -42,7 +42,7 @@ async fn connect_despite(direction: Direction, lost: usize) {
     let address = front.local_addr().unwrap();
     tokio::spawn(relay(front, socket.local_addr().unwrap(), direction, lost));
     let mut listener = Listener::new(socket, &key()).unwrap();
-    let dialler = Dialler::new(address, &key()).unwrap();
+    let dialler = Dialler::new(&key()).unwrap();
 
     let _link = dialler.dial(address).await.unwrap();
     timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
@@ -70,7 +70,7 @@ async fn next_attempt(socket: &UdpSocket) -> Vec<u8> {
 async fn an_attempt_that_was_dropped_sends_no_more() {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let address = socket.local_addr().unwrap();
-    let dialler = Dialler::new(address, &key()).unwrap();
+    let dialler = Dialler::new(&key()).unwrap();
     let dropped = tokio::spawn(dialler.clone().dial(address));
     next_attempt(&socket).await;
     dropped.abort();
@@ -87,7 +87,7 @@ async fn an_attempt_that_was_dropped_sends_no_more() {
 async fn crowd(listener: SocketAddr) {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let address = socket.local_addr().unwrap();
-    let dialler = Dialler::new(address, &key()).unwrap();
+    let dialler = Dialler::new(&key()).unwrap();
     let mut packet = [0; 2048];
     loop {
         let attempt = tokio::spawn(dialler.clone().dial(address));
@@ -114,7 +114,7 @@ async fn a_caller_with_a_long_round_trip_can_prove_its_address() {
         ..Profile::PERFECT
     };
     let slow = Link::start(address, profile, 1).unwrap();
-    let dialler = Dialler::new(slow.address(), &key()).unwrap();
+    let dialler = Dialler::new(&key()).unwrap();
     let _link = dialler.dial(slow.address()).await.unwrap();
     timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
 }

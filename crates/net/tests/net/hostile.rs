@@ -176,7 +176,7 @@ struct Call {
 
 impl Call {
     async fn dial(depot: SocketAddr, key: &NodeKey) -> Self {
-        let mut link = Dialler::new(depot, &key.to_pkcs8())
+        let mut link = Dialler::new(&key.to_pkcs8())
             .unwrap()
             .dial(depot)
             .await

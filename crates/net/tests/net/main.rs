@@ -5,6 +5,7 @@ mod handshakes;
 mod hostile;
 mod joining;
 mod node;
+mod probes;
 mod scopes;
 mod strict;
 mod syncing;

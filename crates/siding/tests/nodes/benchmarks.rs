@@ -76,6 +76,21 @@ fn nodes_that_agree_say_little() {
 }
 
 #[test]
+fn a_quiet_tablet_syncs_again_after_each_kind_of_outage() {
+    bench::quiet(&options(0.02, 0.0)).unwrap();
+}
+
+#[test]
+fn returns_over_patchy_and_dire_links_are_right() {
+    std::thread::scope(|scope| {
+        for (link, scale) in [(Profile::PATCHY, 0.005), (Profile::DIRE, 0.02)] {
+            let variant = ReturnOptions::plain(link);
+            scope.spawn(move || bench::tablet_return(&options(scale, 0.0005), &variant).unwrap());
+        }
+    });
+}
+
+#[test]
 fn lost_rows_are_found_and_mended_unasked() {
     let report = bench::repair(&options(0.02, 0.001)).unwrap();
     assert_at_most(&report, "bytes", 20.0 * 2000.0 + 10_000.0);

@@ -28,6 +28,7 @@ mod model;
 mod moving_rows;
 mod networks;
 mod operating;
+mod outages;
 mod packaging;
 mod panics;
 mod planning;

@@ -133,6 +133,14 @@ impl Collector {
         Ok(count)
     }
 
+    /// Whether [`Collector::collect`] may find something to do merely because time has passed.
+    pub fn has_timed_work(&self) -> bool {
+        let leads_epochs = *self.store.snapshot().holdings() == ScopeSet::Everything;
+        let epochs = self.epochs.lock();
+        let is_leading = leads_epochs && epochs.scopes.values().any(GcEpoch::is_wanted);
+        is_leading || !epochs.rest.is_zero()
+    }
+
     /// The scopes that have tombstones here, or whose GC epoch others wait for.
     pub fn collections(&self) -> Result<Vec<Collection>> {
         let (snapshot, mut collections) = (self.store.snapshot(), Vec::new());

@@ -3,6 +3,9 @@
 //!
 //! The dialler sends fingerprints of its heads and of its items from time to time. If the listener has the same heads
 //! and other items, the two descend to the items that differ, and each sends the other its own as one batch.
+//!
+//! While neither node changes, the next audit would find what the last one did, so an idle link carries almost none.
+//! The dialler sends one after it has changed. The listener keeps the last, and looks at it again after it has.
 
 use std::time::{Duration, Instant};
 
@@ -13,7 +16,9 @@ use crate::proto::message::{Body, Fingerprints};
 use crate::reconcile::reconciler::{Point, Reconciler, Turn, shorten};
 use crate::reconcile::sets::{ALL_WRITERS, ItemSet, Shown, is_within};
 
+/// The time between audits while a node changes, and while it does not.
 const PERIOD: Duration = Duration::from_secs(15);
+const IDLE_PERIOD: Duration = Duration::from_secs(600);
 /// One audit in this many has fingerprints of each scope, so that a busy scope does not keep a quiet one from repair.
 const THOROUGH_EVERY: u64 = 8;
 
@@ -23,11 +28,21 @@ pub(crate) struct Repair {
     pub points: Vec<Point>,
 }
 
+/// What an audit says: its scopes, their fingerprints, and perhaps those of each.
+pub(crate) type Statement = (ScopeSet, Fingerprints, Vec<(ScopeId, Fingerprints)>);
+
 #[derive(Default)]
 pub(crate) struct Audit {
     /// When the dialler sends the next one.
     pub due: Option<Instant>,
     sent: u64,
+    /// The peer's last audit, and when it is looked at again.
+    heard: Option<Statement>,
+    pub review_due: Option<Instant>,
+    /// The store's sequence and the count of repairs, as of the last audit that was sent or examined.
+    covered: Option<(u64, u64)>,
+    /// When one was last sent, put off, heard or examined.
+    last_at: Option<Instant>,
     descent: Option<Reconciler<ItemSet>>,
     /// The sequence of the snapshot of the last descent.
     compared: u64,
@@ -49,6 +64,37 @@ impl Audit {
 
     pub fn postpone(&mut self, now: Instant) {
         self.due = Some(now + PERIOD);
+        self.last_at = Some(now);
+    }
+
+    /// Brings the next audit, or the next look at the peer's, forward if this node has changed.
+    pub fn notice_changes(&mut self, sequence: u64) {
+        if self.covered == Some((sequence, self.repairs)) {
+            return;
+        }
+        let Some(next) = self.last_at.map(|last| last + PERIOD) else {
+            return;
+        };
+        self.due = self.due.map(|due| due.min(next));
+        if self.heard.is_some() {
+            self.review_due = Some(next);
+        }
+    }
+
+    /// Whether it is time to look at the peer's last audit again.
+    pub fn take_review(&mut self, now: Instant) -> bool {
+        let is_due = self.review_due.take_if(|due| *due <= now).is_some();
+        if is_due {
+            self.last_at = Some(now);
+        }
+        is_due
+    }
+
+    /// Takes in the peer's audit, which [`Audit::examine`] then looks at.
+    pub fn hear(&mut self, statement: Statement, now: Instant) {
+        self.last_at = Some(now);
+        self.heard = Some(statement);
+        (self.review_due, self.covered) = (None, None);
     }
 
     /// `scopes`, here and below, are those that both nodes read.
@@ -62,6 +108,8 @@ impl Audit {
         if self.is_repairing() {
             return Ok(None);
         }
+        self.due = Some(now + IDLE_PERIOD);
+        self.covered = Some((snapshot.sequence(), self.repairs));
         self.sent += 1;
         let shown = Shown::new(snapshot, &scopes)?;
         let listed = shown
@@ -79,13 +127,13 @@ impl Audit {
     }
 
     /// Compares the peer's fingerprints with ours, and starts a repair if they call for one.
-    pub fn examine(
-        &mut self,
-        snapshot: Snapshot,
-        scopes: &ScopeSet,
-        (audited, whole, each): (ScopeSet, Fingerprints, Vec<(ScopeId, Fingerprints)>),
-    ) -> Result<Option<Body>> {
-        if self.is_repairing() || !is_within(&audited, scopes) {
+    pub fn examine(&mut self, snapshot: Snapshot, scopes: &ScopeSet) -> Result<Option<Body>> {
+        let Some((audited, whole, each)) = self.heard.clone().filter(|_| !self.is_repairing())
+        else {
+            return Ok(None);
+        };
+        self.covered = Some((snapshot.sequence(), self.repairs));
+        if !is_within(&audited, scopes) {
             return Ok(None);
         }
         let mut shown = Shown::new(snapshot, &audited)?;
@@ -105,6 +153,8 @@ impl Audit {
         if shown.scopes.is_empty() {
             return Ok(None);
         }
+        // The repair changes what the peer has, and the peer then sends a new one.
+        self.heard = None;
         tracing::warn!(
             hint = "if this comes again, run SELECT * FROM siding.check() on both",
             "a peer has the same heads and other rows; repairing"

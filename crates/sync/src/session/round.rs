@@ -210,14 +210,23 @@ impl Round {
         })
     }
 
+    /// Not while the heads differ, or the comparison would be over; nor while the repairs are a
+    /// hand-over's, or one side could not store them.
+    fn may_examine_audit(&self) -> bool {
+        self.outflow.is_some()
+            && !self.is_void
+            && !self.is_handing_over()
+            && self.setting.has_room
+            && !self.is_peer_out_of_room()
+    }
+
     /// Returns the reply, if there is one.
-    pub fn receive(&mut self, body: Body) -> Result<Option<Body>> {
+    pub fn receive(&mut self, body: Body, now: Instant) -> Result<Option<Body>> {
         if self.is_void {
             return Ok(None);
         }
         let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
-        let may_repair =
-            !self.is_handing_over() && self.setting.has_room && !self.is_peer_out_of_room();
+        let may_examine = self.may_examine_audit();
         match (body, &mut self.outflow) {
             (Body::Compare { terms, turn }, None) => {
                 return self.compare(terms, Turn::decode(&turn)?);
@@ -228,13 +237,13 @@ impl Round {
                     whole,
                     each,
                 },
-                Some(_),
-            ) if may_repair => {
-                return self.audit.examine(snapshot, &mutual, (scopes, whole, each));
+                _,
+            ) => {
+                self.audit.hear((scopes, whole, each), now);
+                if may_examine {
+                    return self.audit.examine(snapshot, &mutual);
+                }
             }
-            // The heads differ, or the comparison would be over; or the repairs are a hand-over's; or one side
-            // could not store them.
-            (Body::Audit { .. }, _) => {}
             (Body::Repair { subject, turn }, Some(outflow)) => {
                 let is_still = subject.map_or(Ok(true), |subject| {
                     self.audit.join(snapshot, &mutual, subject)
@@ -416,6 +425,11 @@ impl Round {
 
     /// Besides the regular ones there is an audit when the round first settles, since then the heads are sure to agree.
     pub fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
+        let snapshot = self.setting.replica.store.snapshot();
+        self.audit.notice_changes(snapshot.sequence());
+        if self.audit.take_review(now) && self.may_examine_audit() {
+            return self.audit.examine(snapshot, &self.mutual_scopes());
+        }
         let has_just_settled = self.is_settled() && !std::mem::replace(&mut self.has_settled, true);
         if self
             .audit
@@ -430,11 +444,7 @@ impl Round {
             self.audit.postpone(now);
             return Ok(None);
         }
-        self.audit.start(
-            self.setting.replica.store.snapshot(),
-            self.mutual_scopes(),
-            now,
-        )
+        self.audit.start(snapshot, self.mutual_scopes(), now)
     }
 
     /// Asks for what can pass the batches that are held back. A depot's are held only for a moment.

@@ -53,7 +53,7 @@ fn a_crowd_of_strangers_keeps_no_member_out() {
     let Scene { depot, honest, .. } = Scene::new();
     let honest = honest.stop();
     let _honest = block_on(async {
-        let dialler = Dialler::new(depot.address(), &stranger().to_pkcs8()).unwrap();
+        let dialler = Dialler::new(&stranger().to_pkcs8()).unwrap();
         // Handshakes that are begun and never finished: their first packets pass through here, and no answer does.
         let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
         relay.set_read_timeout(Some(PATIENCE)).unwrap();

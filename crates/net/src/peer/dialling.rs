@@ -1,0 +1,214 @@
+//! When a configured peer is dialled.
+//!
+//! It is dialled whenever there is no connection to it that answers: by [`udp`](super::udp), and by
+//! TCP as [`fallback`](super::fallback) decides. A silent connection is kept meanwhile, and whichever
+//! answers first is used. So an outage costs no handshake, and a peer that has restarted no time-out.
+//!
+//! A call that is refused, or a connection that fails, is likely to meet the same again. The pause
+//! after it grows with the time for which that has been so.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use siding_members::Refusal;
+use tokio::time::{sleep, timeout};
+
+use crate::error::Trouble;
+use crate::greeting::Rejection;
+use crate::node::Node;
+use crate::peer::calls::greet;
+use crate::peer::connection::Connection;
+use crate::peer::fallback::Paths;
+use crate::peer::udp::UdpPath;
+use crate::platform::NetworkChanges;
+use crate::transport::Link;
+
+const PAUSE_AFTER_CLOSE: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_DUPLICATE: Duration = Duration::from_millis(400);
+/// The pause after trouble is this share of the time that it has lasted, within the next bounds.
+const PAUSE_SHARE: f64 = 0.25;
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// For what may pass by itself. It leaves most of the minute in which peers are to agree.
+const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+/// For what a person has to mend. A call costs about 7 kB, so this makes 5 MB a day.
+const LONGEST_PAUSE_WHEN_SHUT_OUT: Duration = Duration::from_secs(120);
+/// A connection that has lasted this long shows that the trouble before it was over.
+const SOUND_CONNECTION: Duration = Duration::from_secs(30);
+/// The pauses between acting on changes of the network, while those keep coming.
+const FIRST_CHANGE_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_CHANGE_PAUSE: Duration = Duration::from_secs(60);
+
+/// Keeps a connection to the configured peer numbered `index`, for ever.
+pub(crate) async fn keep_dialling(node: Arc<Node>, udp: UdpPath, paths: Paths, index: usize) {
+    let mut dialling = Dialling {
+        node: node.clone(),
+        udp,
+        paths,
+        index,
+        troubled_since: None,
+    };
+    loop {
+        node.dialling.until_paused(false).await;
+        tokio::select! {
+            biased;
+            () = node.dialling.until_paused(true) => node.note_call(index, None),
+            () = dialling.stay_connected() => return,
+        }
+    }
+}
+
+struct Dialling {
+    node: Arc<Node>,
+    udp: UdpPath,
+    paths: Paths,
+    index: usize,
+    /// Since when calls have been refused, or connections have failed.
+    troubled_since: Option<Instant>,
+}
+
+impl Dialling {
+    /// Returns only if the address turns out to be this node's own.
+    async fn stay_connected(&mut self) {
+        let mut fresh = None;
+        loop {
+            let connection = fresh.take();
+            let link = match connection.or_else(|| self.node.answering_connection(self.index)) {
+                Some(connection) => self.attend(connection).await,
+                None => self.dial().await,
+            };
+            let Some(link) = link else { continue };
+            match greet(&self.node, self.index, link).await {
+                Ok(connection) => fresh = Some(connection),
+                Err(Trouble::Rejected(Rejection::Itself)) => return,
+                Err(trouble) => self.pause_after(&trouble).await,
+            }
+        }
+    }
+
+    /// Waits until `connection` ends or falls silent, or until there is a better link to replace it.
+    async fn attend(&mut self, connection: Arc<Connection>) -> Option<Link> {
+        let by_udp = || async { Some(self.udp.dial().await) };
+        let trouble = tokio::select! {
+            trouble = connection.ended() => Some(trouble),
+            () = connection.line.until_silent() => None,
+            link = self.paths.return_to_udp(&connection.line, by_udp) => return Some(link),
+        };
+        if connection.age() > SOUND_CONNECTION {
+            self.troubled_since = None;
+        }
+        let trouble = match trouble {
+            Some(trouble) => trouble,
+            None if connection.line.has_ended() => connection.ended().await,
+            None => return None,
+        };
+        drop(connection);
+        self.pause_after(&trouble).await;
+        None
+    }
+
+    /// Dials until there is a new link, or until some connection to the peer answers.
+    async fn dial(&self) -> Option<Link> {
+        let by_udp = async {
+            tokio::select! {
+                link = self.udp.dial() => Some(link),
+                () = self.until_answering() => None,
+            }
+        };
+        let link = self.paths.dial(by_udp, self.until_answering()).await;
+        if self.node.answering_connection(self.index).is_none() {
+            return link;
+        }
+        if let Some(needless) = link {
+            needless.line.close();
+        }
+        self.node.note_call(self.index, None);
+        None
+    }
+
+    async fn until_answering(&self) {
+        let mut changes = self.node.wakers.contacts.subscribe();
+        while self.node.answering_connection(self.index).is_none() {
+            _ = changes.changed().await;
+        }
+    }
+
+    async fn pause_after(&mut self, trouble: &Trouble) {
+        let node = &self.node;
+        if let Trouble::Rejected(Rejection::Membership(Refusal::Revoked | Refusal::InviteUsed)) =
+            trouble
+        {
+            match node.blocking(|node| node.join_again()).await {
+                Ok(true) => return node.forget_refusals(),
+                Ok(false) => {}
+                Err(error) => tracing::debug!(%error, "cannot use the invite in --join"),
+            }
+        }
+        node.check_join();
+        let pause = match trouble {
+            Trouble::Link(_) => PAUSE_AFTER_CLOSE,
+            _ if trouble.is_duplicate() => PAUSE_AFTER_DUPLICATE,
+            _ => {
+                let lasted = self
+                    .troubled_since
+                    .get_or_insert_with(Instant::now)
+                    .elapsed();
+                let pause = lasted.mul_f64(PAUSE_SHARE);
+                pause.clamp(LEAST_PAUSE, longest_pause(trouble))
+            }
+        };
+        let pause = pause.mul_f64(rand::random_range(0.7..1.3));
+        _ = timeout(pause, node.dialling.hurried().changed()).await;
+    }
+}
+
+fn longest_pause(trouble: &Trouble) -> Duration {
+    match trouble {
+        Trouble::Rejected(why) | Trouble::Rejecting(why) => match why {
+            Rejection::Membership(Refusal::UnknownIssuer) | Rejection::BothJoining => LONGEST_PAUSE,
+            _ => LONGEST_PAUSE_WHEN_SHUT_OUT,
+        },
+        _ => LONGEST_PAUSE,
+    }
+}
+
+/// Has the peers dialled at once whenever the system says that the network has changed.
+pub(crate) async fn follow_network(node: Arc<Node>) {
+    let Err(error) = hurry_at_changes(&node).await;
+    tracing::debug!(%error, "changes of the network are not heard of; probes will find them");
+}
+
+async fn hurry_at_changes(node: &Node) -> std::io::Result<std::convert::Infallible> {
+    let mut changes = NetworkChanges::watch()?;
+    let mut pause = FIRST_CHANGE_PAUSE;
+    loop {
+        let began = Instant::now();
+        changes.next().await?;
+        // On a host whose network never rests, acting on every change would undo all back-off.
+        pause = if began.elapsed() > pause {
+            FIRST_CHANGE_PAUSE
+        } else {
+            (2 * pause).min(LONGEST_CHANGE_PAUSE)
+        };
+        node.hurry();
+        sleep(pause).await;
+    }
+}
+
+impl Node {
+    /// The connection to the configured peer numbered `index`, unless that is silent.
+    pub fn answering_connection(&self, index: usize) -> Option<Arc<Connection>> {
+        let peers = self.peers.lock();
+        let connection = peers.connection_for(&peers.dials[index]);
+        connection.filter(|it| !it.line.is_silent()).cloned()
+    }
+
+    /// Dials every absent peer at once, and asks the others whether they are still to be reached.
+    pub fn hurry(&self) {
+        self.dialling.hurry();
+        for connection in self.peers.lock().kept_connections() {
+            if connection.line.dialled {
+                connection.line.probe();
+            }
+        }
+    }
+}
