@@ -69,7 +69,7 @@ async fn publish(node: Arc<Node>) {
     loop {
         let began = Instant::now();
         let Ok(Some(publication)) =
-            briefly(|| Ok::<_, Trouble>(node.replica.next_publication(Instant::now())))
+            briefly(|| Ok::<_, Trouble>(node.replica.next_apply_task(Instant::now())))
         else {
             // Looking takes a lock that every session needs, so a crowded inbox is looked at only part of the time.
             if began.elapsed() > Duration::from_millis(1) {

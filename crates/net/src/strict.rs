@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use siding_store::{NodeId, ROW_BYTES_MAX};
-use siding_sync::strict::{Channel, Coordinator, KeptCopy, Participant, Request};
+use siding_sync::strict::{Channel, Coordinator, Participant, PreparedTransaction, Request};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 pub(crate) use gate::StrictGate;
@@ -135,14 +135,14 @@ async fn speak(strict: &Lane, lane: &mut FrameWriter) -> Ending {
     }
 }
 
-fn name_of(copy: &KeptCopy) -> String {
+fn name_of(copy: &PreparedTransaction) -> String {
     format!("{}-{}", copy.writer, copy.id.time.micros)
 }
 
 impl Node {
     pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
         let roster = self.membership.roster();
-        let describe = |copy: KeptCopy| {
+        let describe = |copy: PreparedTransaction| {
             let since_1970 = Duration::from_micros(copy.id.time.micros);
             let written_at = SystemTime::UNIX_EPOCH
                 .checked_add(since_1970)
@@ -154,13 +154,17 @@ impl Node {
                 rows: copy.rows,
             })
         };
-        self.clerk.copies()?.into_iter().map(describe).collect()
+        self.clerk
+            .prepared_transactions()?
+            .into_iter()
+            .map(describe)
+            .collect()
     }
 
     pub fn settle(&self, name: &str, commit: bool) -> Result<bool> {
         let Some(copy) = self
             .clerk
-            .copies()?
+            .prepared_transactions()?
             .into_iter()
             .find(|copy| name_of(copy) == name)
         else {
@@ -177,11 +181,11 @@ impl Node {
                 .member(copy.writer)
                 .ok_or(Error::Unsettled("its writer is unknown"))?;
             self.clerk
-                .commit_copy(&copy, writer.writable(self.authority.now()))?
+                .commit_prepared(&copy, writer.writable(self.authority.now()))?
                 .map_err(Error::Unsettled)?;
         }
         // A crash just here leaves it listed. Committing it again changes nothing, since its cells keep their versions.
-        self.clerk.discard_copy(&copy)?;
+        self.clerk.discard_prepared(&copy)?;
         Ok(true)
     }
 }

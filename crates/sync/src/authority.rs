@@ -1,4 +1,5 @@
-//! What sync asks of the membership. Sync checks signatures itself; the membership says whose count.
+//! What sync asks of the membership. Sync checks signatures itself; the membership says whose
+//! count.
 
 use std::sync::Arc;
 
@@ -9,22 +10,26 @@ use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedM
 pub struct Rights {
     /// The scopes that it is to hold.
     pub read: ScopeSet,
-    /// Those, and the scopes that were taken from it, so that it can deliver its last writes before it drops them.
+    /// Those, and the scopes that were taken from it, so that it can deliver its last writes before
+    /// it drops them.
     pub write: ScopeSet,
 }
 
 /// Answers who may do what.
 pub trait Authority: Send + Sync {
-    /// The present rights of a node, this one included (from its invite, while it joins). Called often.
+    /// The present rights of a node, this one included (from its invite, while it joins). Called
+    /// often.
     fn rights(&self, node: &NodeId) -> Option<Rights>;
 
-    /// Whether this node may give a scope up on this peer's word that it has it. A stolen tablet's word is worth nothing.
+    /// Whether this node may give a scope up on this peer's word that it has it. A stolen tablet's
+    /// word is worth nothing.
     fn may_take_over(&self, peer: &NodeId) -> bool {
         self.rights(peer)
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
-    /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this one may change.
+    /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this
+    /// one may change.
     fn check_sender(&self, _peer: &NodeId, _item: &Item) -> Result<(), String> {
         Ok(())
     }
@@ -34,7 +39,8 @@ pub trait Authority: Send + Sync {
         Ok(())
     }
 
-    /// The members that are not shut out, each with the scopes that it is to hold. None if they cannot be read.
+    /// The members that are not revoked, each with the scopes that it is to hold. None if they
+    /// cannot be read.
     fn members(&self) -> Vec<(NodeId, ScopeSet)>;
 
     /// Whether a node is one of the [members](Self::members), rather than revoked or replaced.
@@ -42,28 +48,30 @@ pub trait Authority: Send + Sync {
         self.members().iter().any(|(member, _)| member == node)
     }
 
-    /// Is shown all unpublished catalog items while a batch is held back. If they take a scope from this node, its
-    /// [rights](Self::rights) must say so now: the peers no longer send that scope, so the batch waits for it to be given up.
-    /// Tells whether those rights have changed.
+    /// Is given all unapplied catalog items while a batch is held back. If they take a scope from
+    /// this node, its [rights](Self::rights) must say so now: the peers no longer send that scope,
+    /// so the batch waits for it to be given up. Tells whether those rights have changed.
     fn foresee(&self, _held_back: &[&Item]) -> bool {
         false
     }
 
-    /// The membership as it will be once these catalog items have been merged: a newcomer may be introduced by the very
-    /// batch that holds its writes. Every cell has a good seal. Called for each publish, nearly always with no items.
+    /// The membership as it will be once these catalog items have been merged: a newcomer may be
+    /// introduced by the very batch that holds its writes. Every cell has a good signature. Called
+    /// for each merge, nearly always with no items.
     fn review(&self, arriving: &[&Item]) -> Arc<dyn Review>;
 }
 
 /// One view of the membership. An `Err` holds the reason, for the administrator.
 pub trait Review: Send + Sync {
-    /// Whether those who sealed the cells of this catalog item may write it.
+    /// Whether those who signed the cells of this catalog item may write it.
     fn check_item(&self, item: &Item) -> Result<(), String>;
 
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
 
-    /// Whether `siding.release` has given up on this scope and writer, up to this position or beyond.
-    fn is_released(&self, need: &Dependency) -> bool;
+    /// Whether `siding.release` has given up on this scope and writer, up to this position or
+    /// beyond.
+    fn is_released(&self, dependency: &Dependency) -> bool;
 }
 
 /// Whether the peer may write everywhere.

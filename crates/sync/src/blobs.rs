@@ -21,9 +21,9 @@
 //! read it. The author of an attachment *offers* it, and keeps it until it has *receipts* from two
 //! keepers, or from one that has backed it up. docs/attachments.md tells the whole story.
 //!
-//! A node has one [`Exchange`], and each connection a [`BlobChannel`]. Whoever waits for blobs holds
-//! a [`Fetch`]. Besides the channels' frames, the driver must call [`Exchange::tend`] when it is
-//! woken, and at the time that the last call returned.
+//! A node has one [`Exchange`], and each connection a [`BlobChannel`]. Whoever waits for blobs
+//! holds a [`Fetch`]. Besides the channels' frames, the driver must call [`Exchange::tend`] when it
+//! is woken, and at the time that the last call returned.
 
 mod channel;
 mod custody;

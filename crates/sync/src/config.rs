@@ -8,24 +8,26 @@ use crate::proto::manifest::Manifest;
 /// What a [`Replica`](crate::Replica) is opened with.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Where large batches wait. It is made if it is missing, and must be copied or restored with the store.
-    pub staging_folder: PathBuf,
-    /// What one peer's unpublished changes may take up. It must allow for a whole first copy.
+    /// Where large batches wait. It is made if it is missing, and must be copied or restored with
+    /// the store.
+    pub staging_directory: PathBuf,
+    /// What one peer's unapplied changes may take up. It must allow for a whole first copy.
     pub staging_bytes_per_peer: u64,
     /// What a peer that is not a depot may send in a day, for each scope that it holds.
     pub daily_bytes_per_scope: u64,
     /// Of use only on a node that many peers fetch the same rows from.
     pub chunk_cache_bytes: usize,
-    /// The rows in a large chunk, which the other sizes follow from. More compress better; fewer lose less when a link breaks.
+    /// The rows in a large chunk, which the other sizes follow from. More compress better; fewer
+    /// lose less when a link breaks.
     pub chunk_positions: u64,
     /// How the node deals with attachments.
     pub blobs: BlobConfig,
 }
 
 impl Config {
-    pub fn new(staging_folder: PathBuf) -> Self {
+    pub fn new(staging_directory: PathBuf) -> Self {
         Self {
-            staging_folder,
+            staging_directory,
             staging_bytes_per_peer: 32 << 30,
             daily_bytes_per_scope: 4 << 30,
             chunk_cache_bytes: 0,
@@ -49,12 +51,13 @@ impl Config {
         manifest.positions() > self.first_chunk_positions()
     }
 
-    /// A part of a strict transaction is closed once it has this much, usually 256 KiB. It can be larger by one row.
+    /// A part of a strict transaction is closed once it has this much, usually 256 KiB. It can be
+    /// larger by one row.
     pub(crate) fn part_bytes(&self) -> usize {
         self.chunk_positions as usize * 8
     }
 
-    /// The rows of a backlog that are published at a time: about a million, or a few seconds' work.
+    /// The rows of a backlog that are applied at a time: about a million, or a few seconds' work.
     pub(crate) fn portion_rows(&self) -> u64 {
         self.chunk_positions * 32
     }

@@ -4,7 +4,7 @@ use std::io;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Cloneable, because one failed publish fails the session of every batch in it.
+/// Cloneable, because one failed merge fails the session of every batch in it.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("the peer sent a frame that cannot be used: {0}")]
@@ -34,7 +34,8 @@ pub enum Error {
 }
 
 impl Error {
-    /// The store's error, if this node's disk is full or failing. That ends no session: see `staging/shortage.rs`.
+    /// The store's error, if this node's disk is full or failing. That ends no session: see
+    /// `staging/shortage.rs`.
     pub(crate) fn of_bad_disk(&self) -> Option<&siding_store::Error> {
         match self {
             Self::Store(error) if error.is_bad_disk() => Some(error),

@@ -1,16 +1,17 @@
-//! Decodes frames without acting on them, for the fuzzer. It deals in a frame's *body*, which has no checksum.
+//! Decodes frames without acting on them, for the fuzzer. It deals in a frame's *body*, which has
+//! no checksum.
 
 use crate::error::Result;
 use crate::proto::codec::{seal, unseal};
 use crate::proto::frame::{Continuation, Frame};
-use crate::proto::message::Message;
+use crate::proto::message::ControlMessage;
 
 pub fn body(frame: &[u8]) -> Result<&[u8]> {
     unseal(frame)
 }
 
 pub fn control(body: &[u8]) -> Result<()> {
-    Message::decode(&seal(body.to_vec())).map(drop)
+    ControlMessage::decode(&seal(body.to_vec())).map(drop)
 }
 
 pub fn bulk(body: &[u8]) -> Result<()> {

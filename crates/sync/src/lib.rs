@@ -1,24 +1,28 @@
 //! The peer protocol, as state machines with no sockets, threads or clocks.
 //!
-//! A node has one [`Replica`], and one [`Session`] for each connection. A session compares heads with its peer
-//! (`reconcile/reconciler.rs`), sends what the peer lacks as a *batch* (`session/sender.rs`), and then a further batch for each change.
-//! What arrives is staged (`session/receiver.rs`), and the replica publishes it once it can be shown without tearing a
-//! transaction (`apply/readiness.rs`). `fanout/sharing.rs` keeps several peers from sending the same rows. `reconcile/audit.rs` finds and mends what is missing behind the heads. docs/protocol.md tells
-//! the whole story.
+//! A node has one [`Replica`], and one [`Session`] for each connection. A session compares heads
+//! with its peer (`reconcile/reconciler.rs`), sends what the peer lacks as a *batch*
+//! (`session/sender.rs`), and then a further batch for each change. What arrives is staged
+//! (`session/receiver.rs`), and the replica applies it once it can do so without tearing a
+//! transaction (`apply/readiness.rs`). `fanout/sharing.rs` keeps several peers from sending the
+//! same rows. `reconcile/audit.rs` finds and repairs what is missing behind the heads.
+//! docs/protocol.md tells the whole story.
 //!
 //! # Driving it
 //!
-//! A session talks over two ordered, reliable streams of frames in each direction: *control*, which is small and should
-//! have priority, and *bulk*, which carries rows. The caller delimits the frames. Every method takes `&self`, may read
-//! the disk, and may run at the same time as any other, except that one stream's frames are handed over one at a time.
+//! A session talks over two ordered, reliable streams of frames in each direction: *control*, which
+//! is small and should have priority, and *bulk*, which carries rows. The caller delimits the
+//! frames. Every method takes `&self`, may read the disk, and may run at the same time as any
+//! other, except that one stream's frames are handed over one at a time.
 //!
 //! A bulk frame can take many seconds on a poor link. Show the session what has arrived of it
 //! meanwhile ([`Session::receive_bulk_prefix`]), and after each control frame let it
 //! [save](Session::save_frames) its own. A transfer then resumes at the byte where it stopped.
 //!
 //! After any call, any change of the store, any wake and at the session's deadlines, ask again for
-//! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_publication`]. Any error ends the session:
-//! close the connection, show the error and dial again. A full disk is no error: see `staging/shortage.rs`.
+//! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_apply_task`]. Any error
+//! ends the session: close the connection, show the error and dial again. A full disk is no error:
+//! see `staging/shortage.rs`.
 
 mod apply;
 mod authority;
@@ -43,7 +47,7 @@ pub use gc::collector::Collection;
 pub use proto::codec::MAX_FRAME_BYTES;
 pub use proto::manifest::Progress;
 pub use replica::Replica;
-pub use replica::task::Publication;
+pub use replica::task::ApplyTask;
 pub use session::job::{Demand, Job};
 pub use session::questions::Ticket;
 pub use session::{Role, Session, Status};

@@ -1,7 +1,9 @@
-//! How much a peer that is not a depot may bring, so that one member cannot fill a node's disk at the speed of its link.
+//! How much a peer that is not a depot may bring, so that one member cannot fill a node's disk at
+//! the speed of its link.
 //!
-//! Each peer has an allowance that refills over a day. A batch is whole or nothing, so one that has begun is never cut
-//! short for it: the peer goes into debt, and its next batch waits. Nothing is lost, since the rows stay with the peer.
+//! Each peer has an allowance that refills over a day. A batch is whole or nothing, so one that has
+//! begun is never cut short for it: the peer goes into debt, and its next batch waits. Nothing is
+//! lost, since the rows stay with the peer.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use siding_store::{Dependency, NodeId, ScopeId, Store};
 
 use crate::apply::readiness::Judge;
-use crate::apply::scheduler::{Scheduler, Turn};
+use crate::apply::scheduler::{ApplyTurn, Scheduler};
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure};
 use crate::config::Config;
@@ -28,13 +28,13 @@ use crate::quota::Quotas;
 use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::is_within;
 use crate::replica::reissue::Reissuers;
-use crate::replica::task::{Publication, ScopeDrop, Work};
+use crate::replica::task::{ApplyTask, ScopeDrop, Work};
 use crate::staging::inbox::SharedInbox;
 use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
 use crate::staging::retained::Retention;
 use crate::staging::shortage::{Shortages, Unfitting};
-use crate::staging::transfer::{State, Transfer};
+use crate::staging::transfer::{Transfer, TransferState};
 use crate::staging::view::InboxView;
 
 /// The node's side of sync.
@@ -71,7 +71,7 @@ pub(crate) struct Schedule {
 
 impl Replica {
     /// Picks up the transfers that the last run left. `wake` is called, from any thread and perhaps
-    /// with locks held, when sessions or [`Replica::next_publication`] may have something new to do.
+    /// with locks held, when sessions or [`Replica::next_apply_task`] may have something new to do.
     pub fn open(
         store: Arc<Store>,
         authority: Arc<dyn Authority>,
@@ -91,7 +91,7 @@ impl Replica {
         Ok(Arc::new(Self {
             inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
             blobs,
-            retention: Retention::open(&config.staging_folder, now)?,
+            retention: Retention::open(&config.staging_directory, now)?,
             schedule: Mutex::default(),
             quotas: Quotas::new(config.daily_bytes_per_scope),
             shortages: Shortages::default(),
@@ -135,7 +135,7 @@ impl Replica {
 
     /// Received batches that can become visible. Run each on a thread of its own, and ask again at
     /// once.
-    pub fn next_publication(self: &Arc<Self>, now: Instant) -> Option<Publication> {
+    pub fn next_apply_task(self: &Arc<Self>, now: Instant) -> Option<ApplyTask> {
         let mut schedule = self.schedule.lock();
         self.inbox.lock().tidy(now);
         self.retention.tidy(now);
@@ -144,12 +144,12 @@ impl Replica {
                 let (work, turn) = next?;
                 schedule.scheduler.set_running(turn, true);
                 self.inbox.lock().mark_changed();
-                Some(Publication::new(self.clone(), work, turn))
+                Some(ApplyTask::new(self.clone(), work, turn))
             }
             Err(error) => {
                 let mut inbox = self.inbox.lock();
                 for id in inbox.transfers.select(|_| true) {
-                    inbox.finish(id, State::Failed(error.clone()));
+                    inbox.finish(id, TransferState::Failed(error.clone()));
                 }
                 drop(inbox);
                 (self.wake)();
@@ -158,12 +158,12 @@ impl Replica {
         }
     }
 
-    fn next_work(&self, schedule: &mut Schedule) -> Result<Option<(Work, Turn)>> {
+    fn next_work(&self, schedule: &mut Schedule) -> Result<Option<(Work, ApplyTurn)>> {
         if schedule.scope_drop.is_some() {
             let due = schedule
                 .scope_drop
                 .take_if(|_| schedule.scheduler.is_idle());
-            return Ok(due.map(|scopes| (Work::DropScopes(Box::new(scopes)), Turn::Both)));
+            return Ok(due.map(|scopes| (Work::DropScopes(Box::new(scopes)), ApplyTurn::Both)));
         }
         if self.blobs.take_news_for_rows() {
             self.inbox.lock().mark_changed();
@@ -173,7 +173,7 @@ impl Replica {
         };
         self.finish_unsupplied(&view, schedule);
         let some_finished = self.finish_needless(&mut view)?;
-        let (authority, directory) = (&*self.authority, &self.config.staging_folder);
+        let (authority, directory) = (&*self.authority, &self.config.staging_directory);
         let has_new_relays = self.relays.lock().review(&view, authority, directory)?;
 
         let judge = Judge::new(&view, authority);
@@ -195,7 +195,7 @@ impl Replica {
         let Some(claimed) = self.inbox.lock().start_applying(&group.transfers) else {
             return Ok(None);
         };
-        let gained = (turn == Turn::Both).then_some(group.scopes);
+        let gained = (turn == ApplyTurn::Both).then_some(group.scopes);
         Ok(Some((Work::Merge { claimed, gained }, turn)))
     }
 
@@ -211,9 +211,9 @@ impl Replica {
                     }
                     let refusal = schedule.refusals.entry(transfer.peer).or_default();
                     let state = if refusal.note(id, transfer.id, &inbox.transfers) {
-                        State::Failed(Error::BlobWithheld(id))
+                        TransferState::Failed(Error::BlobWithheld(id))
                     } else {
-                        State::Discarded
+                        TransferState::Discarded
                     };
                     inbox.finish(transfer.id, state);
                     drop(inbox);
@@ -271,10 +271,10 @@ impl Replica {
         }
         let mut inbox = self.inbox.lock();
         for id in unwanted {
-            inbox.finish(id, State::Discarded);
+            inbox.finish(id, TransferState::Discarded);
         }
         for id in redundant {
-            inbox.finish(id, State::Applied);
+            inbox.finish(id, TransferState::Applied);
         }
         let fresh = inbox.view(&self.store);
         drop(inbox);
@@ -337,7 +337,8 @@ impl Replica {
     }
 
     /// Whether [`Replica::collect`] may find something to do merely because time has passed.
-    /// Otherwise it need not be called again until the store changes or the replica wakes its owner.
+    /// Otherwise it need not be called again until the store changes or the replica wakes its
+    /// owner.
     pub fn has_timed_collection(&self) -> bool {
         self.collector.has_timed_work()
     }

@@ -22,18 +22,18 @@ use crate::blobs::BlobChannel;
 use crate::error::{Error, Result};
 use crate::proto::frame::{Continuation, Frame};
 use crate::proto::manifest::{Cursor, Progress, Span};
-use crate::proto::message::{Body, Message};
+use crate::proto::message::{Body, ControlMessage};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::session::job::Job;
 use crate::session::questions::Ticket;
-use crate::session::round::{Round, Setting, View};
+use crate::session::round::{Permissions, Round, RoundSetting};
 use crate::session::sender::Sender;
 use crate::staging::files::FramePart;
 use crate::staging::payload::Checker;
 use crate::staging::retained::Retained;
 use crate::staging::shortage::Unfitting;
-use crate::staging::transfer::{self, Handle};
+use crate::staging::transfer::{TransferHandle, TransferState};
 
 /// A peer that does not read what it is sent must not make replies pile up.
 const MAX_UNSENT: usize = 256;
@@ -45,7 +45,8 @@ const LEAST_BYTES_ON_DISK: usize = 64 << 10;
 /// the sender loses a quicker one.
 const SLOW_FRAME: Duration = Duration::from_secs(2);
 
-/// Links that share a radio come back together, give or take this much, and should not challenge each other meanwhile.
+/// Links that share a radio come back together, give or take this much, and should not challenge
+/// each other meanwhile.
 const REGAINING: Duration = Duration::from_secs(1);
 
 /// Which end of its connection a session is.
@@ -59,17 +60,20 @@ pub enum Role {
 /// How a session stands.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
-    /// Each side shows all that the other is known to have. Where one does not follow the other: as of the last round.
+    /// Each side has applied all that the other is known to have. Where one does not follow the
+    /// other: as of the last round.
     pub in_sync: bool,
-    /// The peer has published, durably, all that this store had at this sequence in the scopes that the peer reads.
-    pub peer_shows: Option<u64>,
+    /// The peer has applied, durably, all that this store had at this sequence in the scopes that
+    /// the peer reads.
+    pub peer_applied: Option<u64>,
     /// The peer holds a batch of ours back.
     pub peer_holds_back: bool,
     /// The scopes in which it waits for something, once it has said so.
     pub peer_awaits: Vec<ScopeId>,
-    /// The peer had writes of this very node that this folder lacked. `None` until its first batch begins.
+    /// The peer had writes of this very node that this data directory lacked. `None` until its
+    /// first batch begins.
     pub returns_own_writes: Option<bool>,
-    /// The peer's first batch is published or held back.
+    /// The peer's first batch is applied or held back.
     pub caught_up: bool,
     /// We hold a batch of the peer's back.
     pub holding_back: bool,
@@ -87,15 +91,15 @@ pub struct Status {
 pub struct Session {
     replica: Arc<Replica>,
     /// Never held while rows are encoded or decoded, so that control messages do not wait for them.
-    state: Mutex<State>,
+    state: Mutex<SessionState>,
 }
 
-struct State {
+struct SessionState {
     replica: Arc<Replica>,
     peer: NodeId,
     role: Role,
     round: Option<Round>,
-    unsent: VecDeque<Message>,
+    unsent: VecDeque<ControlMessage>,
     follows: bool,
     round_trip: Duration,
     /// The bulk frame of which only a part has arrived.
@@ -121,7 +125,7 @@ impl Session {
     /// `peer` has proved who it is.
     pub fn new(replica: Arc<Replica>, peer: NodeId, role: Role) -> Session {
         let (round, unsent, asked, answered, rows_sent, status) = Default::default();
-        let state = State {
+        let state = SessionState {
             replica: replica.clone(),
             peer,
             role,
@@ -145,7 +149,7 @@ impl Session {
 
     /// Takes a frame from the peer's control stream.
     pub fn receive_control(&self, frame: &[u8], now: Instant) -> Result<()> {
-        let message = Message::decode(frame)?;
+        let message = ControlMessage::decode(frame)?;
         self.state.lock().receive(message, now)
     }
 
@@ -176,7 +180,8 @@ impl Session {
         Ok(state.unsent.pop_front().map(|message| message.encode()))
     }
 
-    /// Decodes and stages a frame: the heavy work of receiving. Not reading on meanwhile is the back-pressure.
+    /// Decodes and stages a frame: the heavy work of receiving. Not reading on meanwhile is the
+    /// back-pressure.
     pub fn receive_bulk(&self, bytes: &[u8], now: Instant) -> Result<()> {
         self.state.lock().arriving = None;
         match Continuation::decode(bytes) {
@@ -225,13 +230,13 @@ impl Session {
             .or_else(|error| self.give_up(Some(transfer), error, part.bytes.len(), now))
     }
 
-    fn stage_part(&self, transfer: &Handle, part: &FramePart, now: Instant) -> Result<()> {
+    fn stage_part(&self, transfer: &TransferHandle, part: &FramePart, now: Instant) -> Result<()> {
         let (inbox, config) = (&self.replica.inbox, self.replica.config());
         if transfer.manifest.snapshot_id.is_some()
             && let Some(mut loan) = inbox.lend(transfer, true)
         {
             let staged = loan
-                .make_file(&config.staging_folder, transfer)
+                .make_file(&config.staging_directory, transfer)
                 .and_then(|()| loan.payload().receive_partial(part, now));
             if staged.is_err() {
                 loan.delete_payload();
@@ -259,7 +264,13 @@ impl Session {
         }
     }
 
-    fn stage(&self, transfer: &Handle, frame: Frame, bytes: &[u8], now: Instant) -> Result<()> {
+    fn stage(
+        &self,
+        transfer: &TransferHandle,
+        frame: Frame,
+        bytes: &[u8],
+        now: Instant,
+    ) -> Result<()> {
         let replica = &*self.replica;
         // A batch of few rows can still be long on the link. A repair is never resumed.
         let has_more_to_come = frame.reach.is_some() && !frame.is_heading();
@@ -270,7 +281,7 @@ impl Session {
         if let Some(mut loan) = replica.inbox.lend(transfer, to_disk) {
             let checker = Checker::new(&replica.store, &*replica.authority, transfer);
             let received = loan
-                .make_file(&replica.config().staging_folder, transfer)
+                .make_file(&replica.config().staging_directory, transfer)
                 .and_then(|()| loan.payload().receive(&checker, frame, bytes, now))
                 .and_then(|mut addition| {
                     addition.fetch_blobs(&replica.blobs, transfer.peer)?;
@@ -301,7 +312,7 @@ impl Session {
             state.confirm(transfer, cursor, false);
         }
         if let Some(round) = &mut state.round {
-            let receiver = &mut round.inflow;
+            let receiver = &mut round.receiver;
             receiver
                 .current
                 .take_if(|it| is_over && it.id == transfer.id);
@@ -314,7 +325,7 @@ impl Session {
     /// session ends with `error`, unless that is only this node's disk.
     fn give_up(
         &self,
-        transfer: Option<Handle>,
+        transfer: Option<TransferHandle>,
         error: Error,
         frame_bytes: usize,
         now: Instant,
@@ -323,9 +334,9 @@ impl Session {
         let running = state
             .round
             .as_ref()
-            .and_then(|it| it.inflow.current.clone());
+            .and_then(|it| it.receiver.current.clone());
         let transfers = self.replica.inbox.lock().transfers.clone();
-        let is_ours = |handle: &Handle| {
+        let is_ours = |handle: &TransferHandle| {
             transfers
                 .get(handle.id)
                 .is_some_and(|it| it.attempt == handle.attempt)
@@ -343,32 +354,32 @@ impl Session {
             return state.reopen(now);
         }
         if let Some(id) = id {
-            let failed = transfer::State::Failed(error.clone());
+            let failed = TransferState::Failed(error.clone());
             self.replica.inbox.lock().finish(id, failed);
         }
         Err(error)
     }
 
-    /// The next frame of the bulk stream, yet to be encoded. Take a few ahead of the link and run them in parallel;
-    /// send their frames in the order in which they were taken.
+    /// The next frame of the bulk stream, yet to be encoded. Take a few ahead of the link and run
+    /// them in parallel; send their frames in the order in which they were taken.
     pub fn next_bulk(&self, now: Instant) -> Result<Option<Job>> {
         let mut state = self.state.lock();
-        state.check_view(now)?;
+        state.check_permissions(now)?;
         let Some(Round {
-            outflow: Some(outflow),
-            inflow,
+            sender: Some(sender),
+            receiver,
             ..
         }) = &mut state.round
         else {
             return Ok(None);
         };
-        if inflow.has_begun() {
-            outflow.collect_relays();
+        if receiver.has_begun() {
+            sender.collect_relays();
         }
-        let before = (outflow.shown_sequence, outflow.batches_started());
-        let job = outflow.next_job(&mut inflow.peer_has, now)?;
+        let before = (sender.applied_sequence, sender.batches_started());
+        let job = sender.next_job(&mut receiver.peer_has, now)?;
         // Questions wait for either to move.
-        if outflow.has_lost_track || before != (outflow.shown_sequence, outflow.batches_started()) {
+        if sender.has_lost_track || before != (sender.applied_sequence, sender.batches_started()) {
             state.advance(now)?;
         }
         Ok(job)
@@ -384,7 +395,7 @@ impl Session {
 
     fn with_sender<T: Default>(&self, look: impl FnOnce(&Sender) -> T) -> T {
         let state = self.state.lock();
-        let sender = state.round.as_ref().and_then(|it| it.outflow.as_ref());
+        let sender = state.round.as_ref().and_then(|it| it.sender.as_ref());
         sender.map(look).unwrap_or_default()
     }
 
@@ -405,20 +416,21 @@ impl Session {
         .min()
     }
 
-    /// The same for [`Session::next_bulk`]. It stays in the past until that is called, so a caller that has no room for
-    /// a job must not wait for it.
+    /// The same for [`Session::next_bulk`]. It stays in the past until that is called, so a caller
+    /// that has no room for a job must not wait for it.
     pub fn bulk_deadline(&self) -> Option<Instant> {
         self.state
             .lock()
             .round
             .as_ref()?
-            .outflow
+            .sender
             .as_ref()?
             .deadline()
     }
 
-    /// Whether the peer is to push its changes as they happen, as it is at first. A peer that is not followed sends
-    /// what this node lacks once at the start, and again at each [`Session::ask`] of either side.
+    /// Whether the peer is to push its changes as they happen, as it is at first. A peer that is
+    /// not followed sends what this node lacks once at the start, and again at each
+    /// [`Session::ask`] of either side.
     pub fn follow(&self, follows: bool) {
         self.state.lock().follows = follows;
     }
@@ -428,21 +440,22 @@ impl Session {
         let mut state = self.state.lock();
         state.round_trip = round_trip;
         if let Some(round) = &state.round {
-            round.inflow.set_round_trip(round_trip);
+            round.receiver.set_round_trip(round_trip);
         }
     }
 
-    /// Whether the peer has missed a heartbeat. Another peer then takes over its transfer without waiting for a time-out.
+    /// Whether the peer has missed a heartbeat. Another peer then takes over its transfer without
+    /// waiting for a time-out.
     pub fn set_silent(&self, is_silent: bool, now: Instant) {
         let mut state = self.state.lock();
         (state.is_silent, state.heard_again_at) = (is_silent, Some(now));
         state
             .round
             .iter()
-            .for_each(|round| round.inflow.set_silent(is_silent));
+            .for_each(|round| round.receiver.set_silent(is_silent));
     }
 
-    /// Asks that both sides come to show all that either has now.
+    /// Asks that both sides come to apply all that either has now.
     pub fn ask(&self) -> Ticket {
         let mut state = self.state.lock();
         state.asked = (
@@ -457,11 +470,11 @@ impl Session {
         ticket <= self.state.lock().answered
     }
 
-    /// [`Status::peer_shows`], with the scopes that it is true of.
-    pub fn peer_shows(&self) -> Option<(u64, ScopeSet)> {
+    /// [`Status::peer_applied`], with the scopes that it is true of.
+    pub fn peer_applied(&self) -> Option<(u64, ScopeSet)> {
         let state = self.state.lock();
-        let outflow = state.round.as_ref()?.outflow.as_ref()?;
-        Some((outflow.shown_sequence?, outflow.scopes.clone()))
+        let sender = state.round.as_ref()?.sender.as_ref()?;
+        Some((sender.applied_sequence?, sender.scopes.clone()))
     }
 
     pub fn status(&self) -> Status {
@@ -472,7 +485,7 @@ impl Session {
         };
         let Some(
             round @ Round {
-                inflow, outflow, ..
+                receiver, sender, ..
             },
         ) = &state.round
         else {
@@ -480,31 +493,32 @@ impl Session {
         };
         Status {
             in_sync: round.is_settled(),
-            caught_up: status.caught_up || inflow.has_caught_up(),
-            peer_shows: outflow.as_ref().and_then(|outflow| outflow.shown_sequence),
-            peer_holds_back: outflow.as_ref().is_some_and(|outflow| outflow.is_held_back),
-            peer_awaits: outflow
+            caught_up: status.caught_up || receiver.has_caught_up(),
+            peer_applied: sender.as_ref().and_then(|sender| sender.applied_sequence),
+            peer_holds_back: sender.as_ref().is_some_and(|sender| sender.is_held_back),
+            peer_awaits: sender
                 .as_ref()
-                .map(|outflow| outflow.responder.awaited.clone())
+                .map(|sender| sender.responder.awaited.clone())
                 .unwrap_or_default(),
-            holding_back: inflow.is_holding_back(),
+            holding_back: receiver.is_holding_back(),
             out_of_room: !round.setting.has_room,
             peer_out_of_room: round.is_peer_out_of_room(),
-            sending: outflow.as_ref().and_then(Sender::progress),
-            receiving: inflow.progress(),
+            sending: sender.as_ref().and_then(Sender::progress),
+            receiving: receiver.progress(),
             ..status
         }
     }
 }
 
-impl State {
+impl SessionState {
     fn send(&mut self, body: Option<Body>) {
         let round = self.round.as_ref().map_or(0, |round| round.number);
-        self.unsent.extend(body.map(|body| Message { round, body }));
+        self.unsent
+            .extend(body.map(|body| ControlMessage { round, body }));
     }
 
-    fn view(&self) -> Result<View> {
-        View::new(&self.replica.store, &*self.replica.authority, &self.peer)
+    fn permissions(&self) -> Result<Permissions> {
+        Permissions::new(&self.replica.store, &*self.replica.authority, &self.peer)
     }
 
     fn round_number(&self) -> u64 {
@@ -514,7 +528,7 @@ impl State {
     fn enter_round(
         &mut self,
         number: u64,
-        view: View,
+        permissions: Permissions,
         scopes: ScopeSet,
         now: Instant,
     ) -> Result<&mut Round> {
@@ -523,19 +537,19 @@ impl State {
         let setbacks = self
             .round
             .take()
-            .map(|mut round| std::mem::take(&mut round.inflow.setbacks));
+            .map(|mut round| std::mem::take(&mut round.receiver.setbacks));
         self.unsent.clear();
         tracing::debug!(peer = %self.peer, number, "a round begins");
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         let (peer, follows, is_alone) = (self.peer, self.follows, replica.is_alone());
         let has_room = replica.shortages.has_room_for(&peer, &replica.store, now);
-        let setting = Setting {
+        let setting = RoundSetting {
             has_room,
             is_first,
             retained: replica.retention.for_peer(peer, now),
             replica,
             peer,
-            view,
+            permissions,
             follows,
             is_alone,
             ticket: self.asked.0,
@@ -552,13 +566,13 @@ impl State {
         Ok(round)
     }
 
-    /// Opens a round later than `after`, on no more than the scopes `within`. The dialler's are odd and the listener's
-    /// even, so if both open one at once, both know which counts.
+    /// Opens a round later than `after`, on no more than the scopes `within`. The dialler's are odd
+    /// and the listener's even, so if both open one at once, both know which counts.
     fn open_round(&mut self, after: u64, within: &ScopeSet, now: Instant) -> Result<()> {
         let number = after + 1 + u64::from((after % 2 == 1) == (self.role == Role::Dialler));
-        let view = self.view()?;
-        let scopes = view.scopes.intersection(within);
-        let opening = self.enter_round(number, view, scopes, now)?.open()?;
+        let permissions = self.permissions()?;
+        let scopes = permissions.scopes.intersection(within);
+        let opening = self.enter_round(number, permissions, scopes, now)?.open()?;
         self.send(Some(opening));
         Ok(())
     }
@@ -569,10 +583,10 @@ impl State {
 
     fn receive(
         &mut self,
-        Message {
+        ControlMessage {
             round: number,
             body,
-        }: Message,
+        }: ControlMessage,
         now: Instant,
     ) -> Result<()> {
         if number > self.round_number() {
@@ -585,21 +599,22 @@ impl State {
             if number > u64::from(u32::MAX) << 16 {
                 return Err(Error::Malformed("its round is out of range"));
             }
-            let view = self.view()?;
-            // The peer's scopes may be an answer to what this node proposed under rights that it no longer has.
+            let permissions = self.permissions()?;
+            // The peer's scopes may be an answer to what this node proposed under rights that it no
+            // longer has.
             if self
                 .round
                 .as_ref()
-                .is_some_and(|round| round.setting.view != view)
+                .is_some_and(|round| round.setting.permissions != permissions)
             {
                 return self.open_round(number, &ScopeSet::Everything, now);
             }
-            if !is_within(&terms.scopes, &view.scopes) {
+            if !is_within(&terms.scopes, &permissions.scopes) {
                 return self.open_round(number, &terms.scopes, now);
             }
-            self.enter_round(number, view, terms.scopes.clone(), now)?;
+            self.enter_round(number, permissions, terms.scopes.clone(), now)?;
         } else {
-            self.check_view(now)?;
+            self.check_permissions(now)?;
         }
         if let Some(round) = self.round.as_mut().filter(|round| round.number == number) {
             let reply = round.receive(body, now)?;
@@ -613,40 +628,41 @@ impl State {
     }
 
     /// Nothing is sent or taken in under rights that have changed.
-    fn check_view(&mut self, now: Instant) -> Result<()> {
+    fn check_permissions(&mut self, now: Instant) -> Result<()> {
         match &self.round {
-            Some(round) if round.setting.view != self.view()? => self.reopen(now),
+            Some(round) if round.setting.permissions != self.permissions()? => self.reopen(now),
             _ => Ok(()),
         }
     }
 
     /// Queues whatever has become due.
     fn advance(&mut self, now: Instant) -> Result<()> {
-        self.check_view(now)?;
+        self.check_permissions(now)?;
         self.renew_round(now)?;
         let Some(round) = &mut self.round else {
             return Ok(());
         };
-        // Also here, since a relay is on offer only until its piece is published, and the link may be busy until then.
+        // Also here, since a relay is on offer only until its transfer is applied, and the link may
+        // be busy until then.
         round
-            .outflow
+            .sender
             .iter_mut()
-            .filter(|_| round.inflow.has_begun())
+            .filter(|_| round.receiver.has_begun())
             .for_each(Sender::collect_relays);
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_request(now)?);
         bodies.extend(round.next_audit(now)?);
         bodies.extend(std::iter::from_fn(|| round.next_epochs()));
-        self.status.caught_up |= round.inflow.has_caught_up();
+        self.status.caught_up |= round.receiver.has_caught_up();
         round
             .questions
-            .note(&round.inflow, self.replica.store.snapshot().sequence());
+            .note(&round.receiver, self.replica.store.snapshot().sequence());
         bodies.extend(round.hand_over()?);
         let (is_busy, is_live) = (
             round.is_handing_over() || round.audit.is_repairing(),
             round.is_live(),
         );
-        if let Some(outflow) = round.outflow.as_ref().filter(|_| !is_busy) {
+        if let Some(sender) = round.sender.as_ref().filter(|_| !is_busy) {
             let (ticket, sequence) = if is_live {
                 self.asked
             } else {
@@ -655,13 +671,13 @@ impl State {
             bodies.extend(
                 round
                     .questions
-                    .ask(ticket, sequence, outflow)
+                    .ask(ticket, sequence, sender)
                     .filter(|_| ticket > self.answered),
             );
-            bodies.extend(std::iter::from_fn(|| round.questions.next_answer(outflow)));
+            bodies.extend(std::iter::from_fn(|| round.questions.next_answer(sender)));
             self.answered = self
                 .answered
-                .max(round.questions.take_answered(outflow).unwrap_or_default());
+                .max(round.questions.take_answered(sender).unwrap_or_default());
         }
         bodies.into_iter().for_each(|body| self.send(Some(body)));
         Ok(())
@@ -672,7 +688,7 @@ impl State {
             .round
             .as_ref()
             .filter(|_| !self.is_silent)?
-            .inflow
+            .receiver
             .challenge_due(self.round_trip)?;
         Some(
             self.heard_again_at
@@ -690,19 +706,20 @@ impl State {
                 Ok(())
             };
         };
-        let is_broken = !round.inflow.collect()?
+        let is_broken = !round.receiver.collect()?
             || round
-                .outflow
+                .sender
                 .as_ref()
-                .is_some_and(|outflow| outflow.has_lost_track);
-        // A round that is not live answers only what was asked before it began, and is left to do that first.
+                .is_some_and(|sender| sender.has_lost_track);
+        // A round that is not live answers only what was asked before it began, and is left to do
+        // that first.
         let has_new_question =
             round.setting.ticket <= self.answered && self.answered < self.asked.0;
         let has_company = round.setting.is_alone && !self.replica.is_alone();
         let is_outdated = round.setting.follows != self.follows
             || has_company
             || (has_new_question && !round.is_live());
-        let challenges = may_challenge && round.inflow.challenge(self.round_trip, now);
+        let challenges = may_challenge && round.receiver.challenge(self.round_trip, now);
         let Replica {
             shortages, store, ..
         } = &*self.replica;
@@ -715,7 +732,7 @@ impl State {
     }
 
     /// Tells the sender how far `transfer` has arrived, if it keeps frames for it.
-    fn confirm(&mut self, transfer: &Handle, cursor: Cursor, is_slow: bool) {
+    fn confirm(&mut self, transfer: &TransferHandle, cursor: Cursor, is_slow: bool) {
         if transfer.manifest.snapshot_id.is_none() {
             return;
         }
@@ -731,9 +748,9 @@ impl State {
     }
 
     /// The transfer that `rest` continues, unless that was in an earlier round.
-    fn resumed_by(&mut self, rest: &Continuation) -> Result<Option<Handle>> {
+    fn resumed_by(&mut self, rest: &Continuation) -> Result<Option<TransferHandle>> {
         match self.round.as_mut().filter(|it| it.number == rest.round) {
-            Some(round) => round.inflow.continue_resumed(rest.token),
+            Some(round) => round.receiver.continue_resumed(rest.token),
             None => Ok(None),
         }
     }
@@ -745,7 +762,7 @@ impl State {
         prefix: &'a [u8],
         frame_length: usize,
         now: Instant,
-    ) -> Result<Option<(Handle, FramePart<'a>)>> {
+    ) -> Result<Option<(TransferHandle, FramePart<'a>)>> {
         let mut part = FramePart {
             frame_length,
             offset: 0,
@@ -760,7 +777,10 @@ impl State {
                 bytes: rest.bytes,
             };
         } else if Frame::follows(prefix) {
-            transfer = self.round.as_ref().and_then(|it| it.inflow.current.clone());
+            transfer = self
+                .round
+                .as_ref()
+                .and_then(|it| it.receiver.current.clone());
         }
         let Some(transfer) = transfer else {
             return Ok(None);
@@ -792,10 +812,11 @@ impl State {
         Ok(Some((transfer, part)))
     }
 
-    /// The transfer that `frame` belongs to, unless its batch is of an earlier round or no longer wanted.
-    fn transfer_for(&mut self, frame: &mut Frame, now: Instant) -> Result<Option<Handle>> {
+    /// The transfer that `frame` belongs to, unless its batch is of an earlier round or no longer
+    /// wanted.
+    fn transfer_for(&mut self, frame: &mut Frame, now: Instant) -> Result<Option<TransferHandle>> {
         if let Some((number, mut manifest)) = frame.beginning.take() {
-            self.check_view(now)?;
+            self.check_permissions(now)?;
             let Some(round) = self.round.as_mut().filter(|round| round.number == number) else {
                 return Ok(None);
             };
@@ -807,10 +828,10 @@ impl State {
                 .get_or_insert(manifest.returns_writes);
             self.replica
                 .quotas
-                .check(self.peer, &round.setting.view.peer_reads, now)?;
+                .check(self.peer, &round.setting.permissions.peer_reads, now)?;
             manifest.compared = manifest.repairs.as_ref().and(round.audit.compared());
-            round.inflow.begin(manifest, frame.is_offer, now)?;
-            let taken = round.inflow.current.as_ref().filter(|_| frame.is_offer);
+            round.receiver.begin(manifest, frame.is_offer, now)?;
+            let taken = round.receiver.current.as_ref().filter(|_| frame.is_offer);
             let take = taken.map(|transfer| Body::Take {
                 lengths: transfer.manifest.spans.iter().map(Span::len).collect(),
             });
@@ -819,6 +840,6 @@ impl State {
         Ok(self
             .round
             .as_ref()
-            .and_then(|round| round.inflow.current.clone()))
+            .and_then(|round| round.receiver.current.clone()))
     }
 }

@@ -1,31 +1,33 @@
 //! Strict mode: a commit waits until peers have it on disk.
 //!
 //! ```text
-//!  writer (commit.rs)                             peer (keeper.rs)
-//!    Part ... Prepare { after } ------------------>  stores a copy, which no query sees
+//!  writer (commit.rs)                             peer (participant.rs)
+//!    Part ... Prepare { after } ------------------>  stores it prepared, and no query sees
 //!                                                    fetches its large values
-//!                                                    waits until it shows all that came before
+//!                                                    waits until it has applied all that came before
 //!            <------------------------------ Stored
 //!    commits: this is the decision
-//!    the rows, by ordinary sync ------------------>  publishes
-//!    Confirm { reach } --------------------------->  waits until it shows the transaction; drops the copy
-//!            <------------------------------- Shown
+//!    the rows, by ordinary sync ------------------>  applies
+//!    Confirm { reach } --------------------------->  waits until it has applied the transaction; drops it
+//!            <------------------------------- Applied
 //! ```
 //!
-//! A copy never becomes visible by itself: only ordinary sync publishes, and it carries only what the writer committed. So
-//! a refusal is final wherever its messages have got to, and no crash leaves anything to be undone. The copy is there for
-//! one case, a writer that is destroyed between its decision and the sync. It is then listed as in doubt, and an
-//! administrator can [commit](Clerk::commit_copy) it.
+//! A prepared transaction never becomes visible by itself: only ordinary sync shows rows, and it
+//! carries only what the writer committed. So a refusal is final wherever its messages have got to,
+//! and no crash leaves anything to be undone. The prepared transaction is there for one case, a
+//! writer that is destroyed between its decision and the sync. It is then listed as in doubt, and
+//! an administrator can [commit](Coordinator::commit_prepared) it.
 //!
-//! Transactions do not wait for each other at any step, and the copies that arrive together share an fsync.
+//! Transactions do not wait for each other at any step, and the prepared transactions that arrive
+//! together share an fsync.
 //!
-//! A node has one [`Coordinator`]. Each connection has a [`Channel`], over an ordered stream of its own, and a [`Participant`]. Each
-//! transaction is a [`Commit`].
+//! A node has one [`Coordinator`]. Each connection has a [`Channel`], over an ordered stream of its
+//! own, and a [`Participant`]. Each transaction is a [`Commit`].
 
 mod channel;
 mod commit;
-mod copies;
-mod keeper;
+mod participant;
+mod prepared;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -39,13 +41,14 @@ use siding_store::{BlobId, Dependency, Document, NodeId, RowKey, Version};
 pub use channel::Channel;
 use channel::Channels;
 pub use commit::{Commit, Count, Required, Strict};
-pub use copies::KeptCopy;
-pub use keeper::Participant;
+pub use participant::Participant;
+pub use prepared::PreparedTransaction;
 
 use crate::error::{Error, Result};
 use crate::replica::Replica;
 
-/// Rows with the cells that a transaction writes to them, each an encoded [`Document`](siding_store::Document).
+/// Rows with the cells that a transaction writes to them, each an encoded
+/// [`Document`](siding_store::Document).
 pub type Rows = Vec<(RowKey, Vec<u8>)>;
 
 /// One frame of the strict lane. A transaction is named by its version.
@@ -73,7 +76,8 @@ pub enum Message {
         id: Version,
     },
     /// It was refused or committed, some time ago. Sync with me, and once your heads meet `reach`,
-    /// you need its copy no more. What I have handed over since must come to you from others.
+    /// you need its prepared transaction no more. What I have handed over since must come to you
+    /// from others.
     Decided {
         id: Version,
         reach: Vec<Dependency>,
@@ -83,14 +87,14 @@ pub enum Message {
     Stored {
         id: Version,
     },
-    Shown {
+    Applied {
         id: Version,
     },
-    /// I have a copy from an earlier connection. Tell me when it is decided.
+    /// I have a prepared transaction from an earlier connection. Tell me when it is decided.
     Enquire {
         id: Version,
     },
-    /// My disk did not take the copy, so `Stored` will not come.
+    /// My disk did not take the prepared transaction, so `Stored` will not come.
     NoRoom {
         id: Version,
     },
@@ -105,19 +109,19 @@ impl Message {
 /// A message that needs the disk, on its way to the [`Participant`].
 pub struct Request(Message);
 
-/// What a node's channels, keepers and commits share.
+/// What a node's channels, participants and commits share.
 pub struct Coordinator {
     replica: Arc<Replica>,
-    /// The commits that are at the gate.
+    /// The commits that are in the commit hook.
     undecided: Mutex<HashMap<Version, Votes>>,
-    /// How often a keeper has ended with copies in its care.
+    /// How often a participant has ended with prepared transactions in its care.
     desertions: AtomicU64,
 }
 
 struct Votes {
     stored: BTreeSet<NodeId>,
-    shown: BTreeSet<NodeId>,
-    /// Those whose disks did not take the copy.
+    applied: BTreeSet<NodeId>,
+    /// Those whose disks did not take the prepared transaction.
     without_room: BTreeSet<NodeId>,
     /// Those that have asked to be told of the decision.
     enquirers: Channels,
@@ -140,7 +144,7 @@ impl Coordinator {
         }
     }
 
-    /// Whatever is not at the gate is decided, the transactions of earlier runs included.
+    /// Whatever is not in the commit hook is decided, the transactions of earlier runs included.
     fn answer_when_decided(&self, id: Version, channel: &Arc<Channel>) -> Result<()> {
         if let Some(votes) = self.undecided.lock().get_mut(&id) {
             votes.enquirers.insert(channel);
@@ -165,10 +169,10 @@ impl Coordinator {
     /// The peer is told only of the scopes that it holds.
     fn send_decision(&self, id: Version, reach: &[Dependency], channel: &Channel) {
         let rights = self.replica.authority.rights(&channel.peer);
-        let is_held = |need: &Dependency| {
+        let is_held = |dependency: &Dependency| {
             rights
                 .as_ref()
-                .is_some_and(|it| it.read.contains(need.scope))
+                .is_some_and(|it| it.read.contains(dependency.scope))
         };
         let reach = reach.iter().copied().filter(is_held).collect();
         channel.send(Message::Decided { id, reach });

@@ -8,7 +8,7 @@ use crate::peer::connection::Connection;
 impl Node {
     /// Takes in what a peer has confirmed.
     pub fn note_delivery(&self, connection: &Connection) {
-        if let Some((sequence, scopes)) = connection.session.peer_shows() {
+        if let Some((sequence, scopes)) = connection.session.peer_applied() {
             let reached = if self.is_depot(connection) {
                 Reached::Depot
             } else {

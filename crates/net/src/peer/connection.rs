@@ -661,7 +661,7 @@ fn take_turn(node: &Node, connection: &Connection, room_for_jobs: usize) -> Resu
     let frames =
         std::iter::from_fn(|| session.next_control(now).transpose()).collect::<Result<_, _>>()?;
     let (before, after) = (connection.status(), connection.refresh_status());
-    if after.peer_shows != before.peer_shows {
+    if after.peer_applied != before.peer_applied {
         node.note_delivery(connection);
     }
     let stage = |status: &Status| {

@@ -121,13 +121,13 @@ impl Waiter {
             let channel = connection
                 .filter(|_| !status.peer_out_of_room)
                 .map(|it| it.strict.channel.clone());
-            let peer_shows = status.peer_shows;
+            let peer_applied = status.peer_applied;
             (
                 dial.address.clone(),
                 Required {
                     node: dial.node,
                     channel,
-                    peer_shows,
+                    peer_applied,
                 },
             )
         });

@@ -237,7 +237,7 @@ impl Call {
                     _ = ours.bulk.write(job.run().unwrap().0).await;
                 }
                 _ = replica
-                    .next_publication(Instant::now())
+                    .next_apply_task(Instant::now())
                     .map(|publication| publication.run());
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }

@@ -19,7 +19,7 @@ use crate::staging::transfer::Transfer;
 
 /// Which of the two turns a task takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Turn {
+pub(crate) enum ApplyTurn {
     Small,
     Large,
     /// For a change of scopes, since every other task is judged by the scopes.
@@ -41,12 +41,12 @@ impl Scheduler {
     }
 
     /// Notes that a task starts, or that it has ended.
-    pub fn set_running(&mut self, turn: Turn, is_running: bool) {
-        if turn != Turn::Large {
+    pub fn set_running(&mut self, turn: ApplyTurn, is_running: bool) {
+        if turn != ApplyTurn::Large {
             assert_ne!(self.is_small_running, is_running);
             self.is_small_running = is_running;
         }
-        if turn != Turn::Small {
+        if turn != ApplyTurn::Small {
             assert_ne!(self.is_large_running, is_running);
             self.is_large_running = is_running;
         }
@@ -60,9 +60,9 @@ impl Scheduler {
         ready: Group<'a>,
         config: &Config,
         small_rows: u64,
-    ) -> Result<Option<(Group<'a>, Turn)>> {
+    ) -> Result<Option<(Group<'a>, ApplyTurn)>> {
         if ready.scopes != *judge.held_scopes() {
-            return Ok(self.is_idle().then_some((ready, Turn::Both)));
+            return Ok(self.is_idle().then_some((ready, ApplyTurn::Both)));
         }
         let mut waiting = ready.transfers;
         waiting.retain(|transfer| !transfer.is_applying() && !transfer.is_lent);
@@ -75,13 +75,13 @@ impl Scheduler {
         if is_stream && total_size(&waiting) > 2 * small_rows && !self.is_large_running {
             let group = judge.largest_group(waiting.clone())?;
             if !group.transfers.is_empty() {
-                return Ok(Some((group, Turn::Large)));
+                return Ok(Some((group, ApplyTurn::Large)));
             }
         }
 
         let small = judge.largest_group(those_that_fit(&waiting, small_rows))?;
         if !self.is_small_running && !small.transfers.is_empty() {
-            return Ok(Some((small, Turn::Small)));
+            return Ok(Some((small, ApplyTurn::Small)));
         }
         // What can go with the next small turn is not kept waiting by a large one.
         waiting.retain(|transfer| !small.contains(transfer.id));
@@ -95,7 +95,7 @@ impl Scheduler {
         if group.transfers.is_empty() {
             group = judge.largest_group(waiting)?;
         }
-        Ok((!group.transfers.is_empty()).then_some((group, Turn::Large)))
+        Ok((!group.transfers.is_empty()).then_some((group, ApplyTurn::Large)))
     }
 
     /// About `rows` rows' worth of `transfers`, and all small ones, in the order of arrival.

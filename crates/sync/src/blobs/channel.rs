@@ -167,7 +167,8 @@ impl BlobChannel {
         Ok(())
     }
 
-    /// Whether [`Session::next_blob_data`](crate::Session::next_blob_data) may have a frame. It does not read the disk.
+    /// Whether [`Session::next_blob_data`](crate::Session::next_blob_data) may have a frame. It
+    /// does not read the disk.
     pub fn has_data(&self) -> bool {
         let mut state = self.exchange.state.lock();
         let link = state.link(self.id);

@@ -19,7 +19,7 @@ use crate::error::Result;
 pub(super) enum Priority {
     /// A client is waiting.
     Query,
-    /// Rows are waiting, or an ordinary value has to be mended.
+    /// Rows are waiting, or an ordinary value has to be repaired.
     Rows,
     Background,
 }
@@ -153,7 +153,8 @@ impl Exchange {
         for &id in ids {
             let pin = self.store.blobs().pin(id);
             // A row that has left a scope can still be written there. A tablet that had learnt the
-            // hash of a later value could so put a reference in its own scope, and be sent the bytes.
+            // hash of a later value could so put a reference in its own scope, and be sent the
+            // bytes.
             let mut needs_proof = false;
             let arrival = records::read::<Arrival>(&snapshot, &records::key(ARRIVED, id))?;
             let is_its_own = arrival.is_some_and(|arrival| arrival.from == peer);

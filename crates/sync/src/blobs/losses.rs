@@ -2,8 +2,8 @@
 //!
 //! A keeper gives an attachment up when its author has said that it lacks it, or is no longer a
 //! member, and the other depots lack it too. It then writes a row that replicates, so that
-//! `siding.conflicts` is the same everywhere. It goes on asking all the same, and any keeper that has
-//! the bytes takes the entry back.
+//! `siding.conflicts` is the same everywhere. It goes on asking all the same, and any keeper that
+//! has the bytes takes the entry back.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! What peers say about blobs. Each frame is one message in postcard's encoding.
 //!
-//! There are two ordered streams each way, so that a request never waits behind bytes that are going
-//! the same way. The frames need no checksum, since a slice carries its own proof.
+//! There are two ordered streams each way, so that a request never waits behind bytes that are
+//! going the same way. The frames need no checksum, since a slice carries its own proof.
 
 use std::borrow::Cow;
 
@@ -92,7 +92,7 @@ pub(super) enum Finding {
     Stored,
     /// It is in the keeper's last backup too.
     BackedUp,
-    /// The keeper has seen the write at this place, and it has been overwritten or deleted.
+    /// The keeper has seen the write at this dot, and it has been overwritten or deleted.
     Obsolete(Dependency),
 }
 

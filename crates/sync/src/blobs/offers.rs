@@ -1,10 +1,11 @@
 //! How the holder of an attachment learns that it is safe to let go.
 //!
-//! It *offers* the attachment to the peers that are keepers or may lead to one. An offer is passed on,
-//! and each node remembers where it came from. So a keeper knows from whom to read the blob, and its
-//! signed *receipt* finds the way back. The first receipt means that the attachment has reached a
-//! depot. A second, from another keeper or for a backup, ends the custody. That one is asked for only
-//! when the room is needed, so a fleet with one depot is not offered the same blobs for ever.
+//! It *offers* the attachment to the peers that are keepers or may lead to one. An offer is passed
+//! on, and each node remembers where it came from. So a keeper knows from whom to read the blob,
+//! and its signed *receipt* finds the way back. The first receipt means that the attachment has
+//! reached a depot. A second, from another keeper or for a backup, ends the custody. That one is
+//! asked for only when the room is needed, so a fleet with one depot is not offered the same blobs
+//! for ever.
 
 use std::collections::BTreeSet;
 
@@ -42,7 +43,8 @@ fn is_for(offer: &Offer, link: &Link) -> bool {
 }
 
 impl State {
-    /// Offers this node's own attachments that are due. `needs_room` says whether it is over its limit.
+    /// Offers this node's own attachments that are due. `needs_room` says whether it is over its
+    /// limit.
     pub(super) fn make_offers(&mut self, needs_room: bool) {
         let custody = &self.custody;
         let mut due = Vec::from_iter(custody.owed.iter().take(OFFERS_AT_A_TIME));
@@ -237,7 +239,7 @@ impl Exchange {
                 },
             ));
         }
-        // The receipt names the place, since a node on the way could have changed it.
+        // The receipt names the dot, since a node on the way could have changed it.
         let Some(dot) = offer.dropped_at else {
             return Ok(None);
         };

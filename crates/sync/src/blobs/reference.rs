@@ -57,9 +57,9 @@ impl Reference {
 
 /// Whether a node that holds `scopes` may have the blob, going by the row in `snapshot`.
 ///
-/// An ordinary value goes wherever its cell does, or the batch could not be applied. Whoever put the
-/// reference there had to supply the bytes. Anybody can refer to an attachment without having it, so
-/// that goes only to the scope where its row lives now.
+/// An ordinary value goes wherever its cell does, or the batch could not be applied. Whoever put
+/// the reference there had to supply the bytes. Anybody can refer to an attachment without having
+/// it, so that goes only to the scope where its row lives now.
 pub(super) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Result<bool> {
     if *scopes == ScopeSet::Everything {
         return Ok(true);

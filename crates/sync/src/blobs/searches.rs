@@ -1,7 +1,7 @@
 //! Answering a peer that asks for a blob which is not here, by asking others.
 //!
-//! The question spreads as a tree: a node that has seen it says no at once, so no two nodes wait for
-//! each other. Nothing is fetched until the asker chooses this way and reads.
+//! The question spreads as a tree: a node that has seen it says no at once, so no two nodes wait
+//! for each other. Nothing is fetched until the asker chooses this way and reads.
 
 use std::collections::BTreeSet;
 

@@ -1,7 +1,7 @@
 //! The exchange's own work: finding out which blobs this node lacks, owes or may evict.
 //!
-//! Everything follows from one step, [`Exchange::examine`], which looks at one blob and its row. It is
-//! taken for each blob that a change refers to, and for all of them after a start. So nothing in
+//! Everything follows from one step, [`Exchange::examine`], which looks at one blob and its row. It
+//! is taken for each blob that a change refers to, and for all of them after a start. So nothing in
 //! memory has to survive a crash.
 
 use std::time::{Duration, Instant};
@@ -69,7 +69,8 @@ impl Chores {
 }
 
 impl Exchange {
-    /// Does what is due, which may take a while, and says when to call it again if nothing wakes it.
+    /// Does what is due, which may take a while, and says when to call it again if nothing wakes
+    /// it.
     pub fn tend(&self, now: Instant) -> Result<Option<Instant>> {
         let mut chores = self.chores.lock();
         self.examine_news(&mut chores)?;
@@ -258,7 +259,8 @@ impl Exchange {
         self.answer_offers(&snapshot, id, reference)
     }
 
-    /// Keeps a blob that came before its row through restarts and new rounds, until the row is here.
+    /// Keeps a blob that came before its row through restarts and new rounds, until the row is
+    /// here.
     fn record_arrival(
         &self,
         chores: &mut Chores,
@@ -399,8 +401,9 @@ impl Exchange {
         offered
     }
 
-    /// Asks again, less and less often, for blobs that nobody could supply. The peer may not have had
-    /// the row yet, or may since have met a node that has the blob. Keepers say when they get one.
+    /// Asks again, less and less often, for blobs that nobody could supply. The peer may not have
+    /// had the row yet, or may since have met a node that has the blob. Keepers say when they get
+    /// one.
     fn ask_again(&self, hopeless: &[BlobId]) {
         let state = &mut *self.state.lock();
         for id in hopeless {

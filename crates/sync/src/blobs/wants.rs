@@ -188,7 +188,8 @@ impl State {
             return;
         };
         if priority != want.priority {
-            // Reads in the background may be paused, and urgent ones would pass them and leave a gap.
+            // Reads in the background may be paused, and urgent ones would pass them and leave a
+            // gap.
             if want.priority == Priority::Background {
                 want.claim = None;
             }
@@ -444,7 +445,8 @@ impl State {
         *is_here || !want.answers.iter().any(is_direct)
     }
 
-    /// Takes in that a read's slice was verified, and that `received` bytes of the blob are now here.
+    /// Takes in that a read's slice was verified, and that `received` bytes of the blob are now
+    /// here.
     pub(super) fn note_slice(&mut self, link: LinkId, read: &Read, received: u64) {
         let id = read.blob;
         let Some(want) = self.wants.get_mut(&id) else {

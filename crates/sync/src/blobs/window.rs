@@ -1,8 +1,9 @@
 //! How many bytes to ask one peer for ahead of their arrival.
 //!
 //! Too few leave the link idle. Too many wait in the sender's buffers, where they cannot be taken
-//! back when rows or a query's attachment should go first. So the window follows what the path holds:
-//! its rate times its round trip, both measured from the reads themselves, whatever the transport.
+//! back when rows or a query's attachment should go first. So the window follows what the path
+//! holds: its rate times its round trip, both measured from the reads themselves, whatever the
+//! transport.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,8 @@ const FIRST_BYTES: u64 = 128 << 10;
 const LEAST_BYTES: u64 = 2 * BLOB_BLOCK_BYTES;
 const MOST_BYTES: u64 = 8 << 20;
 /// On a lossy link nearly every round trip has a lost packet, and all behind it waits for the
-/// retransmission. That takes a read to about three round trips, and the fourth lets the window grow.
+/// retransmission. That takes a read to about three round trips, and the fourth lets the window
+/// grow.
 const ROUND_TRIPS: u32 = 4;
 /// For the disks at both ends.
 const SLACK: Duration = Duration::from_millis(50);

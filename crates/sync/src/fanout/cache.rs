@@ -1,8 +1,8 @@
 //! Encoded chunks, so that a depot reads and encodes a stretch of rows once for a whole crew.
 //!
-//! A chunk from an *older* snapshot can stand in for a newer one's: it has every cell that is still alive there, and
-//! the rest have been overwritten by cells that the batch also brings. One from a newer snapshot cannot, since it lacks
-//! cells whose replacements the batch does not bring.
+//! A chunk from an *older* snapshot can stand in for a newer one's: it has every cell that is still
+//! alive there, and the rest have been overwritten by cells that the batch also brings. One from a
+//! newer snapshot cannot, since it lacks cells whose replacements the batch does not bring.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,7 +24,8 @@ pub(crate) struct Encoded {
     pub needs_blobs: bool,
 }
 
-/// The sequence of a snapshot and its chunk. Locked while that is made, so that others wait rather than make it too.
+/// The sequence of a snapshot and its chunk. Locked while that is made, so that others wait rather
+/// than make it too.
 type Slot = Arc<Mutex<Option<(u64, Encoded)>>>;
 
 pub(crate) struct ChunkCache {
@@ -86,8 +87,8 @@ impl ChunkCache {
         encoded
     }
 
-    /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were mended, or scopes
-    /// dropped.
+    /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were
+    /// repaired, or scopes dropped.
     pub fn clear(&self, sequence: u64) {
         *self.contents.lock() = Contents {
             oldest_sequence: sequence,

@@ -1,14 +1,17 @@
-//! Passing a tablet's batch on to its mates before merging it.
+//! Passing a tablet's batch on to its peer tablets before merging it.
 //!
-//! When a crew returns together, the depot merges for far longer than the links take. If the mates were sent only what is
-//! published, they would start late, finish well after the depot, and have it read and encode every row again. So a whole
-//! staged batch is sent on just as it came, straight from its file.
+//! When a crew returns together, the depot merges for far longer than the links take. If the peer
+//! tablets were sent only what is applied, they would start late, finish well after the depot, and
+//! have it read and encode every row again. So a whole staged batch is sent on just as it came,
+//! straight from its file.
 //!
-//! That is safe because the depot's snapshot joined with the batch is a state that the depot could publish. The mate is
-//! sent all of that snapshot first, and then gets what it would have got by syncing with the tablet directly; it checks
-//! the batch just as it would then. It does not take the depot to have published those rows. So it offers them
-//! back, the depot trims them all, and the mate's own later commits wait there until they are published. For that reason
-//! only the *crowd* is relayed to: the tablets that brought a large batch to this backlog, and are waiting in any case.
+//! That is safe because the depot's snapshot joined with the batch is a state that the depot could
+//! apply. The peer tablet is sent all of that snapshot first, and then gets what it would have got
+//! by syncing with the tablet directly; it checks the batch just as it would then. It does not take
+//! the depot to have applied those rows. So it offers them back, the depot trims them all, and the
+//! peer tablet's own later commits wait there until they are applied. For that reason only the
+//! *crowd* is relayed to: the tablets that brought a large batch to this backlog, and are waiting
+//! in any case.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -29,17 +32,18 @@ use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
 use crate::staging::view::InboxView;
 
-/// Each keeps a file open, and its room on the disk taken, until it has been sent to all that want it.
+/// Each keeps a file open, and its room on the disk taken, until it has been sent to all that want
+/// it.
 pub(crate) const MAX_RELAYS: usize = 256;
 
-/// A staged batch that can be passed on. It outlives its piece.
+/// A staged batch that can be passed on. It outlives its transfer.
 pub(crate) struct Relay {
     /// These count up in the order of the snapshots.
     pub number: u64,
     pub peer: NodeId,
     pub manifest: Manifest,
     pub scopes: ScopeSet,
-    /// The batch could be published on top of this alone.
+    /// The batch could be applied on top of this alone.
     pub snapshot: Snapshot,
     items: u64,
     file: OpenFile,

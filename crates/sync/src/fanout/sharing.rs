@@ -1,9 +1,10 @@
 //! Getting each row once, when several peers have it.
 //!
 //! A large batch is *offered* first: its manifest comes alone, and the receiver *trims* from it
-//! whatever is applied, or staged, or on its way from another peer. The spans that are left out stay
-//! in the manifest as conditions, so the trimmed transfer is applied with those *sources* or after
-//! them. None of this bears on safety, which is `apply/readiness.rs`'s alone. It is about getting on:
+//! whatever is applied, or staged, or on its way from another peer. The spans that are left out
+//! stay in the manifest as conditions, so the trimmed transfer is applied with those *sources* or
+//! after them. None of this bears on safety, which is `apply/readiness.rs`'s alone. It is about
+//! getting on:
 //!
 //! - If a source is interrupted, thrown away or held back, the waiting session opens a new round.
 //! - If its link falls silent, or it stalls or drags, one waiting session *challenges* it: it opens
@@ -17,7 +18,7 @@ use siding_store::NodeId;
 
 use crate::error::Result;
 use crate::proto::manifest::{Manifest, Span};
-use crate::staging::transfer::{Handle, Transfer, TransferId, Transfers};
+use crate::staging::transfer::{Transfer, TransferHandle, TransferId, Transfers};
 use crate::staging::view::InboxView;
 
 /// A transfer that has brought nothing for this long counts as dead, unless it is always as slow.
@@ -68,7 +69,7 @@ pub(crate) struct Trimmer<'a> {
     setbacks: &'a Setbacks,
     now: Instant,
     spans: Vec<Span>,
-    sources: BTreeMap<TransferId, Handle>,
+    sources: BTreeMap<TransferId, TransferHandle>,
     /// The transfers before this one have been considered.
     next_unseen: TransferId,
 }
@@ -100,7 +101,7 @@ impl<'a> Trimmer<'a> {
 
     /// Trims it of the transfers that have begun since, and returns its sources. Call it under the
     /// inbox's lock, so that of two offers of the same rows one sees the other.
-    pub fn finish(mut self, manifest: &mut Manifest, transfers: &Transfers) -> Vec<Handle> {
+    pub fn finish(mut self, manifest: &mut Manifest, transfers: &Transfers) -> Vec<TransferHandle> {
         if transfers
             .iter()
             .next_back()
@@ -120,7 +121,7 @@ impl<'a> Trimmer<'a> {
         let mut candidates = Vec::new();
         for transfer in transfers.iter() {
             self.next_unseen = transfer.id + 1;
-            let is_sound = |handle: &Handle| self.will_bring_its_part(handle, transfers);
+            let is_sound = |handle: &TransferHandle| self.will_bring_its_part(handle, transfers);
             if is_sound(&transfer.handle()) && transfer.sources.iter().all(is_sound) {
                 candidates.push(transfer);
             }
@@ -146,7 +147,7 @@ impl<'a> Trimmer<'a> {
         }
     }
 
-    fn will_bring_its_part(&self, handle: &Handle, transfers: &Transfers) -> bool {
+    fn will_bring_its_part(&self, handle: &TransferHandle, transfers: &Transfers) -> bool {
         match transfers.get(handle.id) {
             Some(transfer) if transfer.peer != self.peer && transfer.lacks_blobs() => false,
             // A peer sends one batch at a time, so another of its own is from a connection that has

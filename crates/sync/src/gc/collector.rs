@@ -1,5 +1,5 @@
-//! Deciding when this node collects its tombstones: once a GC epoch (`gc/epoch.rs`) shows that every node of their
-//! scope has them.
+//! Deciding when this node collects its tombstones: once a GC epoch (`gc/epoch.rs`) shows that
+//! every node of their scope has them.
 //!
 //! ```text
 //! l | "gc-epoch/" | scope        how the scope stands
@@ -19,7 +19,8 @@ use crate::proto::message::{Body, EpochNews};
 use crate::reconcile::sets::ALL_WRITERS;
 
 const PREFIX: &[u8] = b"gc-epoch/";
-/// A larger fleet starts epochs less often, so that a depot hears about as many answers a second whatever the size.
+/// A larger fleet starts epochs less often, so that a depot hears about as many answers a second
+/// whatever the size.
 const MEMBERS_AT_FULL_PACE: u32 = 5;
 /// Collecting reads every deleted row, also those that must stay. The collector rests this long for
 /// each of those, so that a node with millions of them does not read them without end. It does not
@@ -42,7 +43,8 @@ struct Epochs {
     scopes: BTreeMap<ScopeId, GcEpoch>,
     edition: u64,
     saved: u64,
-    /// When a depot last looked for epochs to start, and how long it then decided to wait, in microseconds.
+    /// When a depot last looked for epochs to start, and how long it then decided to wait, in
+    /// microseconds.
     looked: (u64, u64),
     /// The sequence of the last snapshot that was searched for new tombstones.
     searched: Option<u64>,
@@ -207,7 +209,7 @@ impl Collector {
             return;
         }
         let members = self.authority.members();
-        // A roster without this node has not arrived yet, or is one that it was shut out of.
+        // A roster without this node has not arrived yet, or is one that it was revoked from.
         if !members.contains(&(self.store.node(), ScopeSet::Everything)) {
             return;
         }
@@ -286,22 +288,23 @@ impl Collector {
 
     /// Tablets come by once a week, so a depot must not forget their answers whenever it starts.
     fn save_epochs(&self) -> Result<()> {
-        let (mut draft, epochs) = (self.store.draft(&self.store.snapshot()), self.epochs.lock());
+        let (mut write_set, epochs) =
+            (self.store.draft(&self.store.snapshot()), self.epochs.lock());
         for (scope, epoch) in epochs
             .scopes
             .iter()
             .filter(|(_, epoch)| epoch.changed_in > epochs.saved)
         {
             let key = postcard::to_extend(scope, PREFIX.to_vec()).expect("scopes serialise");
-            draft.put_local(
+            write_set.put_local(
                 &key,
                 &postcard::to_stdvec(epoch).expect("GC epochs serialise"),
             );
         }
         let edition = epochs.edition;
         drop(epochs);
-        draft.skip_gate();
-        self.store.commit(draft)?;
+        write_set.skip_gate();
+        self.store.commit(write_set)?;
         self.epochs.lock().saved = edition;
         Ok(())
     }
@@ -313,7 +316,8 @@ impl Collector {
         scopes: &ScopeSet,
         news: Vec<EpochNews>,
     ) -> Result<()> {
-        // A tablet can know of an epoch before this depot does, but is not believed that all answered the last.
+        // A tablet can know of an epoch before this depot does, but is not believed that all
+        // answered the last.
         let may_lead = self.is_depot(peer) || !self.is_depot(&self.store.node());
         let (clock, snapshot, mut known) = (self.clock(), self.store.snapshot(), Vec::new());
         for news in news.into_iter().filter(|news| scopes.contains(news.scope)) {
@@ -341,7 +345,7 @@ pub(crate) struct EpochAnnouncer {
     told: u64,
     /// The scopes that this node held then. It could say nothing of others.
     held: Option<ScopeSet>,
-    /// News, and the snapshot that the peer must show first.
+    /// News, and the snapshot that the peer must apply first.
     waiting: Option<(u64, Vec<EpochNews>)>,
 }
 

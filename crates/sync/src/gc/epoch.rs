@@ -1,9 +1,10 @@
-//! Finding out that every node of a scope has what this one had, at the cost of one number for each node.
+//! Finding out that every node of a scope has what this one had, at the cost of one number for each
+//! node.
 //!
-//! A scope has numbered *epochs*. A node answers an epoch by hearing of it, and a depot starts the next once every member
-//! that holds the scope has answered. Epochs and answers spread from peer to peer, and are passed on only once the peer
-//! shows all that this node had. So whoever hears of an answer has the rows of the node that gave it. For what a node
-//! has during epoch `n`:
+//! A scope has numbered *epochs*. A node answers an epoch by hearing of it, and a depot starts the
+//! next once every member that holds the scope has answered. Epochs and answers spread from peer to
+//! peer, and are passed on only once the peer has applied all that this node had. So whoever hears
+//! of an answer has the rows of the node that gave it. For what a node has during epoch `n`:
 //!
 //! ```text
 //! n + 1   it answers, after having it
@@ -11,8 +12,8 @@
 //! n + 3   everybody has answered n + 2. So everybody has it, and all that they wrote before they had it is here.
 //! ```
 //!
-//! Epochs are started only while some node waits for one. Nothing here is signed: a lie makes nodes collect tombstones
-//! sooner, which is safe, or later, as silence would.
+//! Epochs are started only while some node waits for one. Nothing here is signed: a lie makes nodes
+//! collect tombstones sooner, which is safe, or later, as silence would.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -115,7 +116,8 @@ impl GcEpoch {
         }
     }
 
-    /// What has changed since the edition `told`. `own` is this node, if the peer is to hear of answers.
+    /// What has changed since the edition `told`. `own` is this node, if the peer is to hear of
+    /// answers.
     pub fn news(&self, scope: ScopeId, told: u64, own: Option<Initials>) -> Option<EpochNews> {
         let (is_renumbered, own) = (
             self.numbered_in > told,
@@ -143,8 +145,8 @@ impl GcEpoch {
         }
     }
 
-    /// A leap means epochs that this node never answered, as after a restore. They prove nothing, so the wait grows to
-    /// match.
+    /// A leap means epochs that this node never answered, as after a restore. They prove nothing,
+    /// so the wait grows to match.
     fn move_to(&mut self, number: u64, edition: u64, clock: u64) {
         let is_leap = number > self.number + 1;
         if let Some((due, _)) = self.due.as_mut().filter(|_| is_leap) {

@@ -1,8 +1,9 @@
 //! The transfer format: thousands of items, column by column.
 //!
-//! Items are sorted into *groups* of one table and one kind of change, because inserts, updates and deletes have little
-//! in common. A group has a column for each column id that any of its items has. Everything then becomes columns of
-//! numbers (`numbers.rs`) and of strings (`strings.rs`, `text.rs`):
+//! Items are sorted into *groups* of one table and one kind of change, because inserts, updates and
+//! deletes have little in common. A group has a column for each column id that any of its items
+//! has. Everything then becomes columns of numbers (`numbers.rs`) and of strings (`strings.rs`,
+//! `text.rs`):
 //!
 //! ```text
 //! chunk    lanes and how many items each has; series of row ids; authors
@@ -12,7 +13,8 @@
 //! bytes    | lanes | series | authors | seals | binary strings | text | numbers |
 //! ```
 //!
-//! A chunk stands alone, so chunks can be made in parallel, cached, and kept when a transfer breaks.
+//! A chunk stands alone, so chunks can be made in parallel, cached, and kept when a transfer
+//! breaks.
 
 mod decode;
 mod encode;
@@ -28,13 +30,15 @@ use std::num::NonZeroU32;
 pub(crate) use decode::decode;
 pub(crate) use encode::Builder;
 
-/// The limits of a chunk, which bound the memory that decoding takes. A builder is full before each.
+/// The limits of a chunk, which bound the memory that decoding takes. A builder is full before
+/// each.
 pub(crate) const MAX_ITEMS: usize = 1 << 16;
 /// Items times columns, over all groups.
 const MAX_SLOTS: usize = 1 << 20;
 /// A column counts as at least this many slots, for the memory that it takes when nearly empty.
 const COLUMN_SLOTS: usize = 8;
-/// A builder takes no more items once it has this much, but the last can be as large as a row may be.
+/// A builder takes no more items once it has this much, but the last can be as large as a row may
+/// be.
 const FULL_VALUE_BYTES: usize = 6 << 20;
 /// The same for the bytes of values beyond their first [`SHORT_VALUE_BYTES`]. Long values gain
 /// little from company, and would otherwise make frames of many megabytes.
@@ -42,7 +46,8 @@ const FULL_LONG_VALUE_BYTES: usize = 1 << 20;
 const SHORT_VALUE_BYTES: usize = 128;
 const MAX_VALUE_BYTES: usize = 100 << 20;
 
-/// A column of integers may be sent as its difference from the row ids, or from one of this many columns before it.
+/// A column of integers may be sent as its difference from the row ids, or from one of this many
+/// columns before it.
 const REFERENCE_COLUMNS: usize = 12;
 
 /// How a cell is laid out. As a number, which is 0 for no cell:

@@ -1,10 +1,12 @@
-//! The smallest parts of the wire format: varints, a reader that cannot overrun, and the envelope of a frame.
+//! The smallest parts of the wire format: varints, a reader that cannot overrun, and the envelope
+//! of a frame.
 
 use bytes::Bytes;
 
 use crate::error::{Error, Result};
 
-/// The largest frame on either stream. Nearly all are under 1 MB, so grow a buffer as the bytes arrive.
+/// The largest frame on either stream. Nearly all are under 1 MB, so grow a buffer as the bytes
+/// arrive.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 
 /// The version of everything that peers say to each other, and of the staging files that keep it.
@@ -12,7 +14,8 @@ pub(crate) const PROTOCOL_VERSION: u8 = 3;
 
 const CHECKSUM_BYTES: usize = 4;
 
-/// Finishes a frame. The checksum is not for the link, which authenticates, but for caches, disks and bugs.
+/// Finishes a frame. The checksum is not for the link, which authenticates, but for caches, disks
+/// and bugs.
 ///
 /// ```text
 /// | body ... | protocol version: u8 | BLAKE3 of all before it, first 4 bytes |
@@ -94,11 +97,11 @@ pub(crate) fn unzigzag(number: u64) -> i64 {
 
 /// Reads bytes that nobody vouches for.
 #[derive(Clone, Default)]
-pub(crate) struct Reader<'a>(&'a [u8]);
+pub(crate) struct ByteReader<'a>(&'a [u8]);
 
-impl<'a> Reader<'a> {
+impl<'a> ByteReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Reader(bytes)
+        ByteReader(bytes)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -153,7 +156,8 @@ impl<'a> Reader<'a> {
         self.take(length)
     }
 
-    /// A varint count, then that many elements. Each must take at least a byte, so memory follows the input's size.
+    /// A varint count, then that many elements. Each must take at least a byte, so memory follows
+    /// the input's size.
     pub fn list<T>(&mut self, mut element: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         let count: usize = self.narrow()?;
         if count > self.0.len() {

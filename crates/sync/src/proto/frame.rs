@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | count | head ... | chunk |
-//! head:  | node: 32 | nonce: 8 | signature: 64 | count | need ... |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... |
 //!        | count | the time of an undecided transaction ... |
-//! need:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
+//! dep.:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
 //!
-//! An *offer* is a first frame that has only the manifest. No more of its batch follows until the receiver has trimmed it.
+//! An *offer* is a first frame that has only the manifest. No more of its batch follows until the
+//! receiver has trimmed it.
 //!
 //! A *heading* has only the manifest too, and goes before a batch of any length. So each frame with
 //! rows has a transfer to be kept in while it arrives. A [`Continuation`] brings the rest of one.
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use siding_store::{Dependency, Head, LiveSet, NodeId, Origin, ScopeId, Signature, WriterId};
 
 use crate::error::{Error, Result};
-use crate::proto::codec::{MAX_FRAME_BYTES, Put, Reader, seal, unseal};
+use crate::proto::codec::{ByteReader, MAX_FRAME_BYTES, Put, seal, unseal};
 use crate::proto::manifest::{Cursor, Manifest, Token};
 
 const BEGINS: u8 = 1;
@@ -31,7 +32,8 @@ pub(crate) struct Frame<'a> {
     /// The round and the manifest, in the first frame of a batch.
     pub beginning: Option<(u64, Manifest)>,
     pub is_offer: bool,
-    /// They come with the first rows, since even a part of the batch lacks the tombstones that they stand for.
+    /// They come with the first rows, since even a part of the batch lacks the tombstones that they
+    /// stand for.
     pub live_sets: Vec<LiveSet>,
     /// How far this frame takes the batch, or `None` if to its end.
     pub reach: Option<Cursor>,
@@ -91,7 +93,7 @@ impl<'a> Frame<'a> {
     }
 
     pub fn decode(frame: &'a [u8]) -> Result<Self> {
-        let mut reader = Reader::new(unseal(frame)?);
+        let mut reader = ByteReader::new(unseal(frame)?);
         let flags = reader.byte()?;
         if flags == OFFERS {
             return Self::decode_offer(reader);
@@ -104,7 +106,7 @@ impl<'a> Frame<'a> {
         } else {
             Some((reader.varint()?, Manifest::decode(&mut reader)?))
         };
-        let live_set = |reader: &mut Reader| {
+        let live_set = |reader: &mut ByteReader| {
             LiveSet::decode(reader.bytes()?).ok_or(Error::Malformed("its live set is unreadable"))
         };
         let live_sets = if flags & HAS_LIVE_SETS == 0 {
@@ -135,7 +137,7 @@ impl<'a> Frame<'a> {
             && self.chunk.is_empty()
     }
 
-    fn decode_offer(mut reader: Reader<'a>) -> Result<Self> {
+    fn decode_offer(mut reader: ByteReader<'a>) -> Result<Self> {
         let (round, manifest) = (reader.varint()?, Manifest::decode(&mut reader)?);
         if manifest.spans.is_empty() || !reader.rest().is_empty() {
             return Err(Error::Malformed("its offer makes no sense"));
@@ -192,7 +194,7 @@ impl<'a> Continuation<'a> {
 
     /// As much of one as has arrived. `None` if that is too little, or of another kind.
     pub fn decode_prefix(prefix: &'a [u8]) -> Option<Self> {
-        let mut reader = Reader::new(prefix.strip_prefix(&[CONTINUES])?);
+        let mut reader = ByteReader::new(prefix.strip_prefix(&[CONTINUES])?);
         let round = reader.varint().ok()?;
         let token = reader.array().ok()?;
         let offset: usize = reader.narrow().ok()?;
@@ -217,32 +219,32 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
             .as_ref()
             .map_or(&[0; 64], Signature::as_bytes),
     );
-    put_needs(bytes, &head.needs, head.origin);
+    put_dependencies(bytes, &head.needs, head.origin);
     bytes.put_varint(head.undecided.len() as u64);
     for micros in &head.undecided {
         bytes.put_varint(*micros);
     }
 }
 
-fn put_needs(bytes: &mut Vec<u8>, needs: &[Dependency], origin: Origin) {
+fn put_dependencies(bytes: &mut Vec<u8>, needs: &[Dependency], origin: Origin) {
     bytes.put_varint(needs.len() as u64);
-    for need in needs {
-        let is_another = need.writer != origin.writer();
-        bytes.put_varint(need.position << 1 | u64::from(is_another));
-        bytes.put_u64(need.scope.0);
+    for dependency in needs {
+        let is_another = dependency.writer != origin.writer();
+        bytes.put_varint(dependency.position << 1 | u64::from(is_another));
+        bytes.put_u64(dependency.scope.0);
         if is_another {
-            bytes.put_u64(need.writer.0);
+            bytes.put_u64(dependency.writer.0);
         }
     }
 }
 
-fn read_head(reader: &mut Reader) -> Result<Head> {
+fn read_head(reader: &mut ByteReader) -> Result<Head> {
     let origin = Origin {
         node: NodeId(reader.array()?),
         nonce: reader.u64()?,
     };
     let signature = Some(Signature::from_bytes(reader.array()?));
-    let read_need = |reader: &mut Reader| {
+    let read_dependency = |reader: &mut ByteReader| {
         let (position, scope) = (reader.varint()?, ScopeId(reader.u64()?));
         let writer = if position & 1 == 1 {
             WriterId(reader.u64()?)
@@ -255,7 +257,7 @@ fn read_head(reader: &mut Reader) -> Result<Head> {
             position: position >> 1,
         })
     };
-    let needs = reader.list(read_need)?;
+    let needs = reader.list(read_dependency)?;
     Ok(Head {
         position: 0,
         needs,

@@ -1,8 +1,8 @@
 //! What a batch says of itself before its rows: which stretch of each writer's work it brings.
 //!
-//! A batch is all that one snapshot of the sender has and the receiver lacks. Its manifest has a [`Span`] for every
-//! head of that snapshot that the receiver has not published, so it is both the table of contents and the condition on
-//! which any part of the batch may be shown.
+//! A batch is all that one snapshot of the sender has and the receiver lacks. Its manifest has a
+//! [`Span`] for every head of that snapshot that the receiver has not applied, so it is both the
+//! table of contents and the condition on which any part of the batch may be applied.
 
 use std::collections::BTreeSet;
 
@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use siding_store::{Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId};
 
 use crate::error::{Error, Result};
-use crate::proto::codec::{Put, Reader, short_hash};
+use crate::proto::codec::{ByteReader, Put, short_hash};
 
 /// One writer's work in one scope: what a head is the head of.
 pub(crate) type Lane = (ScopeId, WriterId);
 
-/// The positions of a lane after `from`, up to and including `to`. The receiver has those up to `from`, published or
-/// staged.
+/// The positions of a lane after `from`, up to and including `to`. The receiver has those up to
+/// `from`, applied or staged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub lane: Lane,
@@ -52,7 +52,7 @@ impl Cursor {
         bytes.put_varint(self.positions);
     }
 
-    pub fn decode(reader: &mut Reader) -> Result<Self> {
+    pub fn decode(reader: &mut ByteReader) -> Result<Self> {
         Ok(Self {
             span: reader.narrow()?,
             positions: reader.varint()?,
@@ -69,30 +69,34 @@ pub(crate) struct Manifest {
     pub snapshot_id: Option<u64>,
     /// Strictly ordered by lane, which puts the schema and the membership first.
     pub spans: Vec<Span>,
-    /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them with it.
+    /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them
+    /// with it.
     pub whole_in: Option<ScopeSet>,
-    /// The scopes of a repair, which has no spans and brings items from behind the receiver's heads.
+    /// The scopes of a repair, which has no spans and brings items from behind the receiver's
+    /// heads.
     pub repairs: Option<ScopeSet>,
-    /// Whether some span is of one of the receiver's own writers, which shows that its folder is older than it once
-    /// was.
+    /// Whether some span is of one of the receiver's own writers, which shows that its data
+    /// directory is older than it once was.
     pub returns_writes: bool,
-    /// Whether it is a tablet's batch, which the sender has not published itself (`fanout/relay.rs`).
+    /// Whether it is a tablet's batch, which the sender has not applied itself (`fanout/relay.rs`).
     pub is_relayed: bool,
-    /// Whether it answers a request to pass the batches that are held back (`session/overtaking.rs`). It
-    /// then waits for none of them, and is not counted among them.
+    /// Whether it answers a request to pass the batches that are held back
+    /// (`session/overtaking.rs`). It then waits for none of them, and is not counted among them.
     pub overtakes: bool,
     /// For an answer of early transactions. Its spans are of the writer that reissues them.
     pub early: Option<Early>,
-    /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would have had.
+    /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would
+    /// have had.
     pub collected_in: Vec<ScopeId>,
-    /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads as the sender's.
+    /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads
+    /// as the sender's.
     pub compared: Option<u64>,
 }
 
 /// What a batch of early transactions says of itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Early {
-    pub places: DotSet,
+    pub dots: DotSet,
     /// With the sender's key, these make the ids of the writers.
     pub nonces: BTreeSet<u64>,
     /// Whether it is worth asking again at once.
@@ -100,12 +104,12 @@ pub(crate) struct Early {
 }
 
 impl Early {
-    /// Other peers will be told that these places are here, so `node` may name only its own, in
+    /// Other peers will be told that these dots are here, so `node` may name only its own, in
     /// the `scopes` where it may write.
     pub fn may_come_from(&self, node: NodeId, scopes: &ScopeSet) -> bool {
         let writer = |&nonce| Origin { node, nonce }.writer();
         let writers = BTreeSet::from_iter(self.nonces.iter().map(writer));
-        let mut ranges = self.places.ranges();
+        let mut ranges = self.dots.ranges();
         ranges.all(|((scope, writer), _, _)| scopes.contains(scope) && writers.contains(&writer))
     }
 }
@@ -262,7 +266,7 @@ impl Manifest {
         }
     }
 
-    pub fn decode(reader: &mut Reader) -> Result<Self> {
+    pub fn decode(reader: &mut ByteReader) -> Result<Self> {
         const BAD: Error = Error::Malformed("its manifest makes no sense");
         let flags = reader.byte()?;
         let mut scopes = |flag: u8| {
@@ -330,7 +334,7 @@ mod tests {
             nonce: 5,
         };
         let mut early = Early::default();
-        early.places.insert_range((scope, origin.writer()), 0, 3);
+        early.dots.insert_range((scope, origin.writer()), 0, 3);
         early.nonces.insert(origin.nonce);
         assert!(early.may_come_from(honest, &ScopeSet::only([scope])));
         assert!(!early.may_come_from(thief, &ScopeSet::only([scope])));

@@ -9,7 +9,7 @@ use crate::proto::codec::{seal, unseal};
 use crate::proto::manifest::{Cursor, Lane, Span, Token};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Message {
+pub(crate) struct ControlMessage {
     /// A message of an earlier round than the present one is ignored.
     pub round: u64,
     pub body: Body,
@@ -18,21 +18,24 @@ pub(crate) struct Message {
 /// Batches are counted from 1 in each round and direction.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// A turn of the descent over heads. Each side's first has its terms, and the very first opens the round.
+    /// A turn of the reconciliation over heads. Each side's first has its terms, and the very first
+    /// opens the round.
     Compare {
         terms: Option<Terms>,
         turn: Vec<u8>,
     },
-    /// This many of your batches are published here, and whether the next is held back.
-    Shown {
+    /// This many of your batches are applied here, and whether the next is held back.
+    Applied {
         batches: u64,
         holds_back: bool,
     },
-    /// The answer to an offer: for each of its spans, how many positions I want, counted back from its end.
+    /// The answer to an offer: for each of its spans, how many positions I want, counted back from
+    /// its end.
     Take {
         lengths: Vec<u64>,
     },
-    /// Once you show this many of my batches, tell me how many of yours bring all that you then have.
+    /// Once you have applied this many of my batches, tell me how many of yours bring all that you
+    /// then have.
     Ask {
         ticket: u64,
         batches: u64,
@@ -47,13 +50,14 @@ pub(crate) enum Body {
         whole: Fingerprints,
         each: Vec<(ScopeId, Fingerprints)>,
     },
-    /// A turn of the descent over items. The first names the scopes and the fingerprint of their heads.
+    /// A turn of the reconciliation over items. The first names the scopes and the fingerprint of
+    /// their heads.
     Repair {
         subject: Option<(Vec<ScopeId>, u64)>,
         turn: Vec<u8>,
     },
-    /// Your repair batch is published here.
-    Mended,
+    /// Your repair batch is applied here.
+    Repaired,
     /// What I have of the scopes that I am to give up.
     Inventory {
         blocks: Vec<Block>,
@@ -62,7 +66,7 @@ pub(crate) enum Body {
     Differing {
         indices: Vec<u16>,
     },
-    /// How the GC epochs of some scopes stood in a snapshot that you show.
+    /// How the GC epochs of some scopes stood in a snapshot that you have applied.
     GcEpochs {
         news: Vec<EpochNews>,
     },
@@ -87,7 +91,8 @@ pub(crate) struct Terms {
     pub reads: ScopeSet,
     /// Whether I want further batches after the first.
     pub follows: bool,
-    /// Whether I have no other peer. Neither of us then gains by offering a batch before sending it.
+    /// Whether I have no other peer. Neither of us then gains by offering a batch before sending
+    /// it.
     pub is_alone: bool,
     /// Whether I can store batches. If not, you send none in this round, and I still send mine.
     pub has_room: bool,
@@ -110,7 +115,8 @@ pub(crate) struct ResumePoint {
 /// Part of an earlier batch, from any peer, that need not be sent again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Staged {
-    /// The unpublished heads of the snapshot that it came from. It is of use only with a snapshot that covers them.
+    /// The unapplied heads of the snapshot that it came from. It is of use only with a snapshot
+    /// that covers them.
     pub basis: Vec<Dependency>,
     pub received: Vec<Span>,
 }
@@ -158,7 +164,7 @@ pub(crate) struct EpochNews {
     pub answers: Vec<Initials>,
 }
 
-impl Message {
+impl ControlMessage {
     pub fn encode(&self) -> Bytes {
         seal(postcard::to_stdvec(self).expect("messages serialise"))
     }

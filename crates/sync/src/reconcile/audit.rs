@@ -1,11 +1,13 @@
-//! Repair. Where two nodes have the same heads they must have the same items; this checks that, and mends what is not
-//! so.
+//! Repair. Where two nodes have the same heads they must have the same items; this checks that, and
+//! repairs what is not so.
 //!
-//! The dialler sends fingerprints of its heads and of its items from time to time. If the listener has the same heads
-//! and other items, the two descend to the items that differ, and each sends the other its own as one batch.
+//! The dialler sends fingerprints of its heads and of its items from time to time. If the listener
+//! has the same heads and other items, the two narrow down to the items that differ, and each sends
+//! the other its own as one batch.
 //!
-//! While neither node changes, the next audit would find what the last one did, so an idle link carries almost none.
-//! The dialler sends one after it has changed. The listener keeps the last, and looks at it again after it has.
+//! While neither node changes, the next audit would find what the last one did, so an idle link
+//! carries almost none. The dialler sends one after it has changed. The listener keeps the last,
+//! and looks at it again after it has.
 
 use std::time::{Duration, Instant};
 
@@ -14,12 +16,13 @@ use siding_store::{Dot, Fingerprint, ScopeId, ScopeSet, Snapshot};
 use crate::error::{Error, Result};
 use crate::proto::message::{Body, Fingerprints};
 use crate::reconcile::reconciler::{Point, Reconciler, Turn, shorten};
-use crate::reconcile::sets::{ALL_WRITERS, ItemSet, Shown, is_within};
+use crate::reconcile::sets::{ALL_WRITERS, ItemSet, SharedSnapshot, is_within};
 
 /// The time between audits while a node changes, and while it does not.
 const PERIOD: Duration = Duration::from_secs(15);
 const IDLE_PERIOD: Duration = Duration::from_secs(600);
-/// One audit in this many has fingerprints of each scope, so that a busy scope does not keep a quiet one from repair.
+/// One audit in this many has fingerprints of each scope, so that a busy scope does not keep a
+/// quiet one from repair.
 const THOROUGH_EVERY: u64 = 8;
 
 /// Items that the peer lacks or has differently, and is to be sent.
@@ -39,22 +42,24 @@ pub(crate) struct Audit {
     /// The peer's last audit, and when it is looked at again.
     heard: Option<Statement>,
     pub review_due: Option<Instant>,
-    /// The store's sequence and the count of repairs, as of the last audit that was sent or examined.
+    /// The store's sequence and the count of repairs, as of the last audit that was sent or
+    /// examined.
     covered: Option<(u64, u64)>,
     /// When one was last sent, put off, heard or examined.
     last_at: Option<Instant>,
-    descent: Option<Reconciler<ItemSet>>,
-    /// The sequence of the snapshot of the last descent.
+    reconciler: Option<Reconciler<ItemSet>>,
+    /// The sequence of the snapshot of the last reconciliation.
     compared: u64,
-    /// The descents that have ended. Each is followed by a batch in each direction.
+    /// The reconciliations that have ended. Each is followed by a batch in each direction.
     repairs: u64,
-    pub repairs_shown: u64,
+    pub repairs_applied: u64,
     pub repairs_acknowledged: u64,
 }
 
 impl Audit {
     pub fn is_repairing(&self) -> bool {
-        self.descent.is_some() || self.repairs_shown.min(self.repairs_acknowledged) < self.repairs
+        self.reconciler.is_some()
+            || self.repairs_applied.min(self.repairs_acknowledged) < self.repairs
     }
 
     /// While a repair runs, the sequence of the snapshot whose heads the peer has too.
@@ -111,17 +116,17 @@ impl Audit {
         self.due = Some(now + IDLE_PERIOD);
         self.covered = Some((snapshot.sequence(), self.repairs));
         self.sent += 1;
-        let shown = Shown::new(snapshot, &scopes)?;
-        let listed = shown
+        let shared = SharedSnapshot::new(snapshot, &scopes)?;
+        let listed = shared
             .scopes
             .iter()
             .filter(|_| self.sent.is_multiple_of(THOROUGH_EVERY));
         let each = listed
-            .map(|scope| Ok((*scope, fingerprints(&shown.snapshot, &[*scope])?)))
+            .map(|scope| Ok((*scope, fingerprints(&shared.snapshot, &[*scope])?)))
             .collect::<Result<_>>()?;
         Ok(Some(Body::Audit {
             scopes,
-            whole: fingerprints(&shown.snapshot, &shown.scopes)?,
+            whole: fingerprints(&shared.snapshot, &shared.scopes)?,
             each,
         }))
     }
@@ -136,21 +141,21 @@ impl Audit {
         if !is_within(&audited, scopes) {
             return Ok(None);
         }
-        let mut shown = Shown::new(snapshot, &audited)?;
+        let mut shared = SharedSnapshot::new(snapshot, &audited)?;
         let is_damaged =
             |ours: Fingerprints, theirs: Fingerprints| ours.heads == theirs.heads && ours != theirs;
-        if !is_damaged(fingerprints(&shown.snapshot, &shown.scopes)?, whole) {
+        if !is_damaged(fingerprints(&shared.snapshot, &shared.scopes)?, whole) {
             let mut damaged = Vec::new();
-            for scope in shown.scopes {
+            for scope in shared.scopes {
                 if let Ok(index) = each.binary_search_by_key(&scope, |(scope, _)| *scope)
-                    && is_damaged(fingerprints(&shown.snapshot, &[scope])?, each[index].1)
+                    && is_damaged(fingerprints(&shared.snapshot, &[scope])?, each[index].1)
                 {
                     damaged.push(scope);
                 }
             }
-            shown.scopes = damaged;
+            shared.scopes = damaged;
         }
-        if shown.scopes.is_empty() {
+        if shared.scopes.is_empty() {
             return Ok(None);
         }
         // The repair changes what the peer has, and the peer then sends a new one.
@@ -159,53 +164,53 @@ impl Audit {
             hint = "if this comes again, run SELECT * FROM siding.check() on both",
             "a peer has the same heads and other rows; repairing"
         );
-        let Fingerprints { heads, .. } = fingerprints(&shown.snapshot, &shown.scopes)?;
-        let subject = Some((shown.scopes.clone(), heads));
-        let turn = self.descend(shown, heads).open(Vec::new())?;
+        let Fingerprints { heads, .. } = fingerprints(&shared.snapshot, &shared.scopes)?;
+        let subject = Some((shared.scopes.clone(), heads));
+        let turn = self.start_reconciling(shared, heads).open(Vec::new())?;
         Ok(Some(Body::Repair {
             subject,
             turn: turn.encode(),
         }))
     }
 
-    /// Joins the repair that the peer has started. If the heads have moved since, it finds nothing, and a later one
-    /// will.
+    /// Joins the repair that the peer has started. If the heads have moved since, it finds nothing,
+    /// and a later one will.
     pub fn join(
         &mut self,
         snapshot: Snapshot,
         scopes: &ScopeSet,
         (damaged, heads): (Vec<ScopeId>, u64),
     ) -> Result<bool> {
-        if self.descent.is_some() {
+        if self.reconciler.is_some() {
             return Err(Error::Malformed(
                 "a repair begins before the last has ended",
             ));
         }
-        let mut shown = Shown::new(snapshot, scopes)?;
-        shown
+        let mut shared = SharedSnapshot::new(snapshot, scopes)?;
+        shared
             .scopes
             .retain(|scope| damaged.binary_search(scope).is_ok());
-        let is_still = fingerprints(&shown.snapshot, &shown.scopes)?.heads == heads;
-        self.descend(shown, heads);
+        let is_still = fingerprints(&shared.snapshot, &shared.scopes)?.heads == heads;
+        self.start_reconciling(shared, heads);
         Ok(is_still)
     }
 
-    /// Takes the peer's turn. Returns the reply, if it calls for one, and what to send if it was the
-    /// last.
+    /// Takes the peer's turn. Returns the reply, if it calls for one, and what to send if it was
+    /// the last.
     pub fn take_turn(&mut self, turn: Turn) -> Result<(Option<Turn>, Option<Repair>)> {
-        let descent = self
-            .descent
+        let reconciler = self
+            .reconciler
             .as_mut()
             .ok_or(Error::Malformed("it answers nothing that was sent"))?;
-        let reply = descent.receive(turn, Vec::new)?;
+        let reply = reconciler.receive(turn, Vec::new)?;
         let mut repair = None;
         if let Some((set, owed)) = self
-            .descent
-            .take_if(|descent| descent.is_finished())
+            .reconciler
+            .take_if(|reconciler| reconciler.is_finished())
             .map(Reconciler::into_result)
         {
             repair = Some(Repair {
-                snapshot: set.shown.snapshot,
+                snapshot: set.shared.snapshot,
                 points: owed.into_keys().collect(),
             });
             self.repairs += 1;
@@ -213,10 +218,10 @@ impl Audit {
         Ok((reply, repair))
     }
 
-    fn descend(&mut self, shown: Shown, salt: u64) -> &mut Reconciler<ItemSet> {
-        self.compared = shown.snapshot.sequence();
-        self.descent
-            .insert(Reconciler::new(ItemSet { shown, salt }, salt))
+    fn start_reconciling(&mut self, shared: SharedSnapshot, salt: u64) -> &mut Reconciler<ItemSet> {
+        self.compared = shared.snapshot.sequence();
+        self.reconciler
+            .insert(Reconciler::new(ItemSet { shared, salt }, salt))
     }
 }
 

@@ -1,17 +1,19 @@
 //! Making sure that a peer has all of a scope before this node gives it up.
 //!
-//! That the peer's heads cover ours is not enough: it may have lost rows behind them, or got the heads from a relay that
-//! left rows out. Repair would mend that in time, but not once the only copy is gone. Nor can repair's descent be used
-//! here. It needs equal heads, and this node may no longer fetch the scope or see the peer's fingerprints of it.
+//! That the peer's heads cover ours is not enough: it may have lost rows behind them, or got the
+//! heads from a relay that left rows out. Repair would repair that in time, but not once the only
+//! copy is gone. Nor can repair's reconciliation be used here. It needs equal heads, and this node
+//! may no longer fetch the scope or see the peer's fingerprints of it.
 //!
-//! So the comparison goes one way. This node lists its blocks of positions, the peer names those where its own items are
-//! not the same, and this node sends them whole as a repair. An item that the peer has overwritten merges to nothing.
+//! So the comparison goes one way. This node lists its blocks of positions, the peer names those
+//! where its own items are not the same, and this node sends them whole as a repair. An item that
+//! the peer has overwritten merges to nothing.
 //!
 //! ```text
 //! Inventory  blocks and their fingerprints   ---->
 //!                                            <----   Differing  some of them
 //! a repair batch, if any differ              ---->
-//!                                            <----   Mended
+//!                                            <----   Repaired
 //! ... and so on to the last block
 //! ```
 
@@ -26,19 +28,19 @@ use crate::reconcile::audit::Repair;
 use crate::reconcile::reconciler::{Point, shorten};
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
 
-/// Blocks start at multiples of this, where the store keeps summaries.
+/// Blocks start at multiples of this, where the store keeps fingerprints.
 const BLOCK_POSITIONS: u64 = 256;
 const BLOCKS_IN_AN_INVENTORY: usize = 1024;
 /// A repair that breaks off is lost, so each is about a chunk.
 const BLOCKS_IN_A_REPAIR: usize = 128;
 
 impl Block {
-    fn places(&self) -> std::ops::RangeInclusive<Dot> {
+    fn dots(&self) -> std::ops::RangeInclusive<Dot> {
         Dot::new(self.lane.1, self.first)..=Dot::new(self.lane.1, self.last)
     }
 
     fn fingerprint_in(&self, snapshot: &Snapshot) -> Result<u64> {
-        Ok(shorten(snapshot.summary(self.lane.0, self.places())?, 0))
+        Ok(shorten(snapshot.summary(self.lane.0, self.dots())?, 0))
     }
 
     fn end(&self) -> Point {
@@ -49,7 +51,8 @@ impl Block {
     }
 }
 
-/// How far a hand-over has come. The node keeps it, so that a link that keeps breaking still gets to the end.
+/// How far a hand-over has come. The node keeps it, so that a link that keeps breaking still gets
+/// to the end.
 #[derive(Clone, Copy)]
 pub(crate) struct Bookmark {
     pub peer: NodeId,
@@ -63,8 +66,8 @@ enum Step {
     Ready,
     /// These blocks are listed, and reach to this point.
     Listed(Vec<Block>, Point),
-    /// The peer will have everything before this point once it shows the repair.
-    Mending(Point),
+    /// The peer will have everything before this point once it has applied the repair.
+    Repairing(Point),
 }
 
 /// The scopes to keep, and a snapshot whose other scopes a peer is to have.
@@ -164,7 +167,7 @@ impl HandOver {
             self.reach(end);
             return Ok(None);
         };
-        self.step = Step::Mending(if differing.len() < BLOCKS_IN_A_REPAIR {
+        self.step = Step::Repairing(if differing.len() < BLOCKS_IN_A_REPAIR {
             end
         } else {
             last.end()
@@ -177,7 +180,7 @@ impl HandOver {
             },
         ) in differing
         {
-            for item in self.delivered.item_keys(scope, block.places()) {
+            for item in self.delivered.item_keys(scope, block.dots()) {
                 points.push(Point {
                     scope,
                     place: item?.0,
@@ -190,8 +193,8 @@ impl HandOver {
         }))
     }
 
-    pub fn receive_mended(&mut self) -> Result<()> {
-        let Step::Mending(end) = std::mem::replace(&mut self.step, Step::Ready) else {
+    pub fn receive_repaired(&mut self) -> Result<()> {
+        let Step::Repairing(end) = std::mem::replace(&mut self.step, Step::Ready) else {
             return Err(UNASKED);
         };
         self.reach(end);
@@ -207,8 +210,8 @@ impl HandOver {
         {}
     }
 
-    /// The first block of a lane that has an item at `from` or later. A writer can put its head as far on as it likes, so
-    /// empty blocks must cost nothing.
+    /// The first block of a lane that has an item at `from` or later. A writer can put its head as
+    /// far on as it likes, so empty blocks must cost nothing.
     fn next_block(
         &self,
         lane @ (scope, writer): Lane,

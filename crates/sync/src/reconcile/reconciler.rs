@@ -1,8 +1,9 @@
-//! Range-based set reconciliation: two sides find where their sets differ, at a cost that follows the difference.
+//! Range-based set reconciliation: two sides find where their sets differ, at a cost that follows
+//! the difference.
 //!
-//! The sides take turns. A turn makes claims about ranges of points. One whose fingerprint matches is done with. One
-//! that does not is cut into parts, each with its fingerprint, or listed if it has few members; a list settles its
-//! range.
+//! The sides take turns. A turn makes claims about ranges of points. One whose fingerprint matches
+//! is done with. One that does not is cut into parts, each with its fingerprint, or listed if it
+//! has few members; a list settles its range.
 //!
 //! ```text
 //! A:  |------------------ fingerprint ------------------|
@@ -11,10 +12,11 @@
 //! B:                    answers
 //! ```
 //!
-//! A side may also list *guesses* in its first turn: the members most likely to differ. Both sides leave those out of
-//! every fingerprint from then on, so a good guess ends the descent at once.
+//! A side may also list *guesses* in its first turn: the members most likely to differ. Both sides
+//! leave those out of every fingerprint from then on, so a good guess ends the reconciliation at
+//! once.
 //!
-//! The same descent runs over heads and over items; see `reconcile/sets.rs`.
+//! The same reconciliation runs over heads and over items; see `reconcile/sets.rs`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,7 +24,7 @@ use std::ops::Range;
 use siding_store::{Dot, Fingerprint, ScopeId};
 
 use crate::error::{Error, Result};
-use crate::proto::codec::{Put, Reader};
+use crate::proto::codec::{ByteReader, Put};
 
 /// Where a member of a set stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,21 +47,22 @@ impl Point {
 /// A point, and what tells two members at that point apart. 0 stands for no member.
 pub(crate) type Member = (Point, u64);
 
-/// One side's set, which must not change during a descent.
+/// One side's set, which must not change during a reconciliation.
 pub(crate) trait Set {
     /// The most members that are listed rather than fingerprinted again.
     const LIST_LIMIT: u64;
-    /// How many differences one descent looks for. Another finds the rest.
+    /// How many differences one reconciliation looks for. Another finds the rest.
     const DIFFERENCE_LIMIT: usize;
 
-    fn summary(&self, range: &Range<Point>) -> Result<Fingerprint>;
+    fn fingerprint(&self, range: &Range<Point>) -> Result<Fingerprint>;
     /// The first `limit` members of `range`.
     fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>>;
-    /// The value of the member at `point`, and its share of a summary.
+    /// The value of the member at `point`, and its share of a fingerprint.
     fn member(&self, point: Point) -> Result<(u64, Fingerprint)>;
     /// Ascending points strictly inside `range` at which to cut it.
     fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>>;
-    /// Whether the side whose value is `one` has something to send to the side whose value is `other`.
+    /// Whether the side whose value is `one` has something to send to the side whose value is
+    /// `other`.
     fn is_owed(one: u64, other: u64) -> bool;
 }
 
@@ -82,12 +85,12 @@ pub(crate) struct Turn {
 const MAX_TURNS: u32 = 64;
 const MAX_GUESSES: usize = 256;
 
-/// One side of a descent.
+/// One side of a reconciliation.
 pub(crate) struct Reconciler<S> {
     set: S,
     /// Mixed into the fingerprints, which are short, so that an accidental match does not recur.
     salt: u64,
-    /// The guesses of both sides, with our share of each in a summary.
+    /// The guesses of both sides, with our share of each in a fingerprint.
     settled: BTreeMap<Point, Fingerprint>,
     /// The peer's values where we owe it something.
     owed: BTreeMap<Point, u64>,
@@ -110,20 +113,21 @@ impl<S: Set> Reconciler<S> {
     /// The first turn.
     pub fn open(&mut self, guesses: Vec<Point>) -> Result<Turn> {
         let mut turn = Turn::default();
-        if self.set.summary(&Point::ALL)?.count <= S::LIST_LIMIT {
+        if self.set.fingerprint(&Point::ALL)?.count <= S::LIST_LIMIT {
             turn.claims
                 .push((Point::ALL, Claim::Members(self.unsettled(&Point::ALL)?)));
         } else {
             turn.guesses = self.guess(guesses)?;
             turn.claims.push((
                 Point::ALL,
-                Claim::Fingerprint(self.fingerprint(self.summary(&Point::ALL)?)),
+                Claim::Fingerprint(self.shorten(self.fingerprint(&Point::ALL)?)),
             ));
         }
         Ok(turn)
     }
 
-    /// Takes the peer's turn and returns ours, if it calls for one. `guesses` are for the reply to the first turn.
+    /// Takes the peer's turn and returns ours, if it calls for one. `guesses` are for the reply to
+    /// the first turn.
     pub fn receive(
         &mut self,
         turn: Turn,
@@ -142,8 +146,8 @@ impl<S: Set> Reconciler<S> {
             self.compare(point, self.set.member(point)?.0, theirs, &mut Vec::new());
         }
         for (point, theirs) in turn.guesses {
-            let (ours, summary) = self.set.member(point)?;
-            self.settled.insert(point, summary);
+            let (ours, fingerprint) = self.set.member(point)?;
+            self.settled.insert(point, fingerprint);
             self.compare(point, ours, theirs, &mut reply.answers);
         }
         let mut differing = Vec::new();
@@ -151,9 +155,8 @@ impl<S: Set> Reconciler<S> {
             match claim {
                 Claim::Members(theirs) => self.compare_lists(&range, theirs, &mut reply.answers)?,
                 Claim::Fingerprint(theirs) => {
-                    let ours = self.summary(&range)?;
-                    differing
-                        .extend((theirs != self.fingerprint(ours)).then_some((range, ours.count)));
+                    let ours = self.fingerprint(&range)?;
+                    differing.extend((theirs != self.shorten(ours)).then_some((range, ours.count)));
                 }
             }
         }
@@ -191,8 +194,8 @@ impl<S: Set> Reconciler<S> {
         points.sort_unstable();
         let mut guesses = Vec::new();
         for point in points {
-            let (value, summary) = self.set.member(point)?;
-            if self.settled.insert(point, summary).is_none() {
+            let (value, fingerprint) = self.set.member(point)?;
+            if self.settled.insert(point, fingerprint).is_none() {
                 guesses.push((point, value));
             }
         }
@@ -217,11 +220,11 @@ impl<S: Set> Reconciler<S> {
         }
         let mut start = range.start;
         for end in cuts.into_iter().chain([range.end]) {
-            let summary = self.summary(&(start..end))?;
+            let fingerprint = self.fingerprint(&(start..end))?;
             // An empty list is shorter than a fingerprint, and saves a turn.
-            let claim = match summary {
+            let claim = match fingerprint {
                 Fingerprint::EMPTY => Claim::Members(Vec::new()),
-                _ => Claim::Fingerprint(self.fingerprint(summary)),
+                _ => Claim::Fingerprint(self.shorten(fingerprint)),
             };
             claims.push((start..end, claim));
             start = end;
@@ -261,27 +264,27 @@ impl<S: Set> Reconciler<S> {
         Ok(members)
     }
 
-    fn summary(&self, range: &Range<Point>) -> Result<Fingerprint> {
-        Ok(self.set.summary(range)?
+    fn fingerprint(&self, range: &Range<Point>) -> Result<Fingerprint> {
+        Ok(self.set.fingerprint(range)?
             - self
                 .settled
                 .range(range.clone())
-                .map(|(_, summary)| *summary)
+                .map(|(_, fingerprint)| *fingerprint)
                 .sum())
     }
 
-    fn fingerprint(&self, summary: Fingerprint) -> u64 {
-        shorten(summary, self.salt)
+    fn shorten(&self, fingerprint: Fingerprint) -> u64 {
+        shorten(fingerprint, self.salt)
     }
 }
 
-/// Eight bytes that stand for a summary. Never 0.
-pub(crate) fn shorten(summary: Fingerprint, salt: u64) -> u64 {
+/// Eight bytes that stand for a fingerprint. Never 0.
+pub(crate) fn shorten(fingerprint: Fingerprint, salt: u64) -> u64 {
     let mut hasher = blake3::Hasher::new();
     hasher
         .update(&salt.to_le_bytes())
-        .update(&summary.count.to_le_bytes())
-        .update(&summary.sum.to_le_bytes());
+        .update(&fingerprint.count.to_le_bytes())
+        .update(&fingerprint.sum.to_le_bytes());
     u64::from_le_bytes(
         *hasher
             .finalize()
@@ -331,7 +334,7 @@ impl Turn {
 
     /// Ranges must ascend, so that no turn can make the other side read anything twice.
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let mut reader = Reader::new(bytes);
+        let mut reader = ByteReader::new(bytes);
         let guesses = read_members(&mut reader, &Point::ALL)?;
         let mut last = Point::ALL.start;
         let claims = reader.list(|reader| {
@@ -372,7 +375,7 @@ fn put_members(bytes: &mut Vec<u8>, mut last: Point, members: &[Member]) {
     }
 }
 
-fn read_members(reader: &mut Reader, range: &Range<Point>) -> Result<Vec<Member>> {
+fn read_members(reader: &mut ByteReader, range: &Range<Point>) -> Result<Vec<Member>> {
     let mut last = range.start;
     let members = reader.list(|reader| Ok((read_point(reader, &mut last)?, reader.varint()?)))?;
     if range.contains(&last) {
@@ -408,7 +411,7 @@ fn put_point(bytes: &mut Vec<u8>, last: &mut Point, point: Point) {
     bytes.put_bytes(&now[shared..end]);
 }
 
-fn read_point(reader: &mut Reader, last: &mut Point) -> Result<Point> {
+fn read_point(reader: &mut ByteReader, last: &mut Point) -> Result<Point> {
     let (shared, rest) = (usize::from(reader.byte()?), reader.bytes()?);
     let mut bytes = point_bytes(*last);
     bytes
@@ -416,7 +419,7 @@ fn read_point(reader: &mut Reader, last: &mut Point) -> Result<Point> {
         .ok_or(DISORDER)?
         .copy_from_slice(rest);
     bytes[shared + rest.len()..].fill(0);
-    let mut parts = Reader::new(&bytes);
+    let mut parts = ByteReader::new(&bytes);
     let point = Point {
         scope: ScopeId(parts.u64()?),
         place: Dot::from_number(u128::from_be_bytes(parts.array()?)),

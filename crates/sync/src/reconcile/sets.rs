@@ -1,4 +1,5 @@
-//! The two sets that peers reconcile, as the descent sees them: a snapshot's heads, and its items.
+//! The two sets that peers reconcile, as the reconciliation sees them: a snapshot's heads, and its
+//! items.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -23,19 +24,19 @@ pub(crate) fn is_within(inner: &ScopeSet, outer: &ScopeSet) -> bool {
 }
 
 /// The part of a snapshot that a peer may learn about.
-pub(crate) struct Shown {
+pub(crate) struct SharedSnapshot {
     pub snapshot: Snapshot,
     /// Those of the shared scopes that have any heads, in order.
     pub scopes: Vec<ScopeId>,
 }
 
-impl Shown {
-    pub fn new(snapshot: Snapshot, shared: &ScopeSet) -> Result<Self> {
+impl SharedSnapshot {
+    pub fn new(snapshot: Snapshot, scopes: &ScopeSet) -> Result<Self> {
         let scopes = Vec::from_iter(
             snapshot
                 .scopes()?
                 .into_iter()
-                .filter(|scope| shared.contains(*scope)),
+                .filter(|scope| scopes.contains(*scope)),
         );
         Ok(Self { snapshot, scopes })
     }
@@ -74,9 +75,9 @@ impl Shown {
         within: impl FnOnce(ScopeId, RangeInclusive<Dot>) -> Result<Vec<Dot>>,
     ) -> Result<Vec<Point>> {
         let parts = Vec::from_iter(self.parts(range));
-        let mut cuts = if let [(scope, places)] = &parts[..] {
+        let mut cuts = if let [(scope, dots)] = &parts[..] {
             Vec::from_iter(
-                within(*scope, places.clone())?
+                within(*scope, dots.clone())?
                     .into_iter()
                     .map(|place| Point {
                         scope: *scope,
@@ -100,22 +101,23 @@ impl Shown {
     }
 }
 
-/// About `fan_out` round numbers after `first` and up to `last`. Round ones are short, and fall on stored summaries.
+/// About `fan_out` round numbers after `first` and up to `last`. Round ones are short, and fall on
+/// stored fingerprints.
 fn even_cuts(first: u64, last: u64, fan_out: usize) -> impl Iterator<Item = u64> {
     let step = (last.saturating_sub(first) / fan_out as u64 + 1).next_power_of_two();
     (first / step..last / step).map(move |multiple| (multiple + 1) * step)
 }
 
 /// Writers' ids are hashes, so even cuts give even parts.
-fn writer_cuts(places: &RangeInclusive<Dot>, fan_out: usize) -> Vec<Dot> {
-    even_cuts(places.start().writer.0, places.end().writer.0, fan_out)
+fn writer_cuts(dots: &RangeInclusive<Dot>, fan_out: usize) -> Vec<Dot> {
+    even_cuts(dots.start().writer.0, dots.end().writer.0, fan_out)
         .map(|id| Dot::new(WriterId(id), 0))
         .collect()
 }
 
 /// A head stands at position 0 of its lane, and its value is its position.
 pub(crate) struct HeadSet {
-    pub shown: Shown,
+    pub shared: SharedSnapshot,
     /// The heads that count as further on than the snapshot has them.
     raised: BTreeMap<Point, RaisedHead>,
 }
@@ -138,13 +140,13 @@ impl HeadSet {
     /// Wide, because every turn costs half a round trip while the user waits.
     const FAN_OUT: usize = 32;
 
-    /// The heads of `shown`, as they would be with a batch of the spans `pending` applied.
-    pub fn new(shown: Shown, pending: &[Span]) -> Result<Self> {
+    /// The heads of `shared`, as they would be with a batch of the spans `pending` applied.
+    pub fn new(shared: SharedSnapshot, pending: &[Span]) -> Result<Self> {
         let mut set = Self {
-            shown,
+            shared,
             raised: BTreeMap::new(),
         };
-        let fleet = set.shown.snapshot.fleet();
+        let fleet = set.shared.snapshot.fleet();
         for span in pending {
             let (scope, writer) = span.lane;
             let point = head_point(span.lane);
@@ -158,8 +160,8 @@ impl HeadSet {
                 stored_share,
             };
             set.raised.insert(point, raised);
-            if let Err(index) = set.shown.scopes.binary_search(&scope) {
-                set.shown.scopes.insert(index, scope);
+            if let Err(index) = set.shared.scopes.binary_search(&scope) {
+                set.shared.scopes.insert(index, scope);
             }
         }
         Ok(set)
@@ -169,13 +171,13 @@ impl HeadSet {
         &self,
         range: &Range<Point>,
     ) -> impl Iterator<Item = (ScopeId, RangeInclusive<WriterId>)> {
-        self.shown.parts(range).filter_map(|(scope, places)| {
-            let first = places
+        self.shared.parts(range).filter_map(|(scope, dots)| {
+            let first = dots
                 .start()
                 .writer
                 .0
-                .checked_add(u64::from(places.start().position > 0))?;
-            Some((scope, WriterId(first)..=places.end().writer))
+                .checked_add(u64::from(dots.start().position > 0))?;
+            Some((scope, WriterId(first)..=dots.end().writer))
                 .filter(|(_, writers)| !writers.is_empty())
         })
     }
@@ -186,10 +188,10 @@ impl Set for HeadSet {
     /// A batch must be whole.
     const DIFFERENCE_LIMIT: usize = usize::MAX;
 
-    fn summary(&self, range: &Range<Point>) -> Result<Fingerprint> {
+    fn fingerprint(&self, range: &Range<Point>) -> Result<Fingerprint> {
         let mut sum = Fingerprint::EMPTY;
         for (scope, writers) in self.parts(range) {
-            sum += self.shown.snapshot.head_summary(scope, writers)?;
+            sum += self.shared.snapshot.head_summary(scope, writers)?;
         }
         for (_, raised) in self.raised.range(range.clone()) {
             sum += raised.share;
@@ -200,7 +202,7 @@ impl Set for HeadSet {
 
     fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
         let members = self.parts(range).flat_map(|(scope, writers)| {
-            let heads = self.shown.snapshot.heads(scope, writers);
+            let heads = self.shared.snapshot.heads(scope, writers);
             heads.map(move |found| {
                 found.map(|(writer, head)| (head_point((scope, writer)), head.position))
             })
@@ -217,23 +219,23 @@ impl Set for HeadSet {
             return Ok((raised.position, raised.share));
         }
         let (snapshot, is_head) = (
-            &self.shown.snapshot,
+            &self.shared.snapshot,
             point == head_point((scope, place.writer)),
         );
-        let head = if is_head && self.shown.has(scope) {
+        let head = if is_head && self.shared.has(scope) {
             snapshot.head(scope, place.writer)?
         } else {
             None
         };
-        let summary = |head| Fingerprint::of_head(snapshot.fleet(), scope, place.writer, head);
+        let fingerprint = |head| Fingerprint::of_head(snapshot.fleet(), scope, place.writer, head);
         Ok(head.as_ref().map_or((0, Fingerprint::EMPTY), |head| {
-            (head.position, summary(head))
+            (head.position, fingerprint(head))
         }))
     }
 
     fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>> {
-        self.shown.cuts(range, Self::FAN_OUT, |_, places| {
-            Ok(writer_cuts(&places, Self::FAN_OUT))
+        self.shared.cuts(range, Self::FAN_OUT, |_, dots| {
+            Ok(writer_cuts(&dots, Self::FAN_OUT))
         })
     }
 
@@ -242,9 +244,9 @@ impl Set for HeadSet {
     }
 }
 
-/// An item stands at its place, and its value is a hash of its cells.
+/// An item stands at its dot, and its value is a hash of its cells.
 pub(crate) struct ItemSet {
-    pub shown: Shown,
+    pub shared: SharedSnapshot,
     pub salt: u64,
 }
 
@@ -252,11 +254,11 @@ impl ItemSet {
     /// Narrow, because nobody waits for a repair and the bytes grow with the width.
     const FAN_OUT: usize = 16;
 
-    /// Cuts between writers if `places` has several, and otherwise between positions.
-    fn cuts_within(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Result<Vec<Dot>> {
-        let (first, last) = (*places.start(), *places.end());
+    /// Cuts between writers if `dots` has several, and otherwise between positions.
+    fn cuts_within(&self, scope: ScopeId, dots: RangeInclusive<Dot>) -> Result<Vec<Dot>> {
+        let (first, last) = (*dots.start(), *dots.end());
         let heads = self
-            .shown
+            .shared
             .snapshot
             .heads(scope, first.writer..=last.writer)
             .take(Self::FAN_OUT + 1);
@@ -276,7 +278,7 @@ impl ItemSet {
                     .map(|position| Dot::new(*writer, position))
                     .collect()
             }
-            heads if heads.len() > Self::FAN_OUT => writer_cuts(&places, Self::FAN_OUT),
+            heads if heads.len() > Self::FAN_OUT => writer_cuts(&dots, Self::FAN_OUT),
             heads => heads
                 .iter()
                 .skip(1)
@@ -290,19 +292,19 @@ impl Set for ItemSet {
     const LIST_LIMIT: u64 = 16;
     const DIFFERENCE_LIMIT: usize = 1 << 19;
 
-    fn summary(&self, range: &Range<Point>) -> Result<Fingerprint> {
-        self.shown
+    fn fingerprint(&self, range: &Range<Point>) -> Result<Fingerprint> {
+        self.shared
             .parts(range)
-            .map(|(scope, places)| Ok(self.shown.snapshot.summary(scope, places)?))
+            .map(|(scope, dots)| Ok(self.shared.snapshot.summary(scope, dots)?))
             .sum()
     }
 
     fn members(&self, range: &Range<Point>, limit: usize) -> Result<Vec<Member>> {
-        let snapshot = &self.shown.snapshot;
+        let snapshot = &self.shared.snapshot;
         let items = self
-            .shown
+            .shared
             .parts(range)
-            .flat_map(|(scope, places)| snapshot.items(scope, places).without_tombstones());
+            .flat_map(|(scope, dots)| snapshot.items(scope, dots).without_tombstones());
         let member = |item: siding_store::Item| {
             (
                 Point {
@@ -319,29 +321,29 @@ impl Set for ItemSet {
     }
 
     fn member(&self, Point { scope, place }: Point) -> Result<(u64, Fingerprint)> {
-        let summary = if self.shown.has(scope) {
-            self.shown.snapshot.summary(scope, place..=place)?
+        let fingerprint = if self.shared.has(scope) {
+            self.shared.snapshot.summary(scope, place..=place)?
         } else {
             Fingerprint::EMPTY
         };
         Ok((
-            if summary == Fingerprint::EMPTY {
+            if fingerprint == Fingerprint::EMPTY {
                 0
             } else {
-                shorten(summary, self.salt)
+                shorten(fingerprint, self.salt)
             },
-            summary,
+            fingerprint,
         ))
     }
 
     fn cuts(&self, range: &Range<Point>) -> Result<Vec<Point>> {
-        self.shown.cuts(range, Self::FAN_OUT, |scope, places| {
-            self.cuts_within(scope, places)
+        self.shared.cuts(range, Self::FAN_OUT, |scope, dots| {
+            self.cuts_within(scope, dots)
         })
     }
 
-    /// Where both have an item and they differ, both send it, and the merge rule decides. A side that seems to
-    /// have none may have a tombstone, which the other must hear of.
+    /// Where both have an item and they differ, both send it, and the merge rule decides. A side
+    /// that seems to have none may have a tombstone, which the other must hear of.
     fn is_owed(one: u64, other: u64) -> bool {
         one != other
     }

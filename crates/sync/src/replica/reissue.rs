@@ -2,9 +2,9 @@
 //!
 //! A head covers its lane without a gap, so a peer cannot take position 9 and leave 8 for later.
 //! The transactions are therefore *reissued*: their items are sent with their versions as they are,
-//! at new places of a writer that is made for this. To the peer that is an ordinary batch, and it
-//! passes the items on like any others. When the first places arrive, each cell is the same write,
-//! and goes back to its first place.
+//! at new dots of a writer that is made for this. To the peer that is an ordinary batch, and it
+//! passes the items on like any others. When the first dots arrive, each cell is the same write,
+//! and goes back to its first dot.
 //!
 //! This node stores the new writer's heads, and no items under them. That is true to what a head
 //! means, since each of those cells is here. So the items are not sent back to it. And if the peer
@@ -26,7 +26,7 @@ use crate::reconcile::sets::position;
 
 /// Each writer leaves its heads for good, so this many are kept for later rounds.
 const IDLE_MAX: usize = 8;
-/// Of two places of an erased cell the greater is kept. A reissuer's id is below this, so that it
+/// Of two dots of an erased cell the greater is kept. A reissuer's id is below this, so that it
 /// nearly always loses. Where it does not, repair brings the two nodes into line.
 const WRITER_ID_LIMIT: u64 = u64::MAX >> 12;
 
@@ -75,7 +75,8 @@ impl Reissuers {
         Ok(Reissuer { pool, writer })
     }
 
-    /// The generation is random and new at each start, so no copy of this folder makes the same one.
+    /// The generation is random and new at each start, so no copy of this data directory makes the
+    /// same one.
     fn new_writer(&self, store: &Store, generation: WriterId) -> Writer {
         loop {
             let tried = self.nonces_tried.fetch_add(1, Ordering::Relaxed);
@@ -118,11 +119,11 @@ impl Drop for Reissuer {
 }
 
 impl Reissuer {
-    /// Gives new places to the items that `snapshot` has at `places`, and stores the new heads.
+    /// Gives new dots to the items that `snapshot` has at `dots`, and stores the new heads.
     /// They are reissued as one transaction.
-    pub fn reissue(&self, store: &Store, snapshot: &Snapshot, places: &DotSet) -> Result<Reissue> {
+    pub fn reissue(&self, store: &Store, snapshot: &Snapshot, dots: &DotSet) -> Result<Reissue> {
         let mut originals = BTreeMap::<ScopeId, Vec<Dot>>::new();
-        for ((scope, writer), from, to) in places.ranges() {
+        for ((scope, writer), from, to) in dots.ranges() {
             let of_scope = originals.entry(scope).or_default();
             let range = Dot::new(writer, from + 1)..=Dot::new(writer, to);
             for item in snapshot.item_keys(scope, range) {
@@ -154,8 +155,8 @@ impl Reissuer {
         }));
         let mut heads = VersionVector::new();
         for (scope, lane) in &mut lanes {
-            for need in reach.iter().filter(|need| need.scope != *scope) {
-                lane.head.require(*need);
+            for dependency in reach.iter().filter(|dependency| dependency.scope != *scope) {
+                lane.head.require(*dependency);
             }
             heads.insert((*scope, writer), lane.head.clone());
         }
@@ -173,7 +174,7 @@ pub(crate) struct Reissue {
 struct ReissuedLane {
     head: Head,
     from: Seq,
-    /// The first place of the item at each position after `from`.
+    /// The first dot of the item at each position after `from`.
     originals: Vec<Dot>,
 }
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use siding_store::{DotSet, NodeId, ScopeSet, Snapshot};
 
 use crate::apply::merge::{find_forbidden, merge};
-use crate::apply::scheduler::Turn;
+use crate::apply::scheduler::ApplyTurn;
 use crate::error::{Error, Result};
 use crate::replica::Replica;
 use crate::staging::files::StagingFile;
 use crate::staging::payload::Payload;
 use crate::staging::shortage::Unfitting;
-use crate::staging::transfer::{State, Transfer};
+use crate::staging::transfer::{Transfer, TransferState};
 
 /// Scopes that a peer has all of, so that this node can give them up.
 pub(crate) struct ScopeDrop {
@@ -31,15 +31,15 @@ pub(super) enum Work {
     DropScopes(Box<ScopeDrop>),
 }
 
-/// Work that [`Replica::next_publication`] hands out. To drop it without running it calls it off.
-pub struct Publication {
+/// Work that [`Replica::next_apply_task`] hands out. To drop it without running it calls it off.
+pub struct ApplyTask {
     replica: Arc<Replica>,
     work: Work,
-    turn: Turn,
+    turn: ApplyTurn,
 }
 
-impl Publication {
-    pub(super) fn new(replica: Arc<Replica>, work: Work, turn: Turn) -> Self {
+impl ApplyTask {
+    pub(super) fn new(replica: Arc<Replica>, work: Work, turn: ApplyTurn) -> Self {
         Self {
             replica,
             work,
@@ -49,7 +49,7 @@ impl Publication {
 
     /// Whether it takes about as long as a commit, rather than seconds.
     pub fn is_small(&self) -> bool {
-        self.turn == Turn::Small
+        self.turn == ApplyTurn::Small
     }
 
     /// A failure also ends the sessions concerned, so the caller only has to log it. A full or
@@ -62,7 +62,7 @@ impl Publication {
     }
 }
 
-impl Drop for Publication {
+impl Drop for ApplyTask {
     fn drop(&mut self) {
         let mut schedule = self.replica.schedule.lock();
         let mut inbox = self.replica.inbox.lock();
@@ -87,7 +87,7 @@ fn apply(
     let transfers = Vec::from_iter(claimed.iter().map(|(transfer, _)| transfer));
     if let Some((culprit, error)) = find_forbidden(&*replica.authority, &transfers) {
         // The others may have counted on it, so they are judged again.
-        let outcome = |id| (id == culprit).then(|| State::Failed(error.clone()));
+        let outcome = |id| (id == culprit).then(|| TransferState::Failed(error.clone()));
         inbox.lock().stop_applying(std::mem::take(claimed), outcome);
         return Err(error);
     }
@@ -103,9 +103,9 @@ fn apply(
         Ok(()) => {
             let peers = claimed.iter().map(|(transfer, _)| transfer.peer);
             replica.shortages.note_fitted(peers);
-            State::Applied
+            TransferState::Applied
         }
-        Err(error) => State::Failed(error.clone()),
+        Err(error) => TransferState::Failed(error.clone()),
     };
     let outcome = |_| Some(state.clone());
     inbox.lock().stop_applying(std::mem::take(claimed), outcome);
@@ -125,7 +125,7 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
     drop(replica.inbox.lock_after_loans(|_, _| true));
 
     replica.retention.clear();
-    let dropped = StagingFile::remove_all(&replica.config().staging_folder).and_then(|()| {
+    let dropped = StagingFile::remove_all(&replica.config().staging_directory).and_then(|()| {
         let ScopeDrop {
             keep, delivered, ..
         } = scopes;

@@ -1,4 +1,5 @@
-//! The work of making one frame of the bulk stream, which a session hands out so that it need not be done under its lock.
+//! The work of making one frame of the bulk stream, which a session hands out so that it need not
+//! be done under its lock.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use crate::fanout::relay::Replay;
 use crate::session::overtaking::Search;
 use crate::session::upload::{Cut, Source};
 
-/// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any later of its batch.
+/// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any
+/// later of its batch.
 #[derive(Clone, Default)]
 pub struct Demand(Arc<AtomicBool>);
 

@@ -1,9 +1,9 @@
 //! Letting a peer's other work pass a batch that is held back.
 //!
 //! A batch is a whole snapshot, so half a transaction in it holds up all the rest. That lasts as
-//! long as the other half is away, which can be a week once a depot has been restored from a backup.
-//! The held batches stay as they are, and later ones queue behind them. Beside them the receiver
-//! asks for what it could show now, and the sender answers each request with one batch:
+//! long as the other half is away, which can be a week once a depot has been restored from a
+//! backup. The held batches stay as they are, and later ones queue behind them. Beside them the
+//! receiver asks for what it could apply now, and the sender answers each request with one batch:
 //!
 //! ```text
 //! receiver                                          sender
@@ -14,7 +14,7 @@
 //! - **Whole scopes** are those in which nothing is awaited. They are an ordinary batch, such as a
 //!   node with only those scopes would send.
 //! - **Early transactions** are the sender's own, in the other scopes, that share no row with
-//!   anything that the receiver lacks (`outbox.rs` in the store). They are sent at new places
+//!   anything that the receiver lacks (`outbox.rs` in the store). They are sent at new dots
 //!   (`replica/reissue.rs`), and so reach the receiver's other peers as any work does.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,34 +69,38 @@ impl Requester {
         &mut self,
         replica: &Replica,
         peer: NodeId,
-        inflow: &mut Receiver,
+        receiver: &mut Receiver,
         now: Instant,
     ) -> Result<Option<Request>> {
         self.is_due = false;
-        if !inflow.is_holding_back() {
+        if !receiver.is_holding_back() {
             self.not_before = None;
             return Ok(None);
         }
         let not_before = *self.not_before.get_or_insert(now + GRACE);
         let snapshot = replica.store.snapshot();
-        let state = (snapshot.sequence(), inflow.begun(), inflow.answers_shown);
-        if inflow.answers_shown < self.requests || self.considered == Some(state) {
+        let state = (
+            snapshot.sequence(),
+            receiver.begun(),
+            receiver.answers_applied,
+        );
+        if receiver.answers_applied < self.requests || self.considered == Some(state) {
             return Ok(None);
         }
-        if now < not_before && !inflow.is_amid_backlog {
+        if now < not_before && !receiver.is_amid_backlog {
             self.is_due = true;
             return Ok(None);
         }
         (self.considered, self.not_before) = (Some(state), Some(now + PAUSE));
 
-        let heads = self.untold_heads(&replica.view(), &*replica.authority, inflow)?;
-        let early = self.untold_early(&replica.inbox, inflow);
+        let heads = self.untold_heads(&replica.view(), &*replica.authority, receiver)?;
+        let early = self.untold_early(&replica.inbox, receiver);
         let is_first = self.requests == 0;
-        let has_news = !heads.is_empty() || !early.is_empty() || self.batches < inflow.begun();
-        if !is_first && !has_news && !inflow.has_more_to_ask_for {
+        let has_news = !heads.is_empty() || !early.is_empty() || self.batches < receiver.begun();
+        if !is_first && !has_news && !receiver.has_more_to_ask_for {
             return Ok(None);
         }
-        // This has every piece judged again, so it is not done just because the peer writes on.
+        // This has every transfer judged again, so it is not done just because the peer writes on.
         if is_first || !heads.is_empty() {
             self.awaited = replica.awaited_scopes(&peer);
         }
@@ -106,11 +110,11 @@ impl Requester {
         }
         self.told_early.insert_all(&early);
         self.requests += 1;
-        self.batches = inflow.begun();
-        inflow.expects_answer = true;
+        self.batches = receiver.begun();
+        receiver.expects_answer = true;
         Ok(Some(Request {
             holdings: snapshot.holdings().clone(),
-            takes_early: takes_heads_of(&*replica.authority, peer, inflow),
+            takes_early: takes_heads_of(&*replica.authority, peer, receiver),
             heads,
             early,
             awaited: self.awaited.clone(),
@@ -121,32 +125,34 @@ impl Requester {
         &self,
         view: &InboxView,
         authority: &dyn Authority,
-        inflow: &Receiver,
+        receiver: &Receiver,
     ) -> Result<Vec<Dependency>> {
         let snapshot = &view.snapshot;
         let mut heads = BTreeMap::new();
-        for lane in inflow.unshown_lanes() {
+        for lane in receiver.unapplied_lanes() {
             heads.insert(lane, view.applied(lane)?);
         }
-        // Of other scopes the peer learns only which of the needs that it has sent are met. A scope
-        // that this node is about to gain is not among them, since the peer would later take the
-        // answer for a head.
+        // Of other scopes the peer learns only which of the dependencies that it has sent are met.
+        // A scope that this node is about to gain is not among them, since the peer would later
+        // take the answer for a head.
         let mut review = None;
-        let transfers = inflow
-            .unshown()
+        let transfers = receiver
+            .unapplied()
             .filter_map(|handle| view.transfers.get(handle.id));
-        for need in transfers.flat_map(|it| &it.requirements.dependencies) {
-            let lane = (need.scope, need.writer);
-            if inflow.scopes().contains(need.scope) || heads.get(&lane) >= Some(&need.position) {
+        for dependency in transfers.flat_map(|it| &it.requirements.dependencies) {
+            let lane = (dependency.scope, dependency.writer);
+            if receiver.scopes().contains(dependency.scope)
+                || heads.get(&lane) >= Some(&dependency.position)
+            {
                 continue;
             }
-            let is_met = !snapshot.holdings().contains(need.scope)
-                || view.applied(lane)? >= need.position
+            let is_met = !snapshot.holdings().contains(dependency.scope)
+                || view.applied(lane)? >= dependency.position
                 || review
                     .get_or_insert_with(|| authority.review(&[]))
-                    .is_released(need);
+                    .is_released(dependency);
             if is_met {
-                heads.insert(lane, need.position);
+                heads.insert(lane, dependency.position);
             }
         }
         let mut untold = Vec::new();
@@ -162,10 +168,10 @@ impl Requester {
         Ok(untold)
     }
 
-    fn untold_early(&self, inbox: &SharedInbox, inflow: &Receiver) -> DotSet {
+    fn untold_early(&self, inbox: &SharedInbox, receiver: &Receiver) -> DotSet {
         let inbox = inbox.lock();
         let mut untold = DotSet::default();
-        for lane in inflow.unshown_lanes() {
+        for lane in receiver.unapplied_lanes() {
             for (from, to) in inbox.early.ranges_of(lane) {
                 if !self.told_early.contains_range(lane, from, to) {
                     untold.insert_range(lane, from, to);
@@ -176,9 +182,14 @@ impl Requester {
     }
 }
 
-fn takes_heads_of(authority: &dyn Authority, peer: NodeId, inflow: &Receiver) -> bool {
+fn takes_heads_of(authority: &dyn Authority, peer: NodeId, receiver: &Receiver) -> bool {
     let review = authority.review(&[]);
-    let scopes = BTreeSet::from_iter(inflow.unshown_lanes().into_iter().map(|(scope, _)| scope));
+    let scopes = BTreeSet::from_iter(
+        receiver
+            .unapplied_lanes()
+            .into_iter()
+            .map(|(scope, _)| scope),
+    );
     let mut verdicts = scopes.into_iter().map(|it| review.check_writer(peer, it));
     verdicts.all(|verdict| verdict.is_ok())
 }
@@ -203,7 +214,7 @@ struct SearchState {
     /// The transactions up to this sequence have been sent, or wait for one of `blockers`.
     examined: u64,
     blockers: BTreeSet<(ScopeId, Dot)>,
-    /// The peer has all of it, since it has shown each answer before it asks again.
+    /// The peer has all of it, since it has applied each answer before it asks again.
     reissuer: Option<Reissuer>,
 }
 
@@ -237,7 +248,7 @@ impl Responder {
     }
 
     /// The batches so far bring all of `snapshot` in `scopes`. `behind` has the lanes of those that
-    /// are not shown, each with a position that the peer is sure to cover.
+    /// are not applied, each with a position that the peer is sure to cover.
     pub fn answer(
         &mut self,
         snapshot: &Snapshot,
@@ -268,8 +279,8 @@ impl Responder {
         self.peer_heads.get(&lane).copied().unwrap_or(0)
     }
 
-    /// The batch of the most scopes in which the peer can meet every need. It is empty unless the
-    /// global scope is among them, since the others' rows may need its schema.
+    /// The batch of the most scopes in which the peer can meet every dependency. It is empty unless
+    /// the global scope is among them, since the others' rows may need its schema.
     fn whole_scopes(
         &self,
         snapshot: &Snapshot,
@@ -284,15 +295,20 @@ impl Responder {
             let Some(head) = head.filter(|head| from < head.position) else {
                 continue;
             };
-            for need in &head.needs {
-                let other = (need.scope, need.writer);
-                if need.position <= self.peer_head(other) {
+            for dependency in &head.needs {
+                let other = (dependency.scope, dependency.writer);
+                if dependency.position <= self.peer_head(other) {
                     continue;
                 }
-                if !scopes.contains(need.scope) || position(snapshot, other)? < need.position {
+                if !scopes.contains(dependency.scope)
+                    || position(snapshot, other)? < dependency.position
+                {
                     blocked.insert(scope);
-                } else if behind.get(&other).is_some_and(|at| *at < need.position) {
-                    ties.insert((scope, need.scope));
+                } else if behind
+                    .get(&other)
+                    .is_some_and(|at| *at < dependency.position)
+                {
+                    ties.insert((scope, dependency.scope));
                 }
             }
             let to = head.position;
@@ -309,13 +325,13 @@ impl Responder {
             overtakes: true,
             ..Manifest::default()
         };
-        for (span, needs_census) in spans {
+        for (span, needs_live_set) in spans {
             let scope = span.lane.0;
             if blocked.contains(&scope) || blocked.contains(&ScopeId::GLOBAL) {
                 continue;
             }
             manifest.spans.push(span);
-            if needs_census && manifest.collected_in.last() != Some(&scope) {
+            if needs_live_set && manifest.collected_in.last() != Some(&scope) {
                 manifest.collected_in.push(scope);
             }
         }
@@ -323,7 +339,8 @@ impl Responder {
     }
 }
 
-/// The search for early transactions. It reads their rows, so it is not done under a session's lock.
+/// The search for early transactions. It reads their rows, so it is not done under a session's
+/// lock.
 pub(crate) struct Search {
     state: Arc<Mutex<SearchState>>,
     scopes: ScopeSet,
@@ -367,7 +384,8 @@ impl Search {
             state.reissuer = Some(reissuer);
             source.reissue = match reissue {
                 Ok(reissue) => Some(reissue),
-                // The connection is still good for all else. They are found again at the next request.
+                // The connection is still good for all else. They are found again at the next
+                // request.
                 Err(error) if error.of_bad_disk().is_some() => {
                     return Ok(answer(source, Early::default()));
                 }
@@ -379,7 +397,7 @@ impl Search {
             state.blockers.append(&mut found.blockers);
         }
         let early = Early {
-            places: found.places,
+            dots: found.places,
             nonces,
             has_more: found.has_more || self.has_scopes,
         };

@@ -1,8 +1,10 @@
-//! "Do both of us show all that either had when I asked?", which is what `siding.wait_for_sync` needs to know.
+//! "Have both of us applied all that either had when I asked?", which is what
+//! `siding.wait_for_sync` needs to know.
 //!
-//! The asker names its batches that bring all that it had. Once the peer shows those, it names its own batches that
-//! bring all that it has by then, which includes the rows that merging made it move. The asker waits until it shows
-//! those, and until the peer shows what *that* merge moved.
+//! The asker names its batches that bring all that it had. Once the peer has applied those, it
+//! names its own batches that bring all that it has by then, which includes the rows that merging
+//! made it move. The asker waits until it has applied those, and until the peer has applied what
+//! *that* merge moved.
 
 use std::collections::VecDeque;
 
@@ -10,7 +12,8 @@ use crate::proto::message::Body;
 use crate::session::receiver::Receiver;
 use crate::session::sender::Sender;
 
-/// Names one call of [`Session::ask`](crate::Session::ask). A later ticket's answer is also an earlier one's.
+/// Names one call of [`Session::ask`](crate::Session::ask). A later ticket's answer is also an
+/// earlier one's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub(crate) u64);
 
@@ -25,7 +28,8 @@ pub(crate) struct Questions {
     theirs: VecDeque<Wait>,
 }
 
-/// Waits first for some of the peer's batches to be shown, then on what the store had at that moment.
+/// Waits first for some of the peer's batches to be applied, then on what the store had at that
+/// moment.
 struct Wait {
     ticket: u64,
     batches: u64,
@@ -34,12 +38,12 @@ struct Wait {
 
 impl Questions {
     /// Asks, once the batches have been started that bring all that there was at `sequence`.
-    pub fn ask(&mut self, ticket: Ticket, sequence: u64, outflow: &Sender) -> Option<Body> {
-        (self.asked < ticket && outflow.has_started_through(sequence)).then(|| {
+    pub fn ask(&mut self, ticket: Ticket, sequence: u64, sender: &Sender) -> Option<Body> {
+        (self.asked < ticket && sender.has_started_through(sequence)).then(|| {
             self.asked = ticket;
             Body::Ask {
                 ticket: ticket.0,
-                batches: outflow.batches_started(),
+                batches: sender.batches_started(),
             }
         })
     }
@@ -62,35 +66,35 @@ impl Questions {
         });
     }
 
-    /// `sequence` is the store's, taken after `inflow` last counted its batches.
-    pub fn note(&mut self, inflow: &Receiver, sequence: u64) {
+    /// `sequence` is the store's, taken after `receiver` last counted its batches.
+    pub fn note(&mut self, receiver: &Receiver, sequence: u64) {
         for wait in self
             .ours
             .iter_mut()
             .chain(&mut self.theirs)
-            .filter(|wait| wait.batches <= inflow.shown)
+            .filter(|wait| wait.batches <= receiver.applied)
         {
             wait.sequence.get_or_insert(sequence);
         }
     }
 
-    pub fn next_answer(&mut self, outflow: &Sender) -> Option<Body> {
+    pub fn next_answer(&mut self, sender: &Sender) -> Option<Body> {
         let is_ready = |wait: &mut Wait| {
             wait.sequence
-                .is_some_and(|sequence| outflow.has_started_through(sequence))
+                .is_some_and(|sequence| sender.has_started_through(sequence))
         };
         let wait = self.theirs.pop_front_if(is_ready)?;
         Some(Body::Answer {
             ticket: wait.ticket,
-            batches: outflow.batches_started(),
+            batches: sender.batches_started(),
         })
     }
 
     /// The newest of our tickets that has been answered since the last call.
-    pub fn take_answered(&mut self, outflow: &Sender) -> Option<Ticket> {
+    pub fn take_answered(&mut self, sender: &Sender) -> Option<Ticket> {
         let is_done = |wait: &mut Wait| {
             wait.sequence
-                .is_some_and(|sequence| outflow.is_shown_through(sequence))
+                .is_some_and(|sequence| sender.is_applied_through(sequence))
         };
         std::iter::from_fn(|| self.ours.pop_front_if(is_done))
             .map(|wait| Ticket(wait.ticket))

@@ -1,4 +1,5 @@
-//! One round's batches from the peer: which is arriving, which are still to be shown, and whether a new round is needed.
+//! One round's batches from the peer: which is arriving, which are still to be applied, and whether
+//! a new round is needed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,14 +14,14 @@ use crate::reconcile::sets::{is_within, position};
 use crate::replica::Replica;
 use crate::staging::inbox::NewTransfer;
 use crate::staging::payload::Payload;
-use crate::staging::transfer::Handle;
+use crate::staging::transfer::TransferHandle;
 
-/// What the peer's batches have shown of it, so that none of them is echoed.
+/// What the peer's batches have told of it, so that none of them is echoed.
 #[derive(Default)]
 pub(crate) struct PeerHas {
     /// Where it is ahead of this node.
     pub positions: BTreeMap<Lane, Seq>,
-    /// Whether it has relayed rows, which it has staged and may not have published.
+    /// Whether it has relayed rows, which it has staged and may not have applied.
     pub relays: bool,
 }
 
@@ -46,28 +47,31 @@ pub(crate) struct Receiver {
     /// The scopes that this node wants and the peer may write.
     scopes: ScopeSet,
     epoch: u64,
-    /// The transfer that frames go to. With none, they are the rest of a batch that is no longer wanted.
-    pub current: Option<Handle>,
-    unshown: VecDeque<Handle>,
-    pub shown: u64,
-    pub repair: Option<Handle>,
-    /// Whether the peer has been asked for a batch that overtakes the others, and has yet to begin it.
+    /// The transfer that frames go to. With none, they are the rest of a batch that is no longer
+    /// wanted.
+    pub current: Option<TransferHandle>,
+    unapplied: VecDeque<TransferHandle>,
+    pub applied: u64,
+    pub repair: Option<TransferHandle>,
+    /// Whether the peer has been asked for a batch that overtakes the others, and has yet to begin
+    /// it.
     pub expects_answer: bool,
-    /// That batch until it is shown, and how many have been.
-    answer: Option<Handle>,
-    pub answers_shown: u64,
+    /// That batch until it is applied, and how many have been.
+    answer: Option<TransferHandle>,
+    pub answers_applied: u64,
     /// Whether the last of them said that there is more.
     pub has_more_to_ask_for: bool,
     /// Whether it also brought something. Only then is the peer asked again without a pause, so
     /// that empty answers cannot keep this node busy.
     pub is_amid_backlog: bool,
     /// The staged transfers that the first batch may leave out.
-    pub counted_on: Vec<Handle>,
+    pub counted_on: Vec<TransferHandle>,
     /// The transfer of an earlier round that this one resumes, until the first batch is applied.
-    pub resumed: Option<Handle>,
+    pub resumed: Option<TransferHandle>,
     pub peer_has: PeerHas,
     pub setbacks: Setbacks,
-    /// Whether `current` was offered. One that was not would only be sent whole again, so it never gives way.
+    /// Whether `current` was offered. One that was not would only be sent whole again, so it never
+    /// gives way.
     is_offered: bool,
     /// A batch was not taken in, so it takes a new round.
     has_gap: bool,
@@ -75,20 +79,20 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     pub fn new(replica: Arc<Replica>, peer: NodeId, scopes: ScopeSet, epoch: u64) -> Self {
-        let (current, unshown, repair, counted_on, peer_has, setbacks) = Default::default();
-        let (shown, is_offered, has_gap) = (0, false, false);
+        let (current, unapplied, repair, counted_on, peer_has, setbacks) = Default::default();
+        let (applied, is_offered, has_gap) = (0, false, false);
         Self {
             replica,
             peer,
             scopes,
             epoch,
             current,
-            unshown,
-            shown,
+            unapplied,
+            applied,
             repair,
             expects_answer: false,
             answer: None,
-            answers_shown: 0,
+            answers_applied: 0,
             has_more_to_ask_for: false,
             is_amid_backlog: false,
             counted_on,
@@ -106,7 +110,8 @@ impl Receiver {
             self.current.take_if(|current| current.id == resumed.id);
             self.replica.inbox.lock().interrupt(resumed);
         }
-        // The sender abandons a batch once it hears that it is shown, which it can be if the rest came from elsewhere.
+        // The sender abandons a batch once it hears that it is applied, which it can be if the rest
+        // came from elsewhere.
         if self
             .current
             .take()
@@ -147,7 +152,7 @@ impl Receiver {
                 .whole_in
                 .take_if(|scopes| is_within(scopes, snapshot.holdings()));
             self.current = self.admit(manifest, is_offer, now)?;
-            self.unshown.extend(self.current.clone());
+            self.unapplied.extend(self.current.clone());
         }
         self.is_offered = is_offer;
         self.has_gap |= self.current.is_none();
@@ -155,7 +160,7 @@ impl Receiver {
     }
 
     /// Has the frames from now on go to the resumed transfer, which `token` must name.
-    pub fn continue_resumed(&mut self, token: Token) -> Result<Option<Handle>> {
+    pub fn continue_resumed(&mut self, token: Token) -> Result<Option<TransferHandle>> {
         const STRAY: Error = Error::Malformed("it continues no frame");
         let resumed = self.resumed.as_ref().ok_or(STRAY)?;
         if self.current.as_ref().is_some_and(|it| it.id == resumed.id) {
@@ -213,7 +218,7 @@ impl Receiver {
         mut manifest: Manifest,
         is_offer: bool,
         now: Instant,
-    ) -> Result<Option<Handle>> {
+    ) -> Result<Option<TransferHandle>> {
         let replica = &self.replica;
         let mut trimmer = None;
         if is_offer {
@@ -235,10 +240,10 @@ impl Receiver {
         }
         let mut after = None;
         if manifest.is_numbered() {
-            if self.unshown.iter().any(Handle::is_lost) {
+            if self.unapplied.iter().any(TransferHandle::is_lost) {
                 return Ok(None);
             }
-            after = self.unshown.iter().rfind(|it| !it.is_applied());
+            after = self.unapplied.iter().rfind(|it| !it.is_applied());
         }
         let sources = trimmer.map(|trimmer| trimmer.finish(&mut manifest, &inbox.transfers));
         let new = NewTransfer {
@@ -258,16 +263,18 @@ impl Receiver {
 
     /// How many of the peer's numbered batches have begun.
     pub fn begun(&self) -> u64 {
-        self.shown + self.unshown.len() as u64
+        self.applied + self.unapplied.len() as u64
     }
 
-    /// The transfers of those that are not shown.
-    pub fn unshown(&self) -> impl Iterator<Item = &Handle> {
-        self.unshown.iter()
+    /// The transfers of those that are not applied.
+    pub fn unapplied(&self) -> impl Iterator<Item = &TransferHandle> {
+        self.unapplied.iter()
     }
 
-    pub fn unshown_lanes(&self) -> BTreeSet<Lane> {
-        let spans = self.unshown().flat_map(|transfer| &transfer.manifest.spans);
+    pub fn unapplied_lanes(&self) -> BTreeSet<Lane> {
+        let spans = self
+            .unapplied()
+            .flat_map(|transfer| &transfer.manifest.spans);
         spans.map(|span| span.lane).collect()
     }
 
@@ -317,7 +324,7 @@ impl Receiver {
 
     /// When another peer's transfer, which the oldest batch waits for, will have had its time.
     pub fn challenge_due(&self, round_trip: Duration) -> Option<Instant> {
-        let oldest = self.unshown.front()?;
+        let oldest = self.unapplied.front()?;
         let inbox = self.replica.inbox.lock();
         let (due, _) = sharing::next_challenge(&inbox.transfers, oldest.id, round_trip)?;
         Some(due)
@@ -326,7 +333,7 @@ impl Receiver {
     /// Has the next round race that transfer, if the time has come, and says whether it has.
     pub fn challenge(&mut self, round_trip: Duration, now: Instant) -> bool {
         let transfers = &mut self.replica.inbox.lock().transfers;
-        if let Some(oldest) = self.unshown.front()
+        if let Some(oldest) = self.unapplied.front()
             && let Some((due, rival)) = sharing::next_challenge(transfers, oldest.id, round_trip)
             && due <= now
             && let Some(rival) = transfers.get_mut(rival)
@@ -338,14 +345,15 @@ impl Receiver {
         false
     }
 
-    /// Counts the batches that have been shown since the last call. False if one was lost, which takes a new round.
+    /// Counts the batches that have been applied since the last call. False if one was lost, which
+    /// takes a new round.
     pub fn collect(&mut self) -> Result<bool> {
         while self
-            .unshown
+            .unapplied
             .pop_front_if(|transfer| transfer.is_applied())
             .is_some()
         {
-            self.shown += 1;
+            self.applied += 1;
             self.counted_on.clear();
             self.resumed = None;
             self.setbacks = Setbacks::default();
@@ -355,16 +363,16 @@ impl Receiver {
             .take_if(|transfer| transfer.is_applied())
             .is_some()
         {
-            self.answers_shown += 1;
+            self.answers_applied += 1;
         }
         // The sender knew of the transfers before the resumed one only by its manifest. Whatever
         // is wrong, a plain comparison will find it.
         if self.resumed.is_some() && self.is_holding_back() {
             self.give_up_resuming();
         }
-        let mut has_lost = self.counted_on.iter().any(Handle::is_lost);
+        let mut has_lost = self.counted_on.iter().any(TransferHandle::is_lost);
         let others = [&self.repair, &self.answer, &self.resumed];
-        for transfer in self.unshown.iter().chain(others.into_iter().flatten()) {
+        for transfer in self.unapplied.iter().chain(others.into_iter().flatten()) {
             if let Some(error) = transfer.failure() {
                 return Err(error.clone());
             }
@@ -373,12 +381,12 @@ impl Receiver {
         let inbox = self.replica.inbox.lock();
         let transfers = &inbox.transfers;
         // A later connection has taken a transfer over.
-        for handle in self.unshown.iter().chain(&self.resumed) {
+        for handle in self.unapplied.iter().chain(&self.resumed) {
             has_lost |= transfers
                 .get(handle.id)
                 .is_some_and(|it| it.attempt != handle.attempt);
         }
-        for waiting in self.unshown.iter().filter_map(|it| transfers.get(it.id)) {
+        for waiting in self.unapplied.iter().filter_map(|it| transfers.get(it.id)) {
             if waiting.is_held_back() {
                 for source in transfers.stuck_sources(waiting) {
                     self.setbacks.doubted.insert(source.peer);
@@ -396,11 +404,11 @@ impl Receiver {
 
     /// Whether the first batch has begun, which tells all that the peer was ahead in.
     pub fn has_begun(&self) -> bool {
-        self.shown > 0 || !self.unshown.is_empty()
+        self.applied > 0 || !self.unapplied.is_empty()
     }
 
     pub fn is_holding_back(&self) -> bool {
-        let Some(oldest) = self.unshown.front() else {
+        let Some(oldest) = self.unapplied.front() else {
             return false;
         };
         let inbox = self.replica.inbox.lock();
@@ -410,20 +418,20 @@ impl Receiver {
             .is_some_and(|it| it.is_held_back())
     }
 
-    /// Whether the first batch is shown or held back.
+    /// Whether the first batch is applied or held back.
     pub fn has_caught_up(&self) -> bool {
-        self.shown > 0
+        self.applied > 0
             || self.is_holding_back()
             || self
-                .unshown
+                .unapplied
                 .front()
                 .is_some_and(|transfer| transfer.is_applied())
     }
 
-    /// Whether all that the peer has sent is shown.
+    /// Whether all that the peer has sent is applied.
     pub fn is_settled(&self) -> bool {
-        let is_all_shown = self.unshown.iter().all(|transfer| transfer.is_applied());
-        self.has_caught_up() && is_all_shown && !self.has_gap
+        let is_all_applied = self.unapplied.iter().all(|transfer| transfer.is_applied());
+        self.has_caught_up() && is_all_applied && !self.has_gap
     }
 
     /// Whether a new round would lose nothing that is on its way.
@@ -434,14 +442,14 @@ impl Receiver {
             && self.has_caught_up()
     }
 
-    /// Of the oldest batch that is not shown, if it is large.
+    /// Of the oldest batch that is not applied, if it is large.
     pub fn progress(&self) -> Option<Progress> {
-        if self.unshown.is_empty() && self.resumed.is_none() {
+        if self.unapplied.is_empty() && self.resumed.is_none() {
             return None;
         }
         let inbox = self.replica.inbox.lock();
-        let resumed = self.resumed.iter().filter(|_| self.unshown.is_empty());
-        let handles = resumed.chain(&self.unshown);
+        let resumed = self.resumed.iter().filter(|_| self.unapplied.is_empty());
+        let handles = resumed.chain(&self.unapplied);
         let mut transfers = handles.filter_map(|it| inbox.transfers.get(it.id));
         let transfer = transfers.find(|transfer| transfer.is_on_disk)?;
         Some(Progress {

@@ -32,7 +32,7 @@ use crate::proto::message::{ResumePoint, Staged};
 use crate::reconcile::sets::{is_within, position};
 use crate::staging::inbox::SharedInbox;
 use crate::staging::retained::RetainedBatch;
-use crate::staging::transfer::{Handle, Transfer};
+use crate::staging::transfer::{Transfer, TransferHandle};
 use crate::staging::view::InboxView;
 
 /// A transfer with no more lanes than this, and no part of a frame, is as cheap to list.
@@ -73,7 +73,7 @@ pub(crate) fn choose<'a>(
 }
 
 /// Whether the manifest of `resumed` tells the sender all that `other` has received.
-pub(crate) fn stands_for(resumed: &Handle, other: &Transfer) -> bool {
+pub(crate) fn stands_for(resumed: &TransferHandle, other: &Transfer) -> bool {
     let manifest = &resumed.manifest;
     let is_left_out = |(_, part): (usize, Span)| {
         let index = manifest.find(part.lane);
@@ -88,7 +88,7 @@ pub(crate) fn claim(
     inbox: &SharedInbox,
     transfer: &Transfer,
     now: std::time::Instant,
-) -> Option<(Handle, ResumePoint)> {
+) -> Option<(TransferHandle, ResumePoint)> {
     let handle = inbox.lock().resume(transfer, now)?;
     let mut partial = Vec::new();
     if let Some(mut loan) = inbox.lend(&handle, false) {

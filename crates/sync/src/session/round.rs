@@ -1,8 +1,9 @@
 //! A round: one comparison of heads, and all the batches that follow from it.
 //!
-//! Either side may open a new round at any time, and that is the answer to everything unusual: changed rights, a lost
-//! piece, a transfer that is challenged, a peer that is not followed. Nothing carries over but what is staged, so a new round on an old
-//! connection is no different from a new connection.
+//! Either side may open a new round at any time, and that is the answer to everything unusual:
+//! changed rights, a lost transfer, a transfer that is challenged, a peer that is not followed.
+//! Nothing carries over but what is staged, so a new round on an old connection is no different
+//! from a new connection.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use crate::proto::message::{Body, Terms};
 use crate::reconcile::audit::Audit;
 use crate::reconcile::hand_over::{self, HandOver};
 use crate::reconcile::reconciler::{Point, Reconciler, Turn};
-use crate::reconcile::sets::{HeadSet, Shown, head_point, is_within};
+use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
 use crate::session::overtaking::Requester;
@@ -36,7 +37,7 @@ const OUT_OF_TURN: Error = Error::Malformed("it comes out of turn");
 
 /// What this node believes that the two may say to each other.
 #[derive(Clone, PartialEq)]
-pub(crate) struct View {
+pub(crate) struct Permissions {
     /// The scopes whose heads may be compared.
     pub scopes: ScopeSet,
     reads: ScopeSet,
@@ -45,7 +46,7 @@ pub(crate) struct View {
     may_hand_over: bool,
 }
 
-impl View {
+impl Permissions {
     pub fn new(store: &Store, authority: &dyn Authority, peer: &NodeId) -> Result<Self> {
         let rights = |node, who| {
             authority
@@ -68,15 +69,16 @@ impl View {
 }
 
 /// What a session brings to a new round.
-pub(crate) struct Setting {
+pub(crate) struct RoundSetting {
     pub replica: Arc<Replica>,
     pub peer: NodeId,
-    pub view: View,
+    pub permissions: Permissions,
     pub follows: bool,
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
     pub has_room: bool,
-    /// The newest question so far. The round's first batches answer it, even if there are no later ones.
+    /// The newest question so far. The round's first batches answer it, even if there are no later
+    /// ones.
     pub ticket: Ticket,
     pub rows_sent: Arc<AtomicU64>,
     /// The frames that were sent to the peer and may not have arrived.
@@ -87,7 +89,7 @@ pub(crate) struct Setting {
 
 pub(crate) struct Round {
     pub number: u64,
-    pub setting: Setting,
+    pub setting: RoundSetting,
     /// The scopes whose heads are compared: no more than either side's view.
     scopes: ScopeSet,
     /// Until they are sent.
@@ -99,8 +101,8 @@ pub(crate) struct Round {
     /// Whether this node has said that it cannot resume, and waits for the peer's next round.
     is_void: bool,
     comparison: Option<Reconciler<HeadSet>>,
-    pub outflow: Option<Sender>,
-    pub inflow: Receiver,
+    pub sender: Option<Sender>,
+    pub receiver: Receiver,
     pub questions: Questions,
     pub audit: Audit,
     pub requester: Requester,
@@ -115,20 +117,20 @@ pub(crate) struct Round {
 impl Round {
     pub fn new(
         number: u64,
-        setting: Setting,
+        setting: RoundSetting,
         scopes: ScopeSet,
         setbacks: Setbacks,
         now: Instant,
     ) -> Result<Self> {
-        let Setting {
+        let RoundSetting {
             replica,
             peer,
-            view,
+            permissions,
             follows,
             is_alone,
             ..
         } = &setting;
-        let reads = view.reads.intersection(&scopes);
+        let reads = permissions.reads.intersection(&scopes);
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -136,9 +138,10 @@ impl Round {
         drop(inbox);
         // A depot's offer will be trimmed of what is on its way to being applied, and such a list
         // can be megabytes.
-        let will_trim =
-            !is_alone && view.peer_reads == ScopeSet::Everything && setbacks.doubted.is_empty();
-        let mut inflow = Receiver::new(replica.clone(), *peer, reads.clone(), inbox_view.epoch);
+        let will_trim = !is_alone
+            && permissions.peer_reads == ScopeSet::Everything
+            && setbacks.doubted.is_empty();
+        let mut receiver = Receiver::new(replica.clone(), *peer, reads.clone(), inbox_view.epoch);
         let mut resumed = None;
         if setting.has_room
             && let Some(transfer) = resume::choose(&inbox_view, *peer, &reads, setting.is_first)?
@@ -146,7 +149,7 @@ impl Round {
             resumed = resume::claim(&replica.inbox, transfer, now);
         }
         let (resumed, resume_point) = resumed.unzip();
-        inflow.resumed.clone_from(&resumed);
+        receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
@@ -164,9 +167,9 @@ impl Round {
                 staged.push(description);
             }
         }
-        (inflow.counted_on, inflow.setbacks) = (counted_on, setbacks);
+        (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
-        let heads = HeadSet::new(Shown::new(inbox_view.snapshot, &scopes)?, pending)?;
+        let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
             number,
             our_terms: Some(Terms {
@@ -182,8 +185,8 @@ impl Round {
             resumption: None,
             is_void: false,
             comparison: Some(Reconciler::new(heads, number)),
-            outflow: None,
-            inflow,
+            sender: None,
+            receiver,
             questions: Questions::default(),
             audit: Audit::default(),
             requester: Requester::default(),
@@ -213,7 +216,7 @@ impl Round {
     /// Not while the heads differ, or the comparison would be over; nor while the repairs are a
     /// hand-over's, or one side could not store them.
     fn may_examine_audit(&self) -> bool {
-        self.outflow.is_some()
+        self.sender.is_some()
             && !self.is_void
             && !self.is_handing_over()
             && self.setting.has_room
@@ -227,7 +230,7 @@ impl Round {
         }
         let (snapshot, mutual) = (self.setting.replica.store.snapshot(), self.mutual_scopes());
         let may_examine = self.may_examine_audit();
-        match (body, &mut self.outflow) {
+        match (body, &mut self.sender) {
             (Body::Compare { terms, turn }, None) => {
                 return self.compare(terms, Turn::decode(&turn)?);
             }
@@ -244,7 +247,7 @@ impl Round {
                     return self.audit.examine(snapshot, &mutual);
                 }
             }
-            (Body::Repair { subject, turn }, Some(outflow)) => {
+            (Body::Repair { subject, turn }, Some(sender)) => {
                 let is_still = subject.map_or(Ok(true), |subject| {
                     self.audit.join(snapshot, &mutual, subject)
                 })?;
@@ -255,7 +258,7 @@ impl Round {
                 };
                 let (reply, repair) = self.audit.take_turn(turn)?;
                 if let Some(repair) = repair {
-                    outflow.send_repair(repair)?;
+                    sender.send_repair(repair)?;
                 }
                 let reply = reply.or_else(|| (!is_still).then(Turn::default));
                 return Ok(reply.map(|turn| Body::Repair {
@@ -263,29 +266,29 @@ impl Round {
                     turn: turn.encode(),
                 }));
             }
-            (Body::Mended, Some(_)) => match &mut self.hand_over {
-                Some(hand_over) => hand_over.receive_mended()?,
+            (Body::Repaired, Some(_)) => match &mut self.hand_over {
+                Some(hand_over) => hand_over.receive_repaired()?,
                 None => self.audit.repairs_acknowledged += 1,
             },
             (Body::Inventory { blocks }, _) => {
-                let scopes = self.scopes.intersection(&self.setting.view.reads);
+                let scopes = self.scopes.intersection(&self.setting.permissions.reads);
                 return hand_over::examine(&snapshot, &scopes, &blocks).map(Some);
             }
-            (Body::Differing { indices }, Some(outflow)) => {
+            (Body::Differing { indices }, Some(sender)) => {
                 let hand_over = self.hand_over.as_mut().ok_or(OUT_OF_TURN)?;
                 if let Some(repair) = hand_over.receive_differing(&indices)? {
-                    outflow.send_repair(repair)?;
+                    sender.send_repair(repair)?;
                 }
             }
             (
-                Body::Shown {
+                Body::Applied {
                     batches,
                     holds_back,
                 },
-                Some(outflow),
-            ) => outflow.acknowledge(batches, holds_back)?,
-            (Body::Take { lengths }, Some(outflow)) => outflow.receive_take(&lengths)?,
-            (Body::Overtake(request), Some(outflow)) => outflow.responder.receive(request)?,
+                Some(sender),
+            ) => sender.acknowledge(batches, holds_back)?,
+            (Body::Take { lengths }, Some(sender)) => sender.receive_take(&lengths)?,
+            (Body::Overtake(request), Some(sender)) => sender.responder.receive(request)?,
             (Body::GcEpochs { news }, _) => {
                 self.setting
                     .replica
@@ -302,8 +305,8 @@ impl Round {
                 },
                 _,
             ) => self.setting.retained.confirm(token, cursor, is_slow),
-            (Body::CannotResume, _) if self.inflow.resumed.is_some() => {
-                self.inflow.give_up_resuming()
+            (Body::CannotResume, _) if self.receiver.resumed.is_some() => {
+                self.receiver.give_up_resuming()
             }
             _ => return Err(OUT_OF_TURN),
         }
@@ -341,13 +344,13 @@ impl Round {
                 mut staged,
                 ..
             } = self.peer_terms.take().expect("checked above");
-            let (HeadSet { shown, .. }, owed) = comparison.into_result();
+            let (HeadSet { shared, .. }, owed) = comparison.into_result();
             let owed = owed.into_iter();
             let owed = owed.map(|(point, theirs)| ((point.scope, point.place.writer), theirs));
             let mut owed = BTreeMap::from_iter(owed);
             let mut resumed = VecDeque::new();
             if let Some(resumption) = self.resumption.take() {
-                resumption.correct(&mut owed, &shown.snapshot)?;
+                resumption.correct(&mut owed, &shared.snapshot)?;
                 staged.push(resumption.staged);
                 resumed = resumption.frames;
             }
@@ -356,28 +359,28 @@ impl Round {
                 is_followed: follows,
                 is_peer_alone: is_alone,
                 has_peer_room: has_room,
-                compared: shown.snapshot,
+                compared: shared.snapshot,
                 owed,
                 resumed,
                 staged,
             };
-            let Setting {
+            let RoundSetting {
                 replica,
                 peer,
-                view,
+                permissions,
                 ..
             } = &self.setting;
-            if view.may_hand_over && has_room && self.setting.has_room {
+            if permissions.may_hand_over && has_room && self.setting.has_room {
                 let bookmark = replica.schedule.lock().bookmark;
                 self.hand_over = HandOver::plan(
                     &opening.compared,
                     &opening.scopes,
-                    &view.reads,
+                    &permissions.reads,
                     *peer,
                     bookmark,
                 )?;
             }
-            self.outflow = Some(Sender::new(
+            self.sender = Some(Sender::new(
                 replica.clone(),
                 *peer,
                 self.setting.retained.clone(),
@@ -401,29 +404,32 @@ impl Round {
             return Ok(None);
         };
         // A hand-over must know what the peer really has.
-        if self.setting.view.may_hand_over || !terms.has_room {
+        if self.setting.permissions.may_hand_over || !terms.has_room {
             return Ok(None);
         }
         let comparison = self.comparison.as_ref().expect("the terms come first");
-        let snapshot = &comparison.set().shown.snapshot;
+        let snapshot = &comparison.set().shared.snapshot;
         let scopes = self.scopes_to_send(&terms.reads);
         Resumption::plan(batch, point, self.number, snapshot, &scopes)
     }
 
     /// Those of the scopes `wanted` that the peer may be sent.
     fn scopes_to_send(&self, wanted: &ScopeSet) -> ScopeSet {
-        let allowed = self.scopes.intersection(&self.setting.view.peer_reads);
+        let allowed = self
+            .scopes
+            .intersection(&self.setting.permissions.peer_reads);
         wanted.intersection(&allowed)
     }
 
     /// The scopes that both nodes are to hold.
     fn mutual_scopes(&self) -> ScopeSet {
         self.scopes
-            .intersection(&self.setting.view.reads)
-            .intersection(&self.setting.view.peer_reads)
+            .intersection(&self.setting.permissions.reads)
+            .intersection(&self.setting.permissions.peer_reads)
     }
 
-    /// Besides the regular ones there is an audit when the round first settles, since then the heads are sure to agree.
+    /// Besides the regular ones there is an audit when the round first settles, since then the
+    /// heads are sure to agree.
     pub fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
         let snapshot = self.setting.replica.store.snapshot();
         self.audit.notice_changes(snapshot.sequence());
@@ -438,8 +444,10 @@ impl Round {
         {
             return Ok(None);
         }
-        // Its repair could not be told from a hand-over's. The round that follows the hand-over has one.
-        if self.is_handing_over() || (self.setting.view.may_hand_over && self.comparison.is_some())
+        // Its repair could not be told from a hand-over's. The round that follows the hand-over has
+        // one.
+        if self.is_handing_over()
+            || (self.setting.permissions.may_hand_over && self.comparison.is_some())
         {
             self.audit.postpone(now);
             return Ok(None);
@@ -449,60 +457,60 @@ impl Round {
 
     /// Asks for what can pass the batches that are held back. A depot's are held only for a moment.
     pub fn next_request(&mut self, now: Instant) -> Result<Option<Body>> {
-        let Setting {
+        let RoundSetting {
             replica,
             peer,
-            view,
+            permissions,
             follows,
             ..
         } = &self.setting;
-        if view.peer_reads == ScopeSet::Everything || !follows {
+        if permissions.peer_reads == ScopeSet::Everything || !follows {
             return Ok(None);
         }
         let request = self
             .requester
-            .next_request(replica, *peer, &mut self.inflow, now)?;
+            .next_request(replica, *peer, &mut self.receiver, now)?;
         Ok(request.map(Body::Overtake))
     }
 
     pub fn next_epochs(&mut self) -> Option<Body> {
-        let Setting { replica, peer, .. } = &self.setting;
-        let outflow = self.outflow.as_ref()?;
-        let live_scopes = outflow.is_live().then_some(&outflow.scopes);
+        let RoundSetting { replica, peer, .. } = &self.setting;
+        let sender = self.sender.as_ref()?;
+        let live_scopes = sender.is_live().then_some(&sender.scopes);
         self.announcer.next_message(
             &replica.collector,
             peer,
             live_scopes,
-            outflow.shown_sequence,
+            sender.applied_sequence,
         )
     }
 
     /// What the peer has yet to hear of its batches.
     pub fn next_acknowledgement(&mut self) -> Option<Body> {
         if self
-            .inflow
+            .receiver
             .repair
             .take_if(|transfer| transfer.is_applied())
             .is_some()
         {
-            self.audit.repairs_shown += 1;
-            return Some(Body::Mended);
+            self.audit.repairs_applied += 1;
+            return Some(Body::Repaired);
         }
-        let now @ (batches, holds_back) = (self.inflow.shown, self.inflow.is_holding_back());
-        (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Shown {
+        let now @ (batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
+        (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Applied {
             batches,
             holds_back,
         })
     }
 
-    /// Goes on with handing over the scopes that this node is no longer to hold, and has the replica give them up once
-    /// this peer has all of them.
+    /// Goes on with handing over the scopes that this node is no longer to hold, and has the
+    /// replica give them up once this peer has all of them.
     pub fn hand_over(&mut self) -> Result<Option<Body>> {
-        let is_shown = self
-            .outflow
+        let is_applied = self
+            .sender
             .as_ref()
-            .is_some_and(|outflow| outflow.shown_sequence.is_some());
-        let Some(hand_over) = self.hand_over.as_mut().filter(|_| is_shown) else {
+            .is_some_and(|sender| sender.applied_sequence.is_some());
+        let Some(hand_over) = self.hand_over.as_mut().filter(|_| is_applied) else {
             return Ok(None);
         };
         let (replica, is_complete) = (&self.setting.replica, hand_over.is_complete());
@@ -528,27 +536,27 @@ impl Round {
 
     /// Whether the peer has asked to be sent nothing, because of its disk.
     pub fn is_peer_out_of_room(&self) -> bool {
-        self.outflow
+        self.sender
             .as_ref()
-            .is_some_and(|outflow| !outflow.has_peer_room)
+            .is_some_and(|sender| !sender.has_peer_room)
     }
 
     /// Whether both sides send each change as it happens.
     pub fn is_live(&self) -> bool {
-        self.setting.follows && self.outflow.as_ref().is_none_or(Sender::is_live)
+        self.setting.follows && self.sender.as_ref().is_none_or(Sender::is_live)
     }
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
-        (self.inflow.is_idle() || !self.setting.has_room)
-            && self.outflow.as_ref().is_some_and(Sender::is_idle)
+        (self.receiver.is_idle() || !self.setting.has_room)
+            && self.sender.as_ref().is_some_and(Sender::is_idle)
             && !self.audit.is_repairing()
     }
 
     pub fn is_settled(&self) -> bool {
         let is_busy = self.audit.is_repairing() || self.is_handing_over();
-        self.inflow.is_settled()
-            && self.outflow.as_ref().is_some_and(Sender::is_settled)
+        self.receiver.is_settled()
+            && self.sender.as_ref().is_some_and(Sender::is_settled)
             && !is_busy
     }
 }

@@ -1,10 +1,12 @@
-//! One round's batches to the peer: which is next, and how much the peer has shown.
+//! One round's batches to the peer: which is next, and how much the peer has applied.
 //!
-//! The first batch brings what the comparison found. Each later one brings what changed between the snapshot of the
-//! batch before it and a new one, less what the peer itself has offered, so nothing is echoed back.
+//! The first batch brings what the comparison found. Each later one brings what changed between the
+//! snapshot of the batch before it and a new one, less what the peer itself has offered, so nothing
+//! is echoed back.
 //!
-//! A large batch is offered before it is sent, so that the peer can trim it (`fanout/sharing.rs`). So are those that follow it
-//! until it is shown, since the peer is then catching up, probably with several others.
+//! A large batch is offered before it is sent, so that the peer can trim it (`fanout/sharing.rs`).
+//! So are those that follow it until it is applied, since the peer is then catching up, probably
+//! with several others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,15 +31,17 @@ use crate::session::receiver::PeerHas;
 use crate::session::upload::{Source, Upload};
 use crate::staging::retained::{Retained, Serial};
 
-/// With this many batches not yet shown, changes wait and go as one.
+/// With this many batches not yet applied, changes wait and go as one.
 const WINDOW: usize = 48;
 /// The same behind a large batch. They would be merged together in any case.
 const NARROW_WINDOW: usize = 6;
-/// After an offer, the next waits this long for each span of which the peer took nothing, or until the peer shows that batch.
-/// When a partition heals, the manifests that a depot is offered would otherwise outweigh the rows.
+/// After an offer, the next waits this long for each span of which the peer took nothing, or until
+/// the peer has applied that batch. When a partition heals, the manifests that a depot is offered
+/// would otherwise outweigh the rows.
 const PAUSE_PER_REFUSED_SPAN: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-/// Unless the peer holds them back: a later batch may be what another peer's is waiting for, so they trickle on.
+/// Unless the peer holds them back: a later batch may be what another peer's is waiting for, so
+/// they trickle on.
 const TRICKLE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Sender {
@@ -58,7 +62,7 @@ pub(crate) struct Sender {
     staged: Vec<Staged>,
     is_peer_alone: bool,
     /// The batch that waits for the peer to say what it takes.
-    offer: Option<Batch>,
+    offer: Option<OutgoingBatch>,
     /// Other peers' batches to pass on, and the number of the last that was considered.
     relays: VecDeque<Arc<Relay>>,
     relays_seen: u64,
@@ -72,9 +76,9 @@ pub(crate) struct Sender {
     last_start: Option<Instant>,
     /// How long after that the next batch may start.
     pause: Duration,
-    unshown: VecDeque<Unshown>,
+    unapplied: VecDeque<Unapplied>,
     pub responder: Responder,
-    pub shown_sequence: Option<u64>,
+    pub applied_sequence: Option<u64>,
     pub is_held_back: bool,
     /// For the frames of this round's batches. It ends with the round.
     demand: Demand,
@@ -82,9 +86,9 @@ pub(crate) struct Sender {
     pub has_lost_track: bool,
 }
 
-/// A batch that the peer has yet to show.
-struct Unshown {
-    /// The sequence that the peer will then show.
+/// A batch that the peer has yet to apply.
+struct Unapplied {
+    /// The sequence that the peer will then apply.
     sequence: u64,
     serial: Serial,
     /// The lanes that it brings, each with how far the peer and the earlier batches have it.
@@ -95,7 +99,7 @@ struct Unshown {
     snapshot: Option<Snapshot>,
 }
 
-enum Batch {
+enum OutgoingBatch {
     Own(Snapshot, Box<Manifest>),
     Relayed(Arc<Relay>),
 }
@@ -155,9 +159,9 @@ impl Sender {
             started: 0,
             last_start: None,
             pause: Duration::ZERO,
-            unshown: VecDeque::new(),
+            unapplied: VecDeque::new(),
             responder: Responder::default(),
-            shown_sequence: None,
+            applied_sequence: None,
             is_held_back: false,
             demand: Demand::default(),
             has_lost_track: false,
@@ -193,7 +197,7 @@ impl Sender {
             return Ok(());
         };
         let mut behind = BTreeMap::new();
-        for &(lane, start) in self.unshown.iter().flat_map(|batch| &batch.starts) {
+        for &(lane, start) in self.unapplied.iter().flat_map(|batch| &batch.starts) {
             behind.entry(lane).or_insert(start);
         }
         match self.responder.answer(&basis, &self.scopes, behind)? {
@@ -239,16 +243,17 @@ impl Sender {
         })
     }
 
-    /// How long after the last batch the next may start. `None` if not until the peer shows more.
+    /// How long after the last batch the next may start. `None` if not until the peer has applied
+    /// more.
     fn wait(&self) -> Option<Duration> {
-        match self.unshown.len() {
+        match self.unapplied.len() {
             0 => Some(Duration::ZERO),
-            unshown if self.is_held_back => Some(if unshown < WINDOW {
+            unapplied if self.is_held_back => Some(if unapplied < WINDOW {
                 Duration::ZERO
             } else {
                 TRICKLE
             }),
-            unshown => (unshown
+            unapplied => (unapplied
                 < if self.is_behind_large() {
                     NARROW_WINDOW
                 } else {
@@ -263,7 +268,7 @@ impl Sender {
     }
 
     fn is_behind_large(&self) -> bool {
-        self.started - (self.unshown.len() as u64) < self.last_large && !self.is_held_back
+        self.started - (self.unapplied.len() as u64) < self.last_large && !self.is_held_back
     }
 
     /// When a batch that is being kept back may go.
@@ -289,7 +294,8 @@ impl Sender {
         let batch = if let Some(relay) = self.relays.pop_front_if(is_next) {
             relayed_batch(relay, &basis, &mut peer_has.positions)?
         } else {
-            // A later snapshot than the relay's could have its rows, which would then have to be encoded.
+            // A later snapshot than the relay's could have its rows, which would then have to be
+            // encoded.
             let awaited = self
                 .relays
                 .front()
@@ -303,17 +309,18 @@ impl Sender {
         let Some(mut batch) = batch else {
             return Ok(());
         };
-        // Before what is staged is left out, since the peer has not published that.
+        // Before what is staged is left out, since the peer has not applied that.
         let starts = Self::starts(&batch);
-        if let Batch::Own(snapshot, manifest) = &mut batch {
+        if let OutgoingBatch::Own(snapshot, manifest) = &mut batch {
             self.skip_staged(snapshot, &mut manifest.spans)?;
         }
         let (manifest, sequence) = match &batch {
-            Batch::Own(snapshot, manifest) => (&**manifest, snapshot.sequence()),
-            Batch::Relayed(relay) => (&relay.manifest, basis.sequence()),
+            OutgoingBatch::Own(snapshot, manifest) => (&**manifest, snapshot.sequence()),
+            OutgoingBatch::Relayed(relay) => (&relay.manifest, basis.sequence()),
         };
         let has_company = !self.is_peer_alone && !self.replica.is_alone();
-        // When a partition heals, every link across it has the same first batch, so there much less counts as large.
+        // When a partition heals, every link across it has the same first batch, so there much less
+        // counts as large.
         let limit =
             self.replica.config().first_chunk_positions() / if self.started == 0 { 64 } else { 1 };
         let is_large = has_company && manifest.positions() > limit;
@@ -321,18 +328,18 @@ impl Sender {
             is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
         self.started += 1;
         (self.last_start, self.pause) = (Some(now), Duration::ZERO);
-        self.unshown.push_back(Unshown {
+        self.unapplied.push_back(Unapplied {
             sequence,
             serial: self.retained.next_serial(),
             starts,
             is_large: self.replica.config().is_large(manifest),
             snapshot: match &batch {
-                Batch::Own(snapshot, _) => Some(snapshot.clone()),
-                Batch::Relayed(_) => None,
+                OutgoingBatch::Own(snapshot, _) => Some(snapshot.clone()),
+                OutgoingBatch::Relayed(_) => None,
             },
         });
         // Only batches that are held back come to more, and those have had their values.
-        if let Some(old) = self.unshown.iter_mut().nth_back(WINDOW) {
+        if let Some(old) = self.unapplied.iter_mut().nth_back(WINDOW) {
             old.snapshot = None;
         }
         if is_large {
@@ -343,10 +350,10 @@ impl Sender {
                 self.ready = Some(Work::Heading(Frame::offer(self.round, manifest), None));
                 self.offer = Some(batch);
             }
-            Batch::Own(snapshot, manifest) => {
+            OutgoingBatch::Own(snapshot, manifest) => {
                 self.upload = Some(Upload::new(self.source(snapshot, *manifest), [].into()))
             }
-            Batch::Relayed(relay) => {
+            OutgoingBatch::Relayed(relay) => {
                 let heading = Frame::heading(self.round, &relay.manifest);
                 self.ready = Some(Work::Heading(
                     heading,
@@ -357,10 +364,10 @@ impl Sender {
         Ok(())
     }
 
-    fn starts(batch: &Batch) -> Vec<(Lane, Seq)> {
+    fn starts(batch: &OutgoingBatch) -> Vec<(Lane, Seq)> {
         let spans = match batch {
-            Batch::Own(_, manifest) => &manifest.spans,
-            Batch::Relayed(relay) => &relay.manifest.spans,
+            OutgoingBatch::Own(_, manifest) => &manifest.spans,
+            OutgoingBatch::Relayed(relay) => &relay.manifest.spans,
         };
         Vec::from_iter(spans.iter().map(|span| (span.lane, span.from)))
     }
@@ -371,7 +378,7 @@ impl Sender {
         basis: &Snapshot,
         snapshot: Snapshot,
         offered: &mut BTreeMap<Lane, Seq>,
-    ) -> Result<Option<Batch>> {
+    ) -> Result<Option<OutgoingBatch>> {
         let is_first = self.started == 0;
         let Some(mut manifest) = self.manifest(basis, &snapshot, offered)? else {
             (self.basis, self.has_lost_track) = (None, true);
@@ -382,16 +389,16 @@ impl Sender {
         manifest.whole_in =
             Some(holds(&snapshot)).filter(|scopes| is_first || *scopes != holds(basis));
         if manifest.spans.is_empty() && manifest.whole_in.is_none() {
-            match self.unshown.back_mut() {
+            match self.unapplied.back_mut() {
                 Some(last) => last.sequence = snapshot.sequence(),
-                None => self.shown_sequence = Some(snapshot.sequence()),
+                None => self.applied_sequence = Some(snapshot.sequence()),
             }
             return Ok(None);
         }
         // A sequence can come again after a restore, but not at the same time.
         let clock = (self.replica.store.options().clock)();
         manifest.snapshot_id = Some(clock ^ snapshot.sequence().reverse_bits());
-        Ok(Some(Batch::Own(snapshot, Box::new(manifest))))
+        Ok(Some(OutgoingBatch::Own(snapshot, Box::new(manifest))))
     }
 
     /// Goes on with the batch that was offered.
@@ -403,8 +410,8 @@ impl Sender {
             .filter(|_| self.ready.is_none())
             .ok_or(NOT_OFFERED)?
         {
-            Batch::Own(snapshot, manifest) => (snapshot, *manifest),
-            Batch::Relayed(relay)
+            OutgoingBatch::Own(snapshot, manifest) => (snapshot, *manifest),
+            OutgoingBatch::Relayed(relay)
                 if relay
                     .manifest
                     .spans
@@ -415,10 +422,10 @@ impl Sender {
                 self.ready = Some(Work::Replay(Replay::new(relay, self.rows_sent.clone())));
                 return Ok(());
             }
-            Batch::Relayed(_) if lengths.iter().any(|length| *length > 0) => {
+            OutgoingBatch::Relayed(_) if lengths.iter().any(|length| *length > 0) => {
                 return Err(NOT_OFFERED);
             }
-            Batch::Relayed(relay) => (relay.snapshot.clone(), relay.manifest.clone()),
+            OutgoingBatch::Relayed(relay) => (relay.snapshot.clone(), relay.manifest.clone()),
         };
         let fits = |(span, length): (&Span, &u64)| *length <= span.len();
         if lengths.len() != manifest.spans.len() || !manifest.spans.iter().zip(lengths).all(fits) {
@@ -485,14 +492,16 @@ impl Sender {
         Ok(Some(manifest))
     }
 
-    /// Goes on from what the peer has staged, but only where this snapshot covers the one that it came from. Otherwise
-    /// the peer could not publish the two together. A span that is left empty stays, as a condition.
+    /// Goes on from what the peer has staged, but only where this snapshot covers the one that it
+    /// came from. Otherwise the peer could not apply the two together. A span that is left empty
+    /// stays, as a condition.
     fn skip_staged(&mut self, snapshot: &Snapshot, spans: &mut [Span]) -> Result<()> {
         let mut received = Vec::new();
         'pieces: for staged in std::mem::take(&mut self.staged) {
-            for need in staged.basis {
-                if !self.scopes.contains(need.scope)
-                    || position(snapshot, (need.scope, need.writer))? < need.position
+            for dependency in staged.basis {
+                if !self.scopes.contains(dependency.scope)
+                    || position(snapshot, (dependency.scope, dependency.writer))?
+                        < dependency.position
                 {
                     continue 'pieces;
                 }
@@ -514,7 +523,7 @@ impl Sender {
         let (replica, rows_sent) = (self.replica.clone(), self.rows_sent.clone());
         // Only a numbered batch has an id, and it is the newest of those.
         let newest = self
-            .unshown
+            .unapplied
             .back()
             .filter(|_| manifest.snapshot_id.is_some());
         Source {
@@ -528,8 +537,8 @@ impl Sender {
         }
     }
 
-    /// Sends all that the scope has of each row with an item at one of `points`. Part of a row would not tell the peer
-    /// whether it is deleted, or one that it has collected.
+    /// Sends all that the scope has of each row with an item at one of `points`. Part of a row
+    /// would not tell the peer whether it is deleted, or one that it has collected.
     pub fn send_repair(&mut self, Repair { snapshot, points }: Repair) -> Result<()> {
         let mut whole = BTreeSet::new();
         for point @ Point { scope, place } in points
@@ -565,18 +574,21 @@ impl Sender {
     }
 
     pub fn acknowledge(&mut self, batches: u64, holds_back: bool) -> Result<()> {
-        let still_unshown = self
+        let still_unapplied = self
             .started
             .checked_sub(batches)
             .ok_or(Error::Malformed("it answers nothing that was sent"))?;
-        while self.unshown.len() as u64 > still_unshown {
-            let applied = self.unshown.pop_front().expect("there are more than none");
-            self.shown_sequence = Some(applied.sequence);
+        while self.unapplied.len() as u64 > still_unapplied {
+            let applied = self
+                .unapplied
+                .pop_front()
+                .expect("there are more than none");
+            self.applied_sequence = Some(applied.sequence);
             self.retained.forget_through(applied.serial);
         }
-        // The peer can show a batch before it has all of it, when the rest came from elsewhere.
+        // The peer can apply a batch before it has all of it, when the rest came from elsewhere.
         self.upload
-            .take_if(|upload| still_unshown == 0 && upload.is_numbered());
+            .take_if(|upload| still_unapplied == 0 && upload.is_numbered());
         self.is_held_back = holds_back;
         Ok(())
     }
@@ -590,39 +602,40 @@ impl Sender {
         self.started
     }
 
-    /// Whether the batches so far bring all that there was at `sequence`, or all that this round will bring.
+    /// Whether the batches so far bring all that there was at `sequence`, or all that this round
+    /// will bring.
     pub fn has_started_through(&self, sequence: u64) -> bool {
-        let last = self.unshown.back().map(|batch| batch.sequence);
-        let latest = last.or(self.shown_sequence);
+        let last = self.unapplied.back().map(|batch| batch.sequence);
+        let latest = last.or(self.applied_sequence);
         latest.is_some_and(|latest| latest >= sequence || !self.is_followed)
     }
 
-    /// The same for the batches that the peer shows.
-    pub fn is_shown_through(&self, sequence: u64) -> bool {
-        self.shown_sequence
-            .is_some_and(|shown| shown >= sequence || !self.is_followed)
+    /// The same for the batches that the peer has applied.
+    pub fn is_applied_through(&self, sequence: u64) -> bool {
+        self.applied_sequence
+            .is_some_and(|applied| applied >= sequence || !self.is_followed)
     }
 
-    /// Whether the peer shows all that this round has to send.
+    /// Whether the peer has applied all that this round has to send.
     pub fn is_settled(&self) -> bool {
-        self.started > 0 && self.unshown.is_empty() && !self.has_more() && !self.has_lost_track
+        self.started > 0 && self.unapplied.is_empty() && !self.has_more() && !self.has_lost_track
     }
 
     /// Whether a new round would lose nothing that is on its way.
     pub fn is_idle(&self) -> bool {
         self.is_between_batches()
-            && (self.shown_sequence.is_some() || self.is_held_back || !self.has_peer_room)
+            && (self.applied_sequence.is_some() || self.is_held_back || !self.has_peer_room)
     }
 
     /// Whether many rows are on their way, so that attachments should leave the link to them.
     pub fn is_sending_rows(&self) -> bool {
-        let is_any_large = self.unshown.iter().any(|batch| batch.is_large);
+        let is_any_large = self.unapplied.iter().any(|batch| batch.is_large);
         self.upload.is_some() || (is_any_large && !self.is_held_back)
     }
 
     /// The snapshots of the batches that the peer has yet to apply.
     pub fn unacknowledged_snapshots(&self) -> Vec<Snapshot> {
-        let batches = self.unshown.iter();
+        let batches = self.unapplied.iter();
         batches.filter_map(|batch| batch.snapshot.clone()).collect()
     }
 
@@ -636,7 +649,7 @@ fn relayed_batch(
     relay: Arc<Relay>,
     basis: &Snapshot,
     offered: &mut BTreeMap<Lane, Seq>,
-) -> Result<Option<Batch>> {
+) -> Result<Option<OutgoingBatch>> {
     let spans = || relay.manifest.spans.iter().filter(|span| span.len() > 0);
     for span in spans() {
         if position(basis, span.lane)?.max(offered.get(&span.lane).copied().unwrap_or(0))
@@ -646,7 +659,7 @@ fn relayed_batch(
         }
     }
     offered.extend(spans().map(|span| (span.lane, span.to)));
-    Ok(Some(Batch::Relayed(relay)))
+    Ok(Some(OutgoingBatch::Relayed(relay)))
 }
 
 impl Drop for Sender {

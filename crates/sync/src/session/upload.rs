@@ -49,8 +49,8 @@ impl Source {
             return Box::new(reissue.items(&self.snapshot, part));
         }
         let (scope, writer) = part.lane;
-        let places = Dot::new(writer, part.from + 1)..=Dot::new(writer, part.to);
-        Box::new(self.snapshot.items(scope, places))
+        let dots = Dot::new(writer, part.from + 1)..=Dot::new(writer, part.to);
+        Box::new(self.snapshot.items(scope, dots))
     }
 }
 
@@ -93,7 +93,7 @@ impl Upload {
         self.progress
     }
 
-    /// Whether it is one of the batches that the peer counts as it shows them.
+    /// Whether it is one of the batches that the peer counts as it applies them.
     pub fn is_numbered(&self) -> bool {
         self.source.manifest.is_numbered()
     }
@@ -104,8 +104,8 @@ impl Upload {
 
     pub fn next_cut(&mut self) -> Cut {
         let config = self.source.replica.config();
-        // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a break loses the chunk
-        // that is on its way, so none is more than a quarter of the batch.
+        // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a
+        // break loses the chunk that is on its way, so none is more than a quarter of the batch.
         let first = config.first_chunk_positions();
         let size = self
             .progress
@@ -128,8 +128,9 @@ impl Upload {
         }
     }
 
-    /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go alone and are cut
-    /// at multiples of the chunk size, so that other peers' batches have the very same ones and find them cached.
+    /// Moves the cursor over about `size` positions, and says how many. Long stretches of a lane go
+    /// alone and are cut at multiples of the chunk size, so that other peers' batches have the very
+    /// same ones and find them cached.
     fn advance(&mut self, size: u64) -> u64 {
         let config = self.source.replica.config();
         let (block, first, mut taken) = (config.longest_chunk_positions(), self.cursor.span, 0);
@@ -224,14 +225,14 @@ impl Cut {
             .map(|span| self.head(span))
             .collect::<Result<Vec<_>>>()?;
         let collected_in = manifest.collected_in.iter().filter(|_| self.is_first);
-        let censuses = collected_in
+        let live_sets = collected_in
             .map(|scope| snapshot.census(*scope))
             .collect::<Result<Vec<_>, _>>()?;
         let reach_unless_last = (!(is_done && self.ends)).then_some(reach);
         let encode = |beginning| {
             Frame::encode(
                 beginning,
-                &censuses,
+                &live_sets,
                 reach_unless_last,
                 &heads,
                 &encoded.chunk,
@@ -240,7 +241,7 @@ impl Cut {
 
         let mut frames = VecDeque::new();
         let is_small_batch = reach_unless_last.is_none()
-            && censuses.is_empty()
+            && live_sets.is_empty()
             && encoded.chunk.len() + heads.len() * HEAD_BYTES <= SMALL_BATCH_BYTES;
         match &source.retained {
             Some((retained, serial)) if !(self.begins && is_small_batch) => {

@@ -26,9 +26,9 @@ use parking_lot::Mutex;
 use siding_store::{Dependency, NodeId, check_scratch_room};
 
 use crate::error::Result;
-use crate::proto::codec::{MAX_FRAME_BYTES, Reader, seal, unseal};
+use crate::proto::codec::{ByteReader, MAX_FRAME_BYTES, seal, unseal};
 use crate::proto::manifest::Manifest;
-use crate::staging::transfer::{Handle, TransferId};
+use crate::staging::transfer::{TransferHandle, TransferId};
 
 const EXTENSION: &str = "staged";
 /// A record's length and flag.
@@ -58,7 +58,7 @@ pub(crate) enum Finding {
 }
 
 /// What a file says of its transfer.
-pub(crate) struct Header {
+pub(crate) struct FileHeader {
     pub peer: NodeId,
     pub conditions: Vec<Dependency>,
     pub manifest: Manifest,
@@ -101,7 +101,11 @@ impl StagingFile {
         }
     }
 
-    pub fn create(directory: &Path, transfer: &Handle, conditions: &[Dependency]) -> Result<Self> {
+    pub fn create(
+        directory: &Path,
+        transfer: &TransferHandle,
+        conditions: &[Dependency],
+    ) -> Result<Self> {
         assert_unlocked();
         let mut header =
             postcard::to_stdvec(&(transfer.peer, conditions)).expect("headers serialise");
@@ -225,14 +229,14 @@ impl StagingFile {
     }
 
     /// The header, and the records for as far as they are whole. `None` if not even the header is.
-    pub fn read(&self) -> Option<(Header, Records)> {
+    pub fn read(&self) -> Option<(FileHeader, Records)> {
         let mut file = BufReader::new(self.open_at(0).ok()?);
         let first = read_record(&mut file).ok()?.frame;
         let ((peer, conditions), rest) = postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
-        let header = Header {
+        let header = FileHeader {
             peer,
             conditions,
-            manifest: Manifest::decode(&mut Reader::new(rest)).ok()?,
+            manifest: Manifest::decode(&mut ByteReader::new(rest)).ok()?,
         };
         let start = PREFIX_BYTES + first.len() as u64;
         Some((header, Records { file, start }))

@@ -18,7 +18,7 @@ use crate::proto::manifest::Manifest;
 use crate::staging::files::{HOLDS_INBOX_LOCK, StagingFile, assert_unlocked};
 use crate::staging::payload::Payload;
 use crate::staging::transfer::{
-    Addition, Blocker, Handle, State, Timing, Transfer, TransferId, Transfers,
+    Addition, Blocker, Timing, Transfer, TransferHandle, TransferId, TransferState, Transfers,
 };
 use crate::staging::view::{InboxView, PositionCache};
 
@@ -68,7 +68,7 @@ impl SharedInbox {
 
     /// Lends the payload of a transfer, to add to it. `None` if the transfer takes no more frames.
     /// With `to_disk` the transfer is from now on one that must survive a restart.
-    pub fn lend(&self, handle: &Handle, to_disk: bool) -> Option<Loan<'_>> {
+    pub fn lend(&self, handle: &TransferHandle, to_disk: bool) -> Option<PayloadLoan<'_>> {
         let id = handle.id;
         let mut inbox = self.lock_after_loans(|lent, _| lent == id);
         let transfer = inbox.transfers.get(id)?;
@@ -82,7 +82,7 @@ impl SharedInbox {
         transfer.is_lent = true;
         let conditions = transfer.is_on_disk.then(|| transfer.conditions.clone());
         inbox.loans.insert(id, handle.peer);
-        Some(Loan {
+        Some(PayloadLoan {
             shared: self,
             id,
             payload: inbox.payloads.remove(&id),
@@ -123,7 +123,7 @@ impl Drop for InboxGuard<'_> {
 }
 
 /// A payload that a session has taken out of the inbox. It goes back when this is dropped.
-pub(crate) struct Loan<'a> {
+pub(crate) struct PayloadLoan<'a> {
     shared: &'a SharedInbox,
     id: TransferId,
     payload: Option<Payload>,
@@ -132,13 +132,13 @@ pub(crate) struct Loan<'a> {
     addition: Option<(Addition, Instant)>,
 }
 
-impl Loan<'_> {
+impl PayloadLoan<'_> {
     pub fn payload(&mut self) -> &mut Payload {
         self.payload.as_mut().expect("it was in the inbox")
     }
 
     /// Gives the payload a file in `directory`, if its transfer is to be on disk and it has none.
-    pub fn make_file(&mut self, directory: &Path, transfer: &Handle) -> Result<()> {
+    pub fn make_file(&mut self, directory: &Path, transfer: &TransferHandle) -> Result<()> {
         let Some(conditions) = self.conditions.take() else {
             return Ok(());
         };
@@ -163,14 +163,14 @@ impl Loan<'_> {
     }
 }
 
-impl Drop for Loan<'_> {
+impl Drop for PayloadLoan<'_> {
     fn drop(&mut self) {
         let mut inbox = self.shared.lock();
         inbox.loans.remove(&self.id);
         inbox.has_changed = true;
         self.shared.loan_returned.notify_all();
         if std::thread::panicking() {
-            inbox.finish(self.id, State::Discarded);
+            inbox.finish(self.id, TransferState::Discarded);
         }
         let Some(payload) = self.payload.take() else {
             return;
@@ -248,7 +248,7 @@ impl Inbox {
     }
 
     /// Starts a transfer. `after` is that of the batch before it, unless that one is applied.
-    pub fn begin(&mut self, new: NewTransfer, payload: Payload, now: Instant) -> Handle {
+    pub fn begin(&mut self, new: NewTransfer, payload: Payload, now: Instant) -> TransferHandle {
         let id = self.next_id;
         self.next_id += 1;
         let mut transfer = Transfer::new(id, new.peer, new.manifest, now);
@@ -297,7 +297,7 @@ impl Inbox {
     }
 
     /// No more frames will come from its session. It stays if another could go on from it.
-    pub fn interrupt(&mut self, handle: &Handle) {
+    pub fn interrupt(&mut self, handle: &TransferHandle) {
         let id = handle.id;
         let Some(transfer) = self
             .transfers
@@ -310,15 +310,15 @@ impl Inbox {
         let has_anything =
             transfer.positions_done > 0 || transfer.partial_bytes > 0 || transfer.is_lent;
         if transfer.is_on_disk && has_anything {
-            transfer.set_state(State::Interrupted);
+            transfer.set_state(TransferState::Interrupted);
         } else {
-            self.finish(id, State::Discarded);
+            self.finish(id, TransferState::Discarded);
         }
     }
 
     /// Gives a transfer to a new session, and takes it from the one that has it, if any. `None` if
     /// it is no longer as it was `seen`.
-    pub fn resume(&mut self, seen: &Transfer, now: Instant) -> Option<Handle> {
+    pub fn resume(&mut self, seen: &Transfer, now: Instant) -> Option<TransferHandle> {
         let transfer = self.transfers.get_mut(seen.id)?;
         let is_same = transfer.cursor == seen.cursor && transfer.attempt == seen.attempt;
         let is_unfinished = transfer.is_interrupted() || transfer.is_receiving();
@@ -326,7 +326,7 @@ impl Inbox {
             return None;
         }
         if transfer.is_interrupted() {
-            transfer.set_state(State::Receiving);
+            transfer.set_state(TransferState::Receiving);
         }
         transfer.attempt += 1;
         transfer.timing = Timing::new(now);
@@ -336,12 +336,12 @@ impl Inbox {
     }
 
     /// Ends a transfer, unless it is applying. If it is lost, so are those that must follow it.
-    pub fn finish(&mut self, id: TransferId, state: State) {
+    pub fn finish(&mut self, id: TransferId, state: TransferState) {
         assert!(state.is_final());
         if self.transfers.get(id).is_none_or(Transfer::is_applying) {
             return;
         }
-        let is_lost = !matches!(state, State::Applied);
+        let is_lost = !matches!(state, TransferState::Applied);
         self.remove(id, state);
         if is_lost {
             self.discard_followers(id);
@@ -352,7 +352,7 @@ impl Inbox {
         self.discard_where(|transfer| transfer.after == Some(lost));
     }
 
-    fn remove(&mut self, id: TransferId, state: State) {
+    fn remove(&mut self, id: TransferId, state: TransferState) {
         let mut transfer = self.transfers.remove(id).expect("the caller has found it");
         if transfer.is_large {
             let timing = &transfer.timing;
@@ -360,11 +360,11 @@ impl Inbox {
             let positions_done = transfer.positions_done;
             tracing::debug!(peer = %transfer.peer, positions_done, ?arrived_in, ?state, "a large batch is done");
         }
-        if let (State::Applied, Some(early)) = (&state, &transfer.manifest.early) {
+        if let (TransferState::Applied, Some(early)) = (&state, &transfer.manifest.early) {
             if self.early.range_count() > RANGES_MAX {
                 self.early = DotSet::default();
             }
-            self.early.insert_all(&early.places);
+            self.early.insert_all(&early.dots);
         }
         transfer.set_state(state);
         self.dead_payloads.extend(self.payloads.remove(&id));
@@ -374,7 +374,7 @@ impl Inbox {
     /// Discards the transfers that pass `test`, but for those that are applying.
     pub fn discard_where(&mut self, test: impl Fn(&Transfer) -> bool) {
         for id in self.transfers.select(test) {
-            self.finish(id, State::Discarded);
+            self.finish(id, TransferState::Discarded);
         }
     }
 
@@ -398,8 +398,8 @@ impl Inbox {
                 continue;
             };
             let old = match transfer.state() {
-                State::Complete => None,
-                State::Blocked(blocker) => Some(*blocker),
+                TransferState::Complete => None,
+                TransferState::Blocked(blocker) => Some(*blocker),
                 _ => continue,
             };
             let mut new = blockers.get(&judged.id).copied();
@@ -423,7 +423,7 @@ impl Inbox {
                     .get_mut(judged.id)
                     .expect("it was just found");
                 let was_held_back = transfer.is_held_back();
-                transfer.set_state(new.map_or(State::Complete, State::Blocked));
+                transfer.set_state(new.map_or(TransferState::Complete, TransferState::Blocked));
                 has_changed |=
                     transfer.is_held_back() != was_held_back || new == Some(Blocker::Blobs);
             }
@@ -444,7 +444,7 @@ impl Inbox {
         let mut claimed = Vec::new();
         for judged in group {
             let transfer = self.transfers.get_mut(judged.id).expect("checked above");
-            transfer.set_state(State::Applying);
+            transfer.set_state(TransferState::Applying);
             let payload = self.payloads.remove(&judged.id).expect("it is not lent");
             claimed.push((transfer.clone(), payload));
         }
@@ -456,7 +456,7 @@ impl Inbox {
     pub fn stop_applying(
         &mut self,
         claimed: Vec<(Transfer, Payload)>,
-        outcome: impl Fn(TransferId) -> Option<State>,
+        outcome: impl Fn(TransferId) -> Option<TransferState>,
     ) {
         let mut lost = Vec::new();
         for (Transfer { id, .. }, payload) in claimed {
@@ -464,16 +464,16 @@ impl Inbox {
             assert!(transfer.is_applying());
             let state = match outcome(id) {
                 Some(state) => state,
-                None if transfer.has_last_frame && payload.is_intact() => State::Complete,
+                None if transfer.has_last_frame && payload.is_intact() => TransferState::Complete,
                 // It may have missed frames while its payload was away.
-                None => State::Discarded,
+                None => TransferState::Discarded,
             };
             self.payloads.insert(id, payload);
             if !state.is_final() {
                 transfer.set_state(state);
                 continue;
             }
-            if !matches!(state, State::Applied) {
+            if !matches!(state, TransferState::Applied) {
                 lost.push(id);
             }
             self.remove(id, state);
@@ -505,7 +505,7 @@ impl Inbox {
             .select(|transfer| is_waiting_of(peer, transfer) && !transfer.is_on_disk);
         if in_memory.len() >= MAX_IN_MEMORY_PER_PEER {
             for id in &in_memory[KEPT_IN_MEMORY_PER_PEER..] {
-                self.finish(*id, State::Discarded);
+                self.finish(*id, TransferState::Discarded);
             }
         }
     }
@@ -565,7 +565,7 @@ pub(crate) struct NewTransfer {
     pub peer: NodeId,
     pub manifest: Manifest,
     pub after: Option<TransferId>,
-    pub sources: Vec<Handle>,
+    pub sources: Vec<TransferHandle>,
     pub is_large: bool,
 }
 

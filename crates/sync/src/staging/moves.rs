@@ -11,7 +11,8 @@ use siding_store::{Item, Link, NodeId, ScopeId, Store};
 use crate::authority::{Authority, Review};
 use crate::error::{Error, Result};
 
-/// The rights that some links rest on: each signer, with a scope that it must be allowed to write in.
+/// The rights that some links rest on: each signer, with a scope that it must be allowed to write
+/// in.
 #[derive(Clone, Default)]
 pub(crate) struct Signers(BTreeSet<(NodeId, ScopeId)>);
 

@@ -13,7 +13,7 @@ use crate::proto::manifest::{Cursor, Manifest, Span};
 use crate::reconcile::sets::position;
 use crate::staging::files::{Finding, FramePart, StagingFile, assert_unlocked};
 use crate::staging::moves;
-use crate::staging::transfer::{Addition, Handle};
+use crate::staging::transfer::{Addition, TransferHandle};
 
 /// About what a head, or a cell of the catalog, takes in memory while it waits.
 const KEPT_BYTES: usize = 256;
@@ -38,7 +38,11 @@ pub(crate) struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(store: &'a Store, authority: &'a dyn Authority, transfer: &'a Handle) -> Self {
+    pub fn new(
+        store: &'a Store,
+        authority: &'a dyn Authority,
+        transfer: &'a TransferHandle,
+    ) -> Self {
         let trust = if !transfer.manifest.is_relayed && is_depot(authority, &transfer.peer) {
             Trust::Depot
         } else {
@@ -57,7 +61,7 @@ impl<'a> Checker<'a> {
 }
 
 /// What a transfer gives to the store when it is applied.
-pub(crate) struct Rows {
+pub(crate) struct StagedRows {
     pub items: Batch,
     pub heads: VersionVector,
     pub live_sets: Vec<LiveSet>,
@@ -177,7 +181,7 @@ impl Payload {
     }
 
     /// All that has arrived, from the file if need be.
-    pub fn take_rows(&mut self, store: &Store, manifest: &Manifest) -> Result<Rows> {
+    pub fn take_rows(&mut self, store: &Store, manifest: &Manifest) -> Result<StagedRows> {
         assert_unlocked();
         assert!(self.is_intact());
         self.is_taken = true;
@@ -185,7 +189,7 @@ impl Payload {
             Some(items) => items,
             None => self.read_items(store, manifest)?,
         };
-        Ok(Rows {
+        Ok(StagedRows {
             items,
             heads: std::mem::take(&mut self.heads),
             live_sets: std::mem::take(&mut self.live_sets),
@@ -364,7 +368,8 @@ impl Bounds<'_> {
         let lane = (item.scope, item.place.writer);
         let span = match self.current.filter(|span| span.lane == lane) {
             Some(span) => span,
-            // What is behind a head can be merged at any time: it is either here already, or overwritten, or was lost.
+            // What is behind a head can be merged at any time: it is either here already, or
+            // overwritten, or was lost.
             None if self
                 .manifest
                 .repairs

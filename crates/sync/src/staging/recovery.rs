@@ -13,7 +13,7 @@ use crate::proto::frame::Frame;
 use crate::staging::files::StagingFile;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::payload::{Checker, Payload};
-use crate::staging::transfer::{State, Transfer, TransferId};
+use crate::staging::transfer::{Transfer, TransferId, TransferState};
 
 /// An inbox with every transfer that has a file. Files that hold none are removed.
 pub(crate) fn recover_inbox(
@@ -23,7 +23,7 @@ pub(crate) fn recover_inbox(
     config: &Config,
     now: Instant,
 ) -> Result<SharedInbox> {
-    let directory: &Path = &config.staging_folder;
+    let directory: &Path = &config.staging_directory;
     std::fs::create_dir_all(directory)?;
     let inbox = SharedInbox::default();
     for (id, mut file) in StagingFile::list(directory)? {
@@ -55,7 +55,7 @@ fn read_transfer(
     transfer.is_on_disk = true;
     transfer.memory += size_of_val(&header.conditions[..]);
     transfer.conditions = header.conditions.into();
-    transfer.set_state(State::Interrupted);
+    transfer.set_state(TransferState::Interrupted);
 
     let handle = transfer.handle();
     let checker = Checker::new(store, authority, &handle);

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use siding_store::{NodeId, check_scratch_room};
 
 use crate::error::Result;
-use crate::proto::codec::{Put, Reader, seal, unseal};
+use crate::proto::codec::{ByteReader, Put, seal, unseal};
 use crate::proto::manifest::{Cursor, Manifest, Token};
 use crate::staging::files::{flush_directory, remove_if_present};
 use crate::staging::inbox::ABANDON_AFTER;
@@ -323,7 +323,7 @@ impl Retained {
 
     fn read_file(&self) -> Option<RetainedBatch> {
         let bytes = fs::read(&self.path).ok()?;
-        let mut reader = Reader::new(unseal(&bytes).ok()?);
+        let mut reader = ByteReader::new(unseal(&bytes).ok()?);
         let manifest = Manifest::decode(&mut reader).ok()?;
         let frames = reader.list(|reader| {
             let start = Cursor::decode(reader)?;

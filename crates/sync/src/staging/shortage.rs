@@ -16,7 +16,7 @@ use siding_store::{NodeId, Store};
 
 use crate::staging::inbox::SharedInbox;
 use crate::staging::payload::Payload;
-use crate::staging::transfer::{State, Transfer, TransferId};
+use crate::staging::transfer::{Transfer, TransferId, TransferState};
 
 /// How often a node that waits for room looks at its disk.
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -152,7 +152,7 @@ impl Shortages {
             });
         }
         let mut shortages = self.0.lock();
-        let discard = |_| Some(State::Discarded);
+        let discard = |_| Some(TransferState::Discarded);
         inbox.lock().stop_applying(group, discard);
         note_unfitting(&mut shortages, inbox, store, &batches, error);
     }

@@ -31,7 +31,7 @@ pub(crate) type TransferId = u64;
 
 /// Where a transfer stands.
 #[derive(Clone, Debug)]
-pub(crate) enum State {
+pub(crate) enum TransferState {
     /// A session is adding frames to it.
     Receiving,
     /// Its session has ended. It waits to be resumed, or for another transfer to bring the rest.
@@ -50,7 +50,7 @@ pub(crate) enum State {
     Failed(Error),
 }
 
-impl State {
+impl TransferState {
     /// Whether a transfer in this state has left the inbox.
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Applied | Self::Discarded | Self::Failed(_))
@@ -158,11 +158,11 @@ impl Timing {
 }
 
 /// The final state of a transfer, and the attempt in which it came to that.
-type Ending = Arc<OnceLock<(State, u32)>>;
+type Ending = Arc<OnceLock<(TransferState, u32)>>;
 
 /// Names a transfer, and tells how it ended once it has left the inbox.
 #[derive(Clone)]
-pub(crate) struct Handle {
+pub(crate) struct TransferHandle {
     pub id: TransferId,
     pub peer: NodeId,
     pub manifest: Arc<Manifest>,
@@ -171,20 +171,22 @@ pub(crate) struct Handle {
     ending: Ending,
 }
 
-impl Handle {
+impl TransferHandle {
     /// `None` while the transfer is in the inbox.
-    pub fn final_state(&self) -> Option<&State> {
+    pub fn final_state(&self) -> Option<&TransferState> {
         self.ending.get().map(|(state, _)| state)
     }
 
     pub fn is_applied(&self) -> bool {
-        matches!(self.final_state(), Some(State::Applied))
+        matches!(self.final_state(), Some(TransferState::Applied))
     }
 
     /// Why it failed, unless another session had taken it over by then.
     pub fn failure(&self) -> Option<&Error> {
         match self.ending.get() {
-            Some((State::Failed(error), attempt)) if *attempt == self.attempt => Some(error),
+            Some((TransferState::Failed(error), attempt)) if *attempt == self.attempt => {
+                Some(error)
+            }
             _ => None,
         }
     }
@@ -193,7 +195,7 @@ impl Handle {
     pub fn is_lost(&self) -> bool {
         matches!(
             self.final_state(),
-            Some(State::Discarded | State::Failed(_))
+            Some(TransferState::Discarded | TransferState::Failed(_))
         )
     }
 }
@@ -204,7 +206,7 @@ pub(crate) struct Transfer {
     pub id: TransferId,
     pub peer: NodeId,
     pub manifest: Arc<Manifest>,
-    state: State,
+    state: TransferState,
     ending: Ending,
 
     /// The node must hold these to apply it. That goes for a new scope without rows too, or its
@@ -218,7 +220,7 @@ pub(crate) struct Transfer {
     pub requirements: Arc<Requirements>,
     /// The transfers that bring what was trimmed from it or from the batches before it, and their
     /// own sources.
-    pub sources: Vec<Handle>,
+    pub sources: Vec<TransferHandle>,
 
     /// Whether it has so many rows that applying it takes a turn of its own.
     pub is_large: bool,
@@ -255,7 +257,7 @@ impl Transfer {
         Self {
             id,
             peer,
-            state: State::Receiving,
+            state: TransferState::Receiving,
             ending: Arc::default(),
             scopes,
             after: None,
@@ -282,8 +284,8 @@ impl Transfer {
         }
     }
 
-    pub fn handle(&self) -> Handle {
-        Handle {
+    pub fn handle(&self) -> TransferHandle {
+        TransferHandle {
             id: self.id,
             peer: self.peer,
             manifest: self.manifest.clone(),
@@ -292,13 +294,13 @@ impl Transfer {
         }
     }
 
-    pub fn state(&self) -> &State {
+    pub fn state(&self) -> &TransferState {
         &self.state
     }
 
     /// Makes one of the moves that are drawn at the top of this file.
-    pub fn set_state(&mut self, next: State) {
-        use State::*;
+    pub fn set_state(&mut self, next: TransferState) {
+        use TransferState::*;
         let is_allowed = match (&self.state, &next) {
             (Applied | Discarded | Failed(_), _) => false,
             (_, Applied | Discarded | Failed(_)) => true,
@@ -316,29 +318,29 @@ impl Transfer {
     }
 
     pub fn is_receiving(&self) -> bool {
-        matches!(self.state, State::Receiving)
+        matches!(self.state, TransferState::Receiving)
     }
 
     pub fn is_interrupted(&self) -> bool {
-        matches!(self.state, State::Interrupted)
+        matches!(self.state, TransferState::Interrupted)
     }
 
     pub fn is_applying(&self) -> bool {
-        matches!(self.state, State::Applying)
+        matches!(self.state, TransferState::Applying)
     }
 
     /// Whether it is blocked by something that is not on its way. `siding.peers` shows that, and
     /// the sender's other work may overtake it.
     pub fn is_held_back(&self) -> bool {
         match self.state {
-            State::Blocked(Blocker::Source(_) | Blocker::Blobs) => false,
-            State::Blocked(_) => true,
+            TransferState::Blocked(Blocker::Source(_) | Blocker::Blobs) => false,
+            TransferState::Blocked(_) => true,
             _ => false,
         }
     }
 
-    /// Whether it refers to ordinary large values that are not here. No other peer's batch counts on
-    /// it then, since its sender may never supply them.
+    /// Whether it refers to ordinary large values that are not here. No other peer's batch counts
+    /// on it then, since its sender may never supply them.
     pub fn lacks_blobs(&self) -> bool {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
     }
@@ -372,12 +374,12 @@ impl Transfer {
 
         if addition.is_last {
             self.has_last_frame = true;
-            self.state = State::Complete;
+            self.state = TransferState::Complete;
         }
     }
 
     /// Whether the session that has `handle` may add to it.
-    pub fn is_received_by(&self, handle: &Handle) -> bool {
+    pub fn is_received_by(&self, handle: &TransferHandle) -> bool {
         self.is_receiving() && self.attempt == handle.attempt
     }
 
@@ -452,7 +454,7 @@ impl Transfers {
     }
 
     /// Whether a transfer will not be applied as things stand.
-    pub fn is_stuck(&self, handle: &Handle) -> bool {
+    pub fn is_stuck(&self, handle: &TransferHandle) -> bool {
         match self.get(handle.id) {
             Some(transfer) => transfer.is_interrupted() || transfer.is_held_back(),
             None => !handle.is_applied(),
@@ -460,7 +462,10 @@ impl Transfers {
     }
 
     /// The sources of `transfer` that will not bring their part, which must be asked for again.
-    pub fn stuck_sources<'a>(&'a self, transfer: &'a Transfer) -> impl Iterator<Item = &'a Handle> {
+    pub fn stuck_sources<'a>(
+        &'a self,
+        transfer: &'a Transfer,
+    ) -> impl Iterator<Item = &'a TransferHandle> {
         let sources = transfer.sources.iter();
         sources.filter(|source| self.is_stuck(source))
     }

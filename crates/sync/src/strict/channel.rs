@@ -1,4 +1,5 @@
-//! One connection's strict lane: what waits to be sent, and the sorting of what arrives. Both ends can be writer and peer.
+//! One connection's strict lane: what waits to be sent, and the sorting of what arrives. Both ends
+//! can be writer and peer.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -15,8 +16,8 @@ const MOST_QUEUED: usize = 1 << 16;
 
 enum Outgoing {
     Message(Message),
-    /// Encoded parts, and the `Prepare` that says that they are all there. None of it is sent once the transaction has been
-    /// decided without this peer.
+    /// Encoded parts, and the `Prepare` that says that they are all there. None of it is sent once
+    /// the transaction has been decided without this peer.
     Copy {
         parts: Weak<[Bytes]>,
         sent: usize,
@@ -25,7 +26,7 @@ enum Outgoing {
 }
 
 pub struct Channel {
-    pub(super) clerk: Arc<Coordinator>,
+    pub(super) coordinator: Arc<Coordinator>,
     pub(super) peer: NodeId,
     queue: Mutex<VecDeque<Outgoing>>,
     wake: Box<dyn Fn() + Send + Sync>,
@@ -34,12 +35,12 @@ pub struct Channel {
 impl Channel {
     /// `wake` is called, from any thread, when there is a frame to send.
     pub fn new(
-        clerk: Arc<Coordinator>,
+        coordinator: Arc<Coordinator>,
         peer: NodeId,
         wake: Box<dyn Fn() + Send + Sync>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            clerk,
+            coordinator,
             peer,
             queue: Mutex::default(),
             wake,
@@ -75,18 +76,19 @@ impl Channel {
         Ok(None)
     }
 
-    /// Takes a frame from the peer, without reading the disk. What it returns is for the [`Participant`](super::Participant).
+    /// Takes a frame from the peer, without reading the disk. What it returns is for the
+    /// [`Participant`](super::Participant).
     pub fn receive(&self, frame: &[u8]) -> Result<Option<Request>> {
         self.check_queue()?;
         match postcard::from_bytes(frame).map_err(|_| malformed("it cannot be read"))? {
             Message::Stored { id } => self
-                .clerk
+                .coordinator
                 .note(id, |votes| _ = votes.stored.insert(self.peer)),
-            Message::Shown { id } => self
-                .clerk
-                .note(id, |votes| _ = votes.shown.insert(self.peer)),
+            Message::Applied { id } => self
+                .coordinator
+                .note(id, |votes| _ = votes.applied.insert(self.peer)),
             Message::NoRoom { id } => self
-                .clerk
+                .coordinator
                 .note(id, |votes| _ = votes.without_room.insert(self.peer)),
             request => return Ok(Some(Request(request))),
         }
@@ -97,7 +99,7 @@ impl Channel {
         self.push(Outgoing::Message(message));
     }
 
-    pub(super) fn send_copy(&self, parts: &Arc<[Bytes]>, prepare: Message) {
+    pub(super) fn send_prepared(&self, parts: &Arc<[Bytes]>, prepare: Message) {
         self.push(Outgoing::Copy {
             parts: Arc::downgrade(parts),
             sent: 0,

@@ -1,4 +1,5 @@
-//! The writer's side of strict mode: one transaction, from its arrival at the gate until its client is answered.
+//! The writer's side of strict mode: one transaction, from its arrival at the commit hook until its
+//! client is answered.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,11 +14,12 @@ use super::channel::Channels;
 use super::{Channel, Coordinator, Message, Rows, Votes, blobs_in};
 use crate::blobs::Loan;
 
-/// The shares of the time-out by which the peers must have stored a transaction, and confirmed it. The gap between them
-/// is what makes "committed but unconfirmed" rare.
+/// The shares of the time-out by which the peers must have stored a transaction, and confirmed it.
+/// The gap between them is what makes "committed but unconfirmed" rare.
 const STORED_BY: f64 = 0.6;
 const SHOWN_BY: f64 = 0.94;
-/// A transaction is held in memory while it is sent, and no larger one could be sent within a time-out anyway.
+/// A transaction is held in memory while it is sent, and no larger one could be sent within a
+/// time-out anyway.
 const LARGEST_TRANSACTION: usize = 1 << 30;
 /// A peer that lacks more heads than this is waited for, rather than told which.
 const MOST_CONDITIONS: usize = 1024;
@@ -47,7 +49,7 @@ pub struct Required {
     pub node: Option<NodeId>,
     pub channel: Option<Arc<Channel>>,
     /// From the [`Status`](crate::Status) of that channel's session.
-    pub peer_shows: Option<u64>,
+    pub peer_applied: Option<u64>,
 }
 
 /// What [`Commit::poll`] came to.
@@ -72,9 +74,10 @@ enum Phase {
     },
 }
 
-/// Poll it until enough peers have stored it, commit, say so, and poll it until they show it. To drop it sooner is to refuse it.
+/// Poll it until enough peers have stored it, commit, say so, and poll it until they have applied
+/// it. To drop it sooner is to refuse it.
 pub struct Commit {
-    clerk: Arc<Coordinator>,
+    coordinator: Arc<Coordinator>,
     strict: Strict,
     id: Version,
     scopes: BTreeSet<ScopeId>,
@@ -91,20 +94,21 @@ pub struct Commit {
 impl Commit {
     /// `wake` is called, from any thread, when a peer has answered.
     pub fn begin(
-        clerk: &Arc<Coordinator>,
+        coordinator: &Arc<Coordinator>,
         strict: Strict,
         proposal: &Proposal,
         wake: Box<dyn Fn() + Send>,
         now: Instant,
     ) -> Result<Self> {
         let id = proposal.version;
-        let (parts, rows, blobs) = encode_parts(proposal, clerk.replica.config().part_bytes())?;
-        let (stored, shown, without_room, enquirers, asked) = Default::default();
-        clerk.undecided.lock().insert(
+        let (parts, rows, blobs) =
+            encode_parts(proposal, coordinator.replica.config().part_bytes())?;
+        let (stored, applied, without_room, enquirers, asked) = Default::default();
+        coordinator.undecided.lock().insert(
             id,
             Votes {
                 stored,
-                shown,
+                applied,
                 without_room,
                 enquirers,
                 wake,
@@ -113,14 +117,14 @@ impl Commit {
         let phase = Phase::Storing {
             parts,
             rows,
-            before: clerk.replica.store.snapshot(),
+            before: coordinator.replica.store.snapshot(),
         };
         let (scopes, deadline) = (
             proposal.scopes().clone(),
             now + strict.timeout.mul_f64(STORED_BY),
         );
         Ok(Self {
-            clerk: clerk.clone(),
+            coordinator: coordinator.clone(),
             strict,
             id,
             scopes,
@@ -133,7 +137,8 @@ impl Commit {
         })
     }
 
-    /// Asks those of `peers` that have not been asked on their present connection, and counts the answers.
+    /// Asks those of `peers` that have not been asked on their present connection, and counts the
+    /// answers.
     pub fn poll(&mut self, peers: &[Required], now: Instant) -> Result<Count> {
         for peer in peers {
             if let Some(channel) = peer
@@ -141,18 +146,18 @@ impl Commit {
                 .as_ref()
                 .filter(|it| !self.asked.contains(it) && self.fits(it.peer))
             {
-                self.ask(channel, peer.peer_shows)?;
+                self.ask(channel, peer.peer_applied)?;
             }
         }
-        let undecided = self.clerk.undecided.lock();
+        let undecided = self.coordinator.undecided.lock();
         let Votes {
             stored,
-            shown,
+            applied,
             without_room,
             ..
         } = &undecided[&self.id];
         let is_storing = matches!(self.phase, Phase::Storing { .. });
-        let votes = if is_storing { stored } else { shown };
+        let votes = if is_storing { stored } else { applied };
         let vote_of = |peer: &Required| peer.node.filter(|node| votes.contains(node));
         let missed =
             Vec::from_iter((0..peers.len()).filter(|index| vote_of(&peers[*index]).is_none()));
@@ -181,7 +186,7 @@ impl Commit {
 
     /// Whether `peer` has answered that its disk did not take the transaction.
     pub fn had_no_room(&self, peer: NodeId) -> bool {
-        let undecided = self.clerk.undecided.lock();
+        let undecided = self.coordinator.undecided.lock();
         undecided[&self.id].without_room.contains(&peer)
     }
 
@@ -205,23 +210,23 @@ impl Commit {
 
     /// Whether a peer could keep the whole transaction alive if this node were destroyed.
     pub fn fits(&self, peer: NodeId) -> bool {
-        let rights = self.clerk.replica.authority.rights(&peer);
+        let rights = self.coordinator.replica.authority.rights(&peer);
         rights.is_some_and(|rights| self.scopes.iter().all(|scope| rights.read.contains(*scope)))
     }
 
-    fn ask(&mut self, channel: &Arc<Channel>, peer_shows: Option<u64>) -> Result<()> {
+    fn ask(&mut self, channel: &Arc<Channel>, peer_applied: Option<u64>) -> Result<()> {
         match &self.phase {
             Phase::Storing {
                 parts,
                 rows,
                 before,
             } => {
-                let Some(after) = self.conditions(channel.peer, peer_shows, before)? else {
+                let Some(after) = self.conditions(channel.peer, peer_applied, before)? else {
                     return Ok(());
                 };
-                let exchange = &self.clerk.replica.blobs;
+                let exchange = &self.coordinator.replica.blobs;
                 self.loans.push(exchange.lend(&self.blobs, channel.peer));
-                channel.send_copy(
+                channel.send_prepared(
                     parts,
                     Message::Prepare {
                         id: self.id,
@@ -237,12 +242,12 @@ impl Commit {
     }
 
     fn confirm(&self, channel: &Channel, reach: &[Dependency]) {
-        let rights = self.clerk.replica.authority.rights(&channel.peer);
-        let is_wanted = |need: &&Dependency| {
-            self.scopes.contains(&need.scope)
+        let rights = self.coordinator.replica.authority.rights(&channel.peer);
+        let is_wanted = |dependency: &&Dependency| {
+            self.scopes.contains(&dependency.scope)
                 || rights
                     .as_ref()
-                    .is_none_or(|it| it.read.contains(need.scope))
+                    .is_none_or(|it| it.read.contains(dependency.scope))
         };
         channel.send(Message::Confirm {
             id: self.id,
@@ -250,23 +255,23 @@ impl Commit {
         });
     }
 
-    /// What the peer must come to show, to show all of `before`. `None` while that cannot be told.
+    /// What the peer must come to apply, to have all of `before`. `None` while that cannot be told.
     fn conditions(
         &self,
         peer: NodeId,
-        peer_shows: Option<u64>,
+        peer_applied: Option<u64>,
         before: &Snapshot,
     ) -> Result<Option<Vec<Dependency>>> {
-        let replica = &self.clerk.replica;
-        let Some((shown, rights)) = peer_shows.zip(replica.authority.rights(&peer)) else {
+        let replica = &self.coordinator.replica;
+        let Some((applied, rights)) = peer_applied.zip(replica.authority.rights(&peer)) else {
             return Ok(None);
         };
-        if shown >= before.sequence() {
+        if applied >= before.sequence() {
             return Ok(Some(Vec::new()));
         }
         let Some(changed) = replica
             .store
-            .changed_heads(shown)
+            .changed_heads(applied)
             .filter(|heads| heads.len() <= MOST_CONDITIONS)
         else {
             return Ok(None);
@@ -288,7 +293,7 @@ impl Commit {
 
 impl Drop for Commit {
     fn drop(&mut self) {
-        let (id, votes) = (self.id, self.clerk.undecided.lock().remove(&self.id));
+        let (id, votes) = (self.id, self.coordinator.undecided.lock().remove(&self.id));
         if let Phase::Storing { .. } = self.phase {
             self.asked
                 .iter()
@@ -299,7 +304,7 @@ impl Drop for Commit {
             Phase::Confirming { reach } => reach,
         };
         for channel in votes.iter().flat_map(|votes| votes.enquirers.iter()) {
-            self.clerk.send_decision(id, reach, &channel);
+            self.coordinator.send_decision(id, reach, &channel);
         }
     }
 }

@@ -166,7 +166,7 @@ fn a_late_write_that_only_one_node_can_tell_to_have_lost_is_repaired_away() {
     while fleet.exchange().unwrap() {}
     fleet.nodes[&0]
         .replica
-        .next_publication(fleet.now)
+        .next_apply_task(fleet.now)
         .unwrap()
         .run()
         .unwrap();
@@ -266,7 +266,7 @@ fn a_repair_that_is_overtaken_by_a_collection_brings_no_row_back() {
     let link = fleet.connect(0, 1);
     let repair = loop {
         fleet.exchange().unwrap();
-        let publication = fleet.nodes[&1].replica.next_publication(fleet.now);
+        let publication = fleet.nodes[&1].replica.next_apply_task(fleet.now);
         match publication {
             Some(publication) if fleet.status(link, 1).rows_received > 0 => break publication,
             other => other

@@ -97,7 +97,7 @@ fn a_commit_crosses_a_live_link_in_one_flight_and_is_not_echoed() {
         (0, 0)
     );
     assert_eq!(
-        fleet.status(near, 0).peer_shows,
+        fleet.status(near, 0).peer_applied,
         Some(fleet.store(0).snapshot().sequence())
     );
     assert_eq!(fleet.staging_files(1), [] as [std::path::PathBuf; 0]);

@@ -14,7 +14,7 @@ use siding_store::{
 use siding_store::{Seq, WriterId};
 use siding_sync::blobs::{BlobChannel, BlobConfig, Exchange};
 use siding_sync::strict::{Channel, Coordinator};
-use siding_sync::{Config, Publication, Replica, Result, Rights, Role, Session, Status};
+use siding_sync::{ApplyTask, Config, Replica, Result, Rights, Role, Session, Status};
 use tempfile::TempDir;
 
 use crate::link::{End, Link, Step};
@@ -82,7 +82,7 @@ impl BlobFetcher for Fetcher {
 
 pub struct Node {
     /// Handed out and not yet run.
-    pub publications: Vec<Publication>,
+    pub publications: Vec<ApplyTask>,
     pub clerk: Arc<Coordinator>,
     pub replica: Arc<Replica>,
     pub membership: Arc<Membership>,
@@ -221,14 +221,14 @@ impl Fleet {
             roll: Mutex::new(self.roll.clone()),
             granted: self.granted.clone(),
         });
-        let staging_folder = self.folder(node).join("staging");
+        let staging_directory = self.folder(node).join("staging");
         let config = Config {
             staging_bytes_per_peer,
             chunk_cache_bytes: 4 << 20,
             chunk_positions,
             daily_bytes_per_scope,
             blobs: self.blob_configs.get(&node).copied().unwrap_or_default(),
-            ..Config::new(staging_folder)
+            ..Config::new(staging_directory)
         };
         let replica = Replica::open(
             store.clone(),
@@ -366,9 +366,9 @@ impl Fleet {
             let publication = node
                 .publications
                 .pop()
-                .or_else(|| node.replica.next_publication(self.now));
+                .or_else(|| node.replica.next_apply_task(self.now));
             // A failure reaches the session concerned, which is where tests look for it.
-            publication.map(Publication::run).is_some() | has_moved
+            publication.map(ApplyTask::run).is_some() | has_moved
         })
     }
 

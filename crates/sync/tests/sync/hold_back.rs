@@ -17,7 +17,7 @@ fn two_halves_of_a_transaction_wait_for_each_other_and_appear_together() {
     fleet.settle();
     assert_eq!(fleet.rows(3), 0);
     let (tablet, depot) = (fleet.status(link, 0), fleet.status(link, 1));
-    assert!(tablet.peer_holds_back && tablet.peer_shows.is_none() && !tablet.in_sync);
+    assert!(tablet.peer_holds_back && tablet.peer_applied.is_none() && !tablet.in_sync);
     assert!(depot.holding_back && depot.caught_up && !depot.in_sync);
     fleet.connect(2, 3);
     fleet.flights_until(|fleet| fleet.rows(3) > 0);

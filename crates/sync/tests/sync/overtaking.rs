@@ -112,7 +112,7 @@ fn unrelated_work_passes_half_a_transaction_and_reaches_the_mates() {
     assert_ne!(value(&fleet, DEPOT, old[0]).unwrap(), b"across");
 
     let status = fleet.status(link, 0);
-    assert!(status.peer_holds_back && status.peer_shows.is_none() && !status.in_sync);
+    assert!(status.peer_holds_back && status.peer_applied.is_none() && !status.in_sync);
     assert_eq!(status.peer_awaits, [scope('b')]);
     assert_all_agree_once_the_rest_arrives(&mut fleet);
 }

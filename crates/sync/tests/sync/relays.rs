@@ -1,6 +1,6 @@
 //! A crew returns together, and its depot passes each tablet's batch on before merging it.
 
-use siding_sync::Publication;
+use siding_sync::ApplyTask;
 
 use crate::fleet::{Fleet, Tuning};
 use crate::link::Step;
@@ -8,7 +8,7 @@ use crate::link::Step;
 const ROWS: u64 = 600;
 
 /// Lets everything happen but the large publications of the `slow` nodes, which are returned.
-fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<Publication> {
+fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<ApplyTask> {
     let (now, mut waiting, mut idle_turns) = (fleet.now, Vec::new(), 0);
     // Looking for a publication can give a session something to send, so one idle turn is not the end.
     while idle_turns < 2 {
@@ -17,7 +17,7 @@ fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<Publication> {
             has_moved |= link.exhaust(&Step::SYNC, now).unwrap();
         }
         for (index, node) in &fleet.nodes {
-            let Some(publication) = node.replica.next_publication(now) else {
+            let Some(publication) = node.replica.next_apply_task(now) else {
                 continue;
             };
             has_moved = true;
@@ -32,7 +32,7 @@ fn settle_but_for(fleet: &mut Fleet, slow: &[usize]) -> Vec<Publication> {
 }
 
 /// A depot (0) and three tablets with one peer each, which have work in scope a, are connected, and have sent it.
-fn crew_at_a_slow_depot(others: &[&str]) -> (Fleet, [usize; 3], Vec<Publication>) {
+fn crew_at_a_slow_depot(others: &[&str]) -> (Fleet, [usize; 3], Vec<ApplyTask>) {
     let mut fleet = Fleet::new(Tuning::SMALL, &[&["all", "a", "a", "a"], others].concat());
     fleet.insert(0, "a", 1);
     let links = [1, 2, 3].map(|tablet| {

@@ -43,10 +43,10 @@ fn prepare_insert(fleet: &mut Fleet) -> (RowKey, Proposal, Commit) {
 
 fn settle_copies(fleet: &Fleet) {
     let clerk = &fleet.nodes[&KEEPER].clerk;
-    for copy in clerk.copies().unwrap() {
-        let outcome = clerk.commit_copy(&copy, &ScopeSet::Everything).unwrap();
+    for copy in clerk.prepared_transactions().unwrap() {
+        let outcome = clerk.commit_prepared(&copy, &ScopeSet::Everything).unwrap();
         assert_eq!(outcome, Ok(()));
-        clerk.discard_copy(&copy).unwrap();
+        clerk.discard_prepared(&copy).unwrap();
     }
 }
 

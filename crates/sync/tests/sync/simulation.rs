@@ -398,7 +398,7 @@ impl Simulation {
     fn publish(&mut self, index: usize) {
         let node = self.fleet.nodes.get_mut(&index).unwrap();
         node.publications
-            .extend(node.replica.next_publication(self.fleet.now));
+            .extend(node.replica.next_apply_task(self.fleet.now));
         if !node.publications.is_empty() && self.random.random_bool(0.7) {
             let next = self.random.random_range(0..node.publications.len());
             match node.publications.swap_remove(next).run() {

@@ -236,7 +236,7 @@ impl Strictness {
                     keepers += usize::from(
                         fleet.nodes[&peer]
                             .clerk
-                            .copies()
+                            .prepared_transactions()
                             .unwrap()
                             .iter()
                             .any(|copy| copy.id == version),
@@ -266,7 +266,7 @@ impl Strictness {
             fleet.store(node).snapshot().holdings().clone(),
         );
         let copies = clerk
-            .copies()
+            .prepared_transactions()
             .unwrap()
             .into_iter()
             .filter(|copy| self.promises[&copy.id].is_committed);
@@ -277,14 +277,14 @@ impl Strictness {
             return;
         };
         let heads = fleet.heads(node);
-        if let Err(reason) = clerk.commit_copy(&copy, &ScopeSet::Everything).unwrap() {
+        if let Err(reason) = clerk.commit_prepared(&copy, &ScopeSet::Everything).unwrap() {
             return assert!(
                 reason.contains("came before")
                     || (reason.contains("deleted since") && ledger.is_collecting),
                 "a copy is listed, and cannot be committed: {reason}"
             );
         }
-        clerk.discard_copy(&copy).unwrap();
+        clerk.discard_prepared(&copy).unwrap();
         let Promise {
             node: writer, seen, ..
         } = &self.promises[&copy.id];
@@ -328,7 +328,7 @@ impl Strictness {
         assert_eq!(self.waiting(), 0, "a client is never answered");
         for (index, node) in &fleet.nodes {
             assert_eq!(
-                node.clerk.copies().unwrap().len(),
+                node.clerk.prepared_transactions().unwrap().len(),
                 0,
                 "node {index} keeps a copy for ever"
             );
@@ -352,14 +352,14 @@ pub fn required(fleet: &Fleet, node: usize, peer: usize) -> Required {
         .values()
         .rfind(|link| link.has(node) && link.has(peer));
     let end = newest.and_then(|link| link.ends.iter().find(|end| end.node == node));
-    let (channel, peer_shows) = (
+    let (channel, peer_applied) = (
         end.map(|end| end.channel.clone()),
-        end.and_then(|end| end.session.status().peer_shows),
+        end.and_then(|end| end.session.status().peer_applied),
     );
     Required {
         node: Some(fleet.id(peer)),
         channel,
-        peer_shows,
+        peer_applied,
     }
 }
 
@@ -388,12 +388,18 @@ fn a_copy_that_an_old_link_stores_after_a_new_one_has_begun_does_not_stay() {
     fleet.settle();
     fleet.link(old).is_silent = false;
     fleet.settle();
-    assert_eq!(fleet.nodes[&1].clerk.copies().unwrap().len(), 1);
+    assert_eq!(
+        fleet.nodes[&1].clerk.prepared_transactions().unwrap().len(),
+        1
+    );
 
     fleet.links.remove(&old);
     drop(commit);
     fleet.settle();
-    assert_eq!(fleet.nodes[&1].clerk.copies().unwrap().len(), 0);
+    assert_eq!(
+        fleet.nodes[&1].clerk.prepared_transactions().unwrap().len(),
+        0
+    );
 }
 
 /// A sync with the writer cannot bring the transaction then, so it is no reason to drop the copy.
@@ -434,7 +440,13 @@ fn a_copy_stays_until_its_transaction_has_come_although_its_writer_has_given_the
     assert_eq!((fleet.rows(writer), fleet.rows(heir)), (0, 1));
     fleet.restart(writer);
 
-    let copies = |fleet: &Fleet| fleet.nodes[&keeper].clerk.copies().unwrap().len();
+    let copies = |fleet: &Fleet| {
+        fleet.nodes[&keeper]
+            .clerk
+            .prepared_transactions()
+            .unwrap()
+            .len()
+    };
     fleet.connect(writer, keeper);
     fleet.settle();
     assert_eq!((fleet.rows(keeper), copies(&fleet)), (0, 1));

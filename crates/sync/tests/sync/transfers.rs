@@ -243,7 +243,7 @@ fn a_small_batch_does_not_wait_for_a_large_publication() {
     fleet.insert(1, "a", ROWS as usize);
     let (link, now) = (fleet.connect(1, 0), fleet.now);
     while fleet.link(link).exhaust(&Step::SYNC, now).unwrap() {}
-    let large = fleet.nodes[&0].replica.next_publication(now).unwrap();
+    let large = fleet.nodes[&0].replica.next_apply_task(now).unwrap();
     fleet.insert(2, "b", 1);
     fleet.sync(2, 0);
     assert_eq!(fleet.rows(0), 1);

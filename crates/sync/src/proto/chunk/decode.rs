@@ -1,4 +1,5 @@
-//! From a chunk to items. No input panics, or takes more memory or time than the limits of a chunk allow.
+//! From a chunk to items. No input panics, or takes more memory or time than the limits of a chunk
+//! allow.
 
 use std::sync::Arc;
 use std::vec::IntoIter;
@@ -16,22 +17,22 @@ use super::{
     REFERENCE_COLUMNS, step, text,
 };
 use crate::error::{Error, Result};
-use crate::proto::codec::{Reader, unzigzag};
+use crate::proto::codec::{ByteReader, unzigzag};
 use crate::proto::manifest::Lane;
 
-/// A slot has a form, at most three numbers for its value and five for its version. Strings that are taken apart have
-/// one for at most every other byte.
+/// A slot has a form, at most three numbers for its value and five for its version. Strings that
+/// are taken apart have one for at most every other byte.
 const MAX_NUMBERS: usize = 9 * (MAX_SLOTS + MAX_ITEMS) + FULL_VALUE_BYTES;
 
 /// Hands each item to `accept`, in the order in which they were pushed.
 pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -> Result<()> {
-    let mut reader = Reader::new(bytes);
+    let mut reader = ByteReader::new(bytes);
     let lanes = read_lanes(&mut reader)?;
     let series = reader.list(|reader| {
         Ok(u128::from(reader.u64()?) << 32 | u128::from(u32::from_be_bytes(reader.array()?)))
     })?;
     let authors = reader.list(|reader| reader.u64().map(WriterId))?;
-    let seals = Reader::new(reader.bytes()?);
+    let signatures = ByteReader::new(reader.bytes()?);
     let spelt = [text::decode(&mut reader)?, text::decode(&mut reader)?];
     let [binary, text] = spelt.each_ref().map(|strings| strings.slices());
     let mut strings = StringReader([&binary, &text]);
@@ -62,7 +63,7 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
     let mut shared = Shared {
         series,
         authors,
-        seals,
+        signatures,
         buffer: Vec::new(),
         string: Vec::new(),
         value_bytes: 0,
@@ -94,7 +95,7 @@ pub(crate) fn decode(bytes: &[u8], mut accept: impl FnMut(Item) -> Result<()>) -
     Ok(())
 }
 
-fn read_lanes(reader: &mut Reader) -> Result<Vec<(Lane, usize)>> {
+fn read_lanes(reader: &mut ByteReader) -> Result<Vec<(Lane, usize)>> {
     let mut scope = ScopeId::GLOBAL;
     reader.list(|reader| {
         let count: usize = reader.narrow()?;
@@ -119,7 +120,7 @@ fn next_narrow<T: TryFrom<i64>>(column: &mut IntoIter<i64>) -> Result<T> {
 struct Shared<'a> {
     series: Vec<u128>,
     authors: Vec<WriterId>,
-    seals: Reader<'a>,
+    signatures: ByteReader<'a>,
     /// Scratch space for a cell, and for the string in it.
     buffer: Vec<u8>,
     string: Vec<u8>,
@@ -284,7 +285,7 @@ impl<'a> Group<'a> {
             let value = column.next_value(form, scope, shared)?;
             let seal = form
                 .sealed
-                .then(|| read_seal(&mut shared.seals))
+                .then(|| read_signature(&mut shared.signatures))
                 .transpose()?;
             cells.push(Cell {
                 scope,
@@ -309,7 +310,7 @@ impl<'a> Group<'a> {
     }
 }
 
-fn read_seal(reader: &mut Reader) -> Result<Arc<CellSignature>> {
+fn read_signature(reader: &mut ByteReader) -> Result<Arc<CellSignature>> {
     Ok(Arc::new(CellSignature {
         signer: NodeId(reader.array()?),
         signature: Signature::from_bytes(reader.array()?),

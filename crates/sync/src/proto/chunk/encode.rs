@@ -30,7 +30,7 @@ pub(crate) struct Builder {
     group_keys: Dictionary<(TableId, Kind)>,
     groups: Vec<Group>,
     names: Names,
-    seals: Vec<u8>,
+    signatures: Vec<u8>,
     slots: usize,
     value_bytes: usize,
     long_value_bytes: usize,
@@ -60,7 +60,8 @@ impl Builder {
 
     /// Whether `item` fits. The first always does.
     pub fn has_room_for(&self, item: &Item) -> bool {
-        // At worst each cell starts a column in a group of all items so far, and the item lengthens all other columns.
+        // At worst each cell starts a column in a group of all items so far, and the item lengthens
+        // all other columns.
         let most_growth =
             (self.len() + COLUMN_SLOTS) * item.cells.len() + self.slots / COLUMN_SLOTS;
         let is_roomy =
@@ -133,8 +134,8 @@ impl Builder {
             self.value_bytes += cell.value.len();
             self.long_value_bytes += cell.value.len().saturating_sub(SHORT_VALUE_BYTES);
             if let Some(seal) = &cell.seal {
-                self.seals.extend_from_slice(&seal.signer.0);
-                self.seals.extend_from_slice(seal.signature.as_bytes());
+                self.signatures.extend_from_slice(&seal.signer.0);
+                self.signatures.extend_from_slice(seal.signature.as_bytes());
             }
         }
     }
@@ -163,7 +164,7 @@ impl Builder {
             .values
             .iter()
             .for_each(|author| bytes.put_u64(author.0));
-        bytes.put_bytes(&self.seals);
+        bytes.put_bytes(&self.signatures);
 
         let (mut numbers, mut strings) = (NumberWriter::new(), StringWriter::default());
         numbers.put_symbols(&self.gaps);

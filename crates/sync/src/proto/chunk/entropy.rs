@@ -1,14 +1,16 @@
 //! An adaptive arithmetic coder for numbers.
 //!
-//! A chunk has hundreds of columns, most of them short. A coder that sends a table of frequencies first, as zstd does,
-//! must either pay for a table for each column or share one among columns that have nothing in common. This one sends
-//! no table: both sides start from ignorance and learn each column as they go.
+//! A chunk has hundreds of columns, most of them short. A coder that sends a table of frequencies
+//! first, as zstd does, must either pay for a table for each column or share one among columns that
+//! have nothing in common. This one sends no table: both sides start from ignorance and learn each
+//! column as they go.
 //!
-//! A number is coded as its length in bits, then its leading bits, each as a yes-or-no decision with a learned
-//! probability. The remaining bits are noise, and go to a separate stream as they are.
+//! A number is coded as its length in bits, then its leading bits, each as a yes-or-no decision
+//! with a learned probability. The remaining bits are noise, and go to a separate stream as they
+//! are.
 
 use crate::error::Result;
-use crate::proto::codec::{Put, Reader};
+use crate::proto::codec::{ByteReader, Put};
 
 /// The learned probability that one decision is yes, in 65,536ths.
 #[derive(Clone, Copy)]
@@ -22,7 +24,8 @@ impl Odds {
         yes: 1 << 15,
         seen: 0,
     };
-    /// How far each outcome moves the probability: a running mean at first, then a slowly forgetting one.
+    /// How far each outcome moves the probability: a running mean at first, then a slowly
+    /// forgetting one.
     const RATES: [u32; 256] = {
         let (mut rates, mut seen) = ([0; 256], 0);
         while seen < rates.len() {
@@ -66,7 +69,8 @@ impl Model {
         }
     }
 
-    /// The tree for the bits after the leading one, and how many of them it covers: all of a byte, three of the rest.
+    /// The tree for the bits after the leading one, and how many of them it covers: all of a byte,
+    /// three of the rest.
     #[inline(always)]
     fn lead_tree(&mut self, length: u32) -> (&mut [Odds], u32) {
         match length {
@@ -195,7 +199,7 @@ pub(super) struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(reader: &mut Reader<'a>) -> Result<Self> {
+    pub fn new(reader: &mut ByteReader<'a>) -> Result<Self> {
         let (mut decisions, noise) = (reader.bytes()?, reader.bytes()?);
         let code = u32::from_be_bytes(std::array::from_fn(|_| next_byte(&mut decisions)));
         Ok(Self {

@@ -1,4 +1,5 @@
-//! Columns of numbers. Each is first turned into whichever form a sample says is cheapest, then entropy-coded.
+//! Columns of numbers. Each is first turned into whichever form a sample says is cheapest, then
+//! entropy-coded.
 //!
 //! | form | pays for |
 //! | --- | --- |
@@ -11,7 +12,7 @@ use foldhash::HashMap;
 
 use super::entropy::{Decoder, Encoder, Model, bit_length};
 use crate::error::{Error, Result};
-use crate::proto::codec::{Reader, unzigzag, zigzag};
+use crate::proto::codec::{ByteReader, unzigzag, zigzag};
 
 /// Shorter columns are not worth describing.
 const MIN_LENGTH: usize = 4;
@@ -45,7 +46,8 @@ impl NumberWriter {
         self.encoder.put(&mut self.loose, number);
     }
 
-    /// Writes a column whose length the reader knows, perhaps as its difference from one of `references`.
+    /// Writes a column whose length the reader knows, perhaps as its difference from one of
+    /// `references`.
     pub fn put_related(&mut self, column: &[i64], references: &[&[i64]]) {
         let references = usable(references, column.len());
         if references.is_empty() {
@@ -143,7 +145,7 @@ pub(super) struct NumberReader<'a> {
 }
 
 impl<'a> NumberReader<'a> {
-    pub fn new(reader: &mut Reader<'a>, budget: usize) -> Result<Self> {
+    pub fn new(reader: &mut ByteReader<'a>, budget: usize) -> Result<Self> {
         Ok(Self {
             decoder: Decoder::new(reader)?,
             loose: Model::new(64),
@@ -244,7 +246,8 @@ fn usable<'a>(references: &[&'a [i64]], length: usize) -> Vec<&'a [i64]> {
     references.iter().copied().filter(is_usable).collect()
 }
 
-/// Turns values into 0 for a first appearance or else the number of that appearance, and the list of those.
+/// Turns values into 0 for a first appearance or else the number of that appearance, and the list
+/// of those.
 pub(super) fn index<T: Copy + Eq + std::hash::Hash>(values: &[T]) -> (Vec<u64>, Vec<T>) {
     let (mut known, mut firsts) = (HashMap::default(), Vec::new());
     let index = |value: &T| {

@@ -1,7 +1,9 @@
-//! Columns of byte strings. A string that its column has had before is sent as a number; the rest go to `text.rs`.
+//! Columns of byte strings. A string that its column has had before is sent as a number; the rest
+//! go to `text.rs`.
 //!
-//! Codes, addresses and small JSON documents are mostly one pattern with different numbers in it. Where a sample shows
-//! that, the numbers are taken out into columns of their own, and the patterns that are left recur:
+//! Codes, addresses and small JSON documents are mostly one pattern with different numbers in it.
+//! Where a sample shows that, the numbers are taken out into columns of their own, and the patterns
+//! that are left recur:
 //!
 //! ```text
 //! {"lat": 53.07, "lon": -1.5}   ->   {"lat": 0.0, "lon": -0.0}   153  107  11  15
@@ -59,8 +61,8 @@ impl Strings {
     }
 }
 
-/// The strings that are new to their columns, column by column: first binary ones such as uuids, then text. They are
-/// apart so that the one does not spoil the statistics of the other.
+/// The strings that are new to their columns, column by column: first binary ones such as uuids,
+/// then text. They are apart so that the one does not spoil the statistics of the other.
 #[derive(Default)]
 pub(super) struct StringWriter(pub [Vec<Strings>; 2]);
 

@@ -9,7 +9,7 @@ use siding_values::cell::View;
 
 use super::numbers::{NumberReader, NumberWriter};
 use super::{Builder, decode};
-use crate::proto::codec::Reader;
+use crate::proto::codec::ByteReader;
 
 /// Numbers from a few that recur, the extremes, and anywhere.
 fn numbers() -> impl Strategy<Value = u64> + Clone {
@@ -110,7 +110,7 @@ fn round_trip(column: &[i64], reference: &[i64]) -> usize {
     let (mut writer, mut bytes) = (NumberWriter::new(), Vec::new());
     writer.put_related(column, &[reference]);
     writer.finish(&mut bytes);
-    let mut reader = NumberReader::new(&mut Reader::new(&bytes), column.len()).unwrap();
+    let mut reader = NumberReader::new(&mut ByteReader::new(&bytes), column.len()).unwrap();
     assert_eq!(
         reader.get_related(column.len(), &[reference]).unwrap(),
         column

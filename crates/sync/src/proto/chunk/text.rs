@@ -1,7 +1,8 @@
 //! The strings that a chunk must spell out. Text is coded in two ways, and the shorter is sent.
 //!
-//! *By letters*, the strings go to zstd end to end, which is best where whole phrases recur. *By words*, each word that
-//! recurs is spelt once, and is then sent as its rank by frequency, which is best for free text.
+//! *By letters*, the strings go to zstd end to end, which is best where whole phrases recur. *By
+//! words*, each word that recurs is spelt once, and is then sent as its rank by frequency, which is
+//! best for free text.
 //!
 //! ```text
 //! | way | length of the letters when decompressed, or 0 if they are not compressed | letters: sized | numbers |
@@ -17,7 +18,7 @@ use super::numbers::{NONSENSE, NumberReader, NumberWriter};
 use super::strings::Strings;
 use super::{MAX_SLOTS, MAX_VALUE_BYTES};
 use crate::error::{Error, Result};
-use crate::proto::codec::{Put, Reader};
+use crate::proto::codec::{ByteReader, Put};
 
 const NO_STRINGS: u8 = 0;
 const BY_LETTERS: u8 = 1;
@@ -55,7 +56,8 @@ fn by_letters(columns: &[Vec<&[u8]>]) -> Result<Vec<u8>> {
     finish(BY_LETTERS, &columns.concat().concat(), numbers)
 }
 
-/// The letters are the words that recur, commonest first, and then those that do not, each followed by a space.
+/// The letters are the words that recur, commonest first, and then those that do not, each followed
+/// by a space.
 fn by_words(columns: &[Vec<&[u8]>]) -> Option<Result<Vec<u8>>> {
     let (mut known, mut words, mut uses) =
         (HashMap::default(), Vec::<(&[u8], u32)>::new(), Vec::new());
@@ -74,7 +76,8 @@ fn by_words(columns: &[Vec<&[u8]>]) -> Option<Result<Vec<u8>>> {
             return None;
         }
     }
-    // Words of about the same frequency go alphabetically, which zstd likes and the entropy coder does not mind.
+    // Words of about the same frequency go alphabetically, which zstd likes and the entropy coder
+    // does not mind.
     let (mut order, once): (Vec<usize>, Vec<usize>) =
         (0..words.len()).partition(|number| words[*number].1 > 1);
     order.sort_unstable_by_key(|number| {
@@ -133,7 +136,7 @@ fn finish(way: u8, letters: &[u8], numbers: NumberWriter) -> Result<Vec<u8>> {
 }
 
 /// The strings of all columns, one after another.
-pub(super) fn decode(reader: &mut Reader) -> Result<Strings> {
+pub(super) fn decode(reader: &mut ByteReader) -> Result<Strings> {
     let (way, mut strings) = (reader.byte()?, Strings::default());
     if way == NO_STRINGS {
         return Ok(strings);
@@ -143,7 +146,7 @@ pub(super) fn decode(reader: &mut Reader) -> Result<Strings> {
     let sizes = get_sizes(&mut numbers)?;
     match way {
         BY_LETTERS => {
-            let mut letters = Reader::new(&letters);
+            let mut letters = ByteReader::new(&letters);
             sizes
                 .into_iter()
                 .try_for_each(|size| letters.take(size).map(|string| strings.push(string)))?;
@@ -197,7 +200,7 @@ fn join_words(
     Ok(())
 }
 
-fn decompress<'a>(reader: &mut Reader<'a>) -> Result<Cow<'a, [u8]>> {
+fn decompress<'a>(reader: &mut ByteReader<'a>) -> Result<Cow<'a, [u8]>> {
     const BAD: Error = Error::Malformed("it is badly compressed");
     let (length, bytes) = (reader.narrow::<usize>()?, reader.bytes()?);
     if length == 0 {

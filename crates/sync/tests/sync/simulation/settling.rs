@@ -85,7 +85,7 @@ impl Simulation {
         }
         let mut inserters = BTreeSet::new();
         for keeper in self.fleet.nodes.values() {
-            for copy in keeper.clerk.copies().unwrap() {
+            for copy in keeper.clerk.prepared_transactions().unwrap() {
                 if self.random.random_bool(0.5) {
                     inserters.insert(copy.id);
                 }

@@ -225,7 +225,7 @@ impl Simulation {
                 Err(error) => panic!("{error}"),
             };
             for node in [THIEF, victim] {
-                let publication = self.fleet.nodes[&node].replica.next_publication(now);
+                let publication = self.fleet.nodes[&node].replica.next_apply_task(now);
                 has_moved |= publication.map(|it| it.run()).is_some();
             }
             self.check_whole(victim);
@@ -399,7 +399,7 @@ fn a_forged_move_is_neither_relayed_nor_published_after_a_restart() {
     }
     while fleet.exchange().unwrap() {}
     // This is where the depot chooses its relays.
-    drop(fleet.nodes[&depot].replica.next_publication(fleet.now));
+    drop(fleet.nodes[&depot].replica.next_apply_task(fleet.now));
     while fleet.exchange().unwrap() {}
     let counts = [depot, thief, mate].map(|node| fleet.staging_files(node).len());
     assert_eq!(counts, [2, 1, 0], "only the honest batch is relayed");

@@ -1,7 +1,8 @@
-//! The peer's side of strict mode: keeps one writer's copies for the life of a connection, and answers for them.
+//! The peer's side of strict mode: keeps one writer's prepared transactions for the life of a
+//! connection, and answers for them.
 //!
-//! A full or failing disk does not end the connection. The writer is told of each copy that was not
-//! stored, and a copy that cannot be removed is kept until it can.
+//! A full or failing disk does not end the connection. The writer is told of each transaction that
+//! was not stored, and a prepared transaction that cannot be removed is kept until it can.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::sync::atomic::Ordering;
 
 use siding_store::{Dependency, Version, WriteSet};
 
-use super::copies::{self, CopyKey, Header, is_met};
+use super::prepared::{self, Header, PreparedKey, is_met};
 use super::{Channel, Message, Request, encode, malformed};
 use crate::blobs::{Failure, Fetch, hold};
 use crate::error::Result;
@@ -21,7 +22,7 @@ use crate::session::questions::Ticket;
 const MOST_OPEN: usize = 16_384;
 const MOST_CONDITIONS: usize = 1 << 20;
 
-/// What the keeper waits for before its next step with a transaction.
+/// What the participant waits for before its next step with a transaction.
 #[derive(Default)]
 enum Wait {
     /// More parts, or word from the writer.
@@ -29,11 +30,11 @@ enum Wait {
     Writer,
     /// These heads, to answer "stored".
     Before(Vec<Dependency>),
-    /// These heads, to answer "shown".
+    /// These heads, to answer "applied".
     Reach(Vec<Dependency>),
     /// A sync with the writer, and these heads, which bring the transaction if it was committed.
     Sync(Ticket, Vec<Dependency>),
-    /// The disk to take writes again, to remove the copy.
+    /// The disk to take writes again, to remove the prepared transaction.
     Room,
 }
 
@@ -41,7 +42,8 @@ enum Wait {
 struct Open {
     bytes: u64,
     wait: Wait,
-    /// Whether the disk refused some of the copy. The rest is then not stored either.
+    /// Whether the disk refused some of the prepared transaction. The rest is then not stored
+    /// either.
     is_lost: bool,
     /// Its large values. It is not stored until they are all here.
     blobs: Vec<Arc<Fetch>>,
@@ -61,7 +63,8 @@ impl Open {
 pub struct Participant {
     channel: Arc<Channel>,
     open: BTreeMap<Version, Open>,
-    /// The clerk's count of desertions when the stored copies were last looked through.
+    /// The coordinator's count of desertions when the stored prepared transactions were last looked
+    /// through.
     adopted_at: Option<u64>,
 }
 
@@ -74,7 +77,8 @@ impl Participant {
         }
     }
 
-    /// Whether a step may do something without any request, once the store or the session has moved on.
+    /// Whether a step may do something without any request, once the store or the session has moved
+    /// on.
     pub fn is_waiting(&self) -> bool {
         self.adopted_at != Some(self.desertions())
             || self
@@ -83,8 +87,8 @@ impl Participant {
                 .any(|open| !matches!(open.wait, Wait::Writer))
     }
 
-    /// Takes in all that has arrived, with one fsync, and answers whatever can be answered. A node that is catching up may
-    /// not answer. Tells whether `session` was given something to say.
+    /// Takes in all that has arrived, with one fsync, and answers whatever can be answered. A node
+    /// that is catching up may not answer. Tells whether `session` was given something to say.
     pub fn step(
         &mut self,
         requests: Vec<Request>,
@@ -96,7 +100,7 @@ impl Participant {
             .iter()
             .any(|request| matches!(request.0, Message::Decided { .. }));
         let store = self.replica().store.clone();
-        let (mut draft, mut ended) = (store.draft(&store.snapshot()), Vec::new());
+        let (mut write_set, mut ended) = (store.draft(&store.snapshot()), Vec::new());
         let mut being_stored = BTreeSet::new();
         for Request(request) in requests {
             if let Message::Part { id, .. } | Message::Prepare { id, .. } = request {
@@ -105,10 +109,10 @@ impl Participant {
                 }
                 being_stored.insert(id);
             }
-            self.receive(request, session, &mut draft, &mut ended)?;
+            self.receive(request, session, &mut write_set, &mut ended)?;
         }
         self.check_limits()?;
-        match store.commit(draft) {
+        match store.commit(write_set) {
             Ok(_) => {}
             Err(error) if error.is_bad_disk() => self.give_up(being_stored),
             Err(error) => return Err(error.into()),
@@ -120,7 +124,8 @@ impl Participant {
         Ok(has_asked)
     }
 
-    /// Tells the writer that these copies are not stored, and makes sure that none is said to be.
+    /// Tells the writer that these prepared transactions are not stored, and makes sure that none
+    /// is said to be.
     fn give_up(&mut self, ids: BTreeSet<Version>) {
         for id in ids {
             let open = self.open.entry(id).or_default();
@@ -132,7 +137,7 @@ impl Participant {
         }
     }
 
-    /// Removes the copies of the transactions that have `ended`, now or earlier.
+    /// Removes what is stored of the transactions that have `ended`, now or earlier.
     fn remove(&mut self, mut ended: Vec<Version>) -> Result<()> {
         for (id, open) in &self.open {
             if matches!(open.wait, Wait::Room) {
@@ -144,10 +149,10 @@ impl Participant {
             self.open.entry(*id).or_default().blobs.clear();
         }
         let (store, writer) = (&self.replica().store, self.channel.peer);
-        let still_stored = match copies::remove(self.replica(), writer, &ended) {
+        let still_stored = match prepared::remove(self.replica(), writer, &ended) {
             Ok(()) => BTreeMap::new(),
             Err(error) if error.of_bad_disk().is_some() => {
-                copies::sizes(&store.snapshot(), writer)?
+                prepared::sizes(&store.snapshot(), writer)?
             }
             Err(error) => return Err(error),
         };
@@ -162,20 +167,21 @@ impl Participant {
     }
 
     fn replica(&self) -> &Replica {
-        &self.channel.clerk.replica
+        &self.channel.coordinator.replica
     }
 
     fn desertions(&self) -> u64 {
-        self.channel.clerk.desertions.load(Ordering::SeqCst)
+        self.channel.coordinator.desertions.load(Ordering::SeqCst)
     }
 
-    /// Asks the writer about the copies that its other connections have left. One of those can outlive the start of this.
+    /// Asks the writer about the prepared transactions that its other connections have left. One of
+    /// those can outlive the start of this.
     fn adopt(&mut self) -> Result<()> {
         let desertions = self.desertions();
         if self.adopted_at.replace(desertions) == Some(desertions) {
             return Ok(());
         }
-        for (id, bytes) in copies::sizes(&self.replica().store.snapshot(), self.channel.peer)? {
+        for (id, bytes) in prepared::sizes(&self.replica().store.snapshot(), self.channel.peer)? {
             self.open.entry(id).or_insert_with(|| {
                 self.channel.send(Message::Enquire { id });
                 Open {
@@ -191,22 +197,22 @@ impl Participant {
         &mut self,
         request: Message,
         session: &Session,
-        draft: &mut WriteSet,
+        write_set: &mut WriteSet,
         ended: &mut Vec<Version>,
     ) -> Result<()> {
         let writer = self.channel.peer;
         let (id, bytes, wait) = match request {
             Message::Part { id, number, rows } => {
-                let blobs = copies::check_rows(self.replica(), writer, &rows)?;
+                let blobs = prepared::check_rows(self.replica(), writer, &rows)?;
                 if !blobs.is_empty() {
                     for blob in &blobs {
-                        hold(draft, *blob, &CopyKey { writer, id }.header());
+                        hold(write_set, *blob, &PreparedKey { writer, id }.header());
                     }
                     let fetch = self.replica().blobs.fetch_for_rows(writer, &blobs)?;
                     self.open.entry(id).or_default().blobs.push(fetch);
                 }
                 let encoded = encode(&rows);
-                draft.put_local(&CopyKey { writer, id }.part(number), &encoded);
+                write_set.put_local(&PreparedKey { writer, id }.part(number), &encoded);
                 (id, encoded.len(), Wait::Writer)
             }
             Message::Prepare { id, rows, after } => {
@@ -214,11 +220,11 @@ impl Participant {
                     rows,
                     after: after.clone(),
                 });
-                draft.put_local(&CopyKey { writer, id }.header(), &encoded);
+                write_set.put_local(&PreparedKey { writer, id }.header(), &encoded);
                 (id, encoded.len(), Wait::Before(after))
             }
             Message::Confirm { id, reach } => (id, 0, Wait::Reach(reach)),
-            // A confirmation that is under way will remove the copy itself.
+            // A confirmation that is under way will remove the prepared transaction itself.
             Message::Decided { id, reach }
                 if self
                     .open
@@ -233,9 +239,12 @@ impl Participant {
                 (id, 0, Wait::Writer)
             }
             Message::Enquire { id } => {
-                return self.channel.clerk.answer_when_decided(id, &self.channel);
+                return self
+                    .channel
+                    .coordinator
+                    .answer_when_decided(id, &self.channel);
             }
-            Message::Stored { .. } | Message::Shown { .. } | Message::NoRoom { .. } => {
+            Message::Stored { .. } | Message::Applied { .. } | Message::NoRoom { .. } => {
                 return Err(malformed("it is out of turn"));
             }
         };
@@ -264,10 +273,10 @@ impl Participant {
             store, authority, ..
         } = self.replica();
         let (snapshot, rights) = (store.snapshot(), authority.rights(&store.node()));
-        let is_lost = |need: &Dependency| {
-            rights
-                .as_ref()
-                .is_some_and(|it| it.write.contains(need.scope) && !it.read.contains(need.scope))
+        let is_lost = |dependency: &Dependency| {
+            rights.as_ref().is_some_and(|it| {
+                it.write.contains(dependency.scope) && !it.read.contains(dependency.scope)
+            })
         };
         for (&id, open) in &mut self.open {
             match &open.wait {
@@ -280,13 +289,18 @@ impl Participant {
                     open.wait = Wait::Writer;
                 }
                 Wait::Reach(needs) if is_met(&snapshot, needs)? => {
-                    self.channel.send(Message::Shown { id });
+                    self.channel.send(Message::Applied { id });
                     ended.push(id);
                 }
-                // The scope has been taken from this node, which will never show the transaction.
+                // The scope has been taken from this node, which will never apply the transaction.
                 Wait::Reach(needs) if needs.iter().any(is_lost) => ended.push(id),
                 Wait::Sync(ticket, needs) if session.is_answered(*ticket) => {
-                    let kept = Vec::from_iter(needs.iter().copied().filter(|need| !is_lost(need)));
+                    let kept = Vec::from_iter(
+                        needs
+                            .iter()
+                            .copied()
+                            .filter(|dependency| !is_lost(dependency)),
+                    );
                     if is_met(&snapshot, &kept)? {
                         ended.push(id);
                     }
@@ -301,7 +315,10 @@ impl Participant {
 impl Drop for Participant {
     fn drop(&mut self) {
         if !self.open.is_empty() {
-            self.channel.clerk.desertions.fetch_add(1, Ordering::SeqCst);
+            self.channel
+                .coordinator
+                .desertions
+                .fetch_add(1, Ordering::SeqCst);
             (self.replica().wake)();
         }
     }

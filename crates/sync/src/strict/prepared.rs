@@ -1,4 +1,5 @@
-//! Copies of strict writers' transactions on this node's disk, and the settling of those that are in doubt.
+//! Strict writers' prepared transactions on this node's disk, and the settling of those that are in
+//! doubt.
 //!
 //! ```text
 //! key                                                     value
@@ -25,9 +26,10 @@ use crate::staging::moves::{self, Signers};
 
 const DOUBT: &[u8] = b"doubt/";
 
-/// A strict writer's transaction that is stored here, unseen, and whose outcome this node has not heard.
+/// A strict writer's transaction that is stored here, unseen, and whose outcome this node has not
+/// heard.
 #[derive(Clone, Debug)]
-pub struct KeptCopy {
+pub struct PreparedTransaction {
     pub writer: NodeId,
     pub id: Version,
     pub rows: u64,
@@ -42,12 +44,12 @@ pub(super) struct Header {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct CopyKey {
+pub(super) struct PreparedKey {
     pub writer: NodeId,
     pub id: Version,
 }
 
-impl CopyKey {
+impl PreparedKey {
     /// Also the prefix of the keys of its parts.
     pub fn header(self) -> Vec<u8> {
         let Version { time, author } = self.id;
@@ -64,7 +66,7 @@ impl CopyKey {
         [&self.header()[..], &number.to_be_bytes()].concat()
     }
 
-    /// The copy that a key belongs to, and whether the key is its header's.
+    /// The prepared transaction that a key belongs to, and whether the key is its header's.
     fn parse(key: &[u8]) -> siding_store::Result<(Self, bool)> {
         let parse = || {
             let (writer, rest) = key.strip_prefix(DOUBT)?.split_first_chunk()?;
@@ -95,13 +97,13 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> siding_store::Result<T> {
     postcard::from_bytes(bytes).map_err(|_| damaged())
 }
 
-/// Whether `snapshot` shows all that `needs` names.
+/// Whether `snapshot` has all that `needs` names.
 pub(super) fn is_met(snapshot: &Snapshot, needs: &[Dependency]) -> Result<bool> {
-    for need in needs {
+    for dependency in needs {
         if snapshot
-            .head(need.scope, need.writer)?
+            .head(dependency.scope, dependency.writer)?
             .map_or(0, |head| head.position)
-            < need.position
+            < dependency.position
         {
             return Ok(false);
         }
@@ -109,14 +111,14 @@ pub(super) fn is_met(snapshot: &Snapshot, needs: &[Dependency]) -> Result<bool> 
     Ok(true)
 }
 
-/// The bytes of each of `writer`'s copies, whole or not.
+/// The bytes of each of `writer`'s prepared transactions, whole or not.
 pub(super) fn sizes(snapshot: &Snapshot, writer: NodeId) -> Result<BTreeMap<Version, u64>> {
     let (mut sizes, mut cursor) = (
         BTreeMap::new(),
         snapshot.locals(&[DOUBT, &writer.0].concat()),
     );
     while let Some((key, value)) = cursor.advance()? {
-        *sizes.entry(CopyKey::parse(key)?.0.id).or_default() += value.len() as u64;
+        *sizes.entry(PreparedKey::parse(key)?.0.id).or_default() += value.len() as u64;
     }
     Ok(sizes)
 }
@@ -127,22 +129,22 @@ pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Resu
     }
     let store = &replica.store;
     let snapshot = store.snapshot();
-    let mut draft = store.draft(&snapshot);
+    let mut write_set = store.draft(&snapshot);
     for &id in ids {
-        let mut cursor = snapshot.locals(&CopyKey { writer, id }.header());
+        let mut cursor = snapshot.locals(&PreparedKey { writer, id }.header());
         while let Some((key, _)) = cursor.advance()? {
-            draft.delete_local(key);
+            write_set.delete_local(key);
         }
     }
-    let holders = Vec::from_iter(ids.iter().map(|&id| CopyKey { writer, id }.header()));
-    let blobs = release_holds(&snapshot, &mut draft, &holders)?;
-    store.commit(draft)?;
+    let holders = Vec::from_iter(ids.iter().map(|&id| PreparedKey { writer, id }.header()));
+    let blobs = release_holds(&snapshot, &mut write_set, &holders)?;
+    store.commit(write_set)?;
     replica.blobs.abandon(&blobs);
     Ok(())
 }
 
-/// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's name.
-/// Returns the large values that they refer to.
+/// Refuses rows that `writer` could not have sent by sync. Settling commits them in this node's
+/// name. Returns the large values that they refer to.
 pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Result<Vec<BlobId>> {
     let mut blobs = Vec::new();
     let mut signers = Signers::default();
@@ -179,7 +181,8 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
         moves::check_signatures(&replica.store, &**authority, &writer, &item)?;
         signers.add(&item);
         if key.table.is_catalog() {
-            // A writer whose rights this node has yet to hear of is turned away, and comes back after it has synced.
+            // A writer whose rights this node has yet to hear of is turned away, and comes back
+            // after it has synced.
             let verdict = authority
                 .review(&[])
                 .check_item(&item)
@@ -195,8 +198,9 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
     Ok(blobs)
 }
 
-/// Whether a node with these scopes can have seen the row, and leaves it within them. The store would
-/// ignore what does not, but the administrator should know that the copy is forged.
+/// Whether a node with these scopes can have seen the row, and leaves it within them. The store
+/// would ignore what does not, but the administrator should know that the prepared transaction is
+/// forged.
 fn stays_within(scopes: &ScopeSet, stored: &Document, change: &Document) -> bool {
     let locations = change
         .cells()
@@ -212,18 +216,20 @@ fn stays_within(scopes: &ScopeSet, stored: &Document, change: &Document) -> bool
 }
 
 impl Coordinator {
-    /// A copy is listed from the moment that it is whole, so those of a healthy writer pass through the list.
-    pub fn copies(&self) -> Result<Vec<KeptCopy>> {
-        // Each with the number of its next part, or `None` once one is missing. The end of a transaction on one connection
-        // removes the parts that have come on another, and the rest can still follow there.
-        let mut copies = Vec::<(KeptCopy, Option<u32>)>::new();
+    /// A prepared transaction is listed from the moment that it is whole, so those of a healthy
+    /// writer pass through the list.
+    pub fn prepared_transactions(&self) -> Result<Vec<PreparedTransaction>> {
+        // Each with the number of its next part, or `None` once one is missing. The end of a
+        // transaction on one connection removes the parts that have come on another, and the rest
+        // can still follow there.
+        let mut transactions = Vec::<(PreparedTransaction, Option<u32>)>::new();
         let mut cursor = self.replica.store.snapshot().locals(DOUBT);
         while let Some((key, value)) = cursor.advance()? {
-            let (name @ CopyKey { writer, id }, is_header) = CopyKey::parse(key)?;
+            let (name @ PreparedKey { writer, id }, is_header) = PreparedKey::parse(key)?;
             if is_header {
                 let Header { rows, after } = decode(value)?;
-                copies.push((
-                    KeptCopy {
+                transactions.push((
+                    PreparedTransaction {
                         writer,
                         id,
                         rows,
@@ -231,39 +237,40 @@ impl Coordinator {
                     },
                     Some(0),
                 ));
-            } else if let Some((_, next)) = copies
+            } else if let Some((_, next)) = transactions
                 .last_mut()
-                .filter(|(copy, _)| (copy.writer, copy.id) == (writer, id))
+                .filter(|(prepared, _)| (prepared.writer, prepared.id) == (writer, id))
             {
                 *next = next
                     .filter(|number| key == name.part(*number))
                     .and_then(|number| number.checked_add(1));
             }
         }
-        Ok(copies
+        Ok(transactions
             .into_iter()
             .filter(|(_, next)| *next > Some(0))
-            .map(|(copy, _)| copy)
+            .map(|(prepared, _)| prepared)
             .collect())
     }
 
-    /// Commits a copy in its writer's stead, or says why that cannot be done. `writable` are the writer's scopes.
-    pub fn commit_copy(
+    /// Commits a prepared transaction in its writer's stead, or says why that cannot be done.
+    /// `writable` are the writer's scopes.
+    pub fn commit_prepared(
         &self,
-        copy: &KeptCopy,
+        prepared: &PreparedTransaction,
         writable: &ScopeSet,
     ) -> Result<Result<(), &'static str>> {
         let (store, snapshot) = (&self.replica.store, self.replica.store.snapshot());
-        if !is_met(&snapshot, &copy.after)? {
+        if !is_met(&snapshot, &prepared.after)? {
             return Ok(Err(
                 "this node lacks writes that came before it, so it never acknowledged it",
             ));
         }
-        let (mut draft, mut rows, mut would_revive) = (store.draft(&snapshot), 0, false);
+        let (mut write_set, mut rows, mut would_revive) = (store.draft(&snapshot), 0, false);
         let mut parts = snapshot.locals(
-            &CopyKey {
-                writer: copy.writer,
-                id: copy.id,
+            &PreparedKey {
+                writer: prepared.writer,
+                id: prepared.id,
             }
             .header(),
         );
@@ -275,15 +282,15 @@ impl Coordinator {
                 // It has come by sync after all, and so is here entirely.
                 if stored
                     .columns()
-                    .any(|cell| cell.version.transaction() == copy.id)
+                    .any(|cell| cell.version.transaction() == prepared.id)
                 {
                     return Ok(Ok(()));
                 }
                 if let Some(root) = change.cell(ColumnId::LOCATION)
                     && !stored.has_root()
-                    && let Some(head) = snapshot.head(root.scope, copy.id.author)?
+                    && let Some(head) = snapshot.head(root.scope, prepared.id.author)?
                 {
-                    would_revive |= head.may_have_collected(copy.id);
+                    would_revive |= head.may_have_collected(prepared.id);
                 }
                 if !stays_within(writable, &stored, &change) {
                     return Ok(Err(
@@ -295,11 +302,11 @@ impl Coordinator {
                         "this node lacks a large value of it, so it never acknowledged it",
                     ));
                 }
-                draft.adopt(key, change)?;
+                write_set.adopt(key, change)?;
                 rows += 1;
             }
         }
-        if rows != copy.rows {
+        if rows != prepared.rows {
             return Ok(Err("this node lacks some of its rows"));
         }
         if would_revive {
@@ -308,13 +315,13 @@ impl Coordinator {
             ));
         }
         // The writer may well be one of this node's own required peers.
-        draft.skip_gate();
-        draft.depend_on_everything();
-        store.commit(draft)?;
+        write_set.skip_gate();
+        write_set.depend_on_everything();
+        store.commit(write_set)?;
         Ok(Ok(()))
     }
 
-    pub fn discard_copy(&self, copy: &KeptCopy) -> Result<()> {
-        remove(&self.replica, copy.writer, &[copy.id])
+    pub fn discard_prepared(&self, prepared: &PreparedTransaction) -> Result<()> {
+        remove(&self.replica, prepared.writer, &[prepared.id])
     }
 }
