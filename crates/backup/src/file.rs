@@ -10,7 +10,7 @@ use std::io::{BufReader, BufWriter, Read, Write};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use siding_store::{FleetId, Head, RowKey, ScopeId, ScopeSet, WriterId};
+use siding_store::{BlobId, FleetId, Head, RowKey, ScopeId, ScopeSet, WriterId};
 
 const MAGIC: &[u8; 13] = b"siding-backup";
 const VERSION: u32 = 2;
@@ -58,6 +58,11 @@ pub(crate) enum Record<'a> {
         document: Bytes<'a>,
     },
     End,
+    /// A large value. Its bytes are in the directory beside the file if they are not here.
+    Blob {
+        id: BlobId,
+        bytes: Option<Bytes<'a>>,
+    },
 }
 
 /// Serde would write a plain slice one byte at a time.

@@ -6,11 +6,15 @@
 //! A *backup* also has all that makes the node itself: its key, its logins and its counters. A *seed* has none of that,
 //! and only the scopes that were asked for. The folder that is loaded from it joins as a new node, whose heads then tell
 //! its peers how little is left to send.
+//!
+//! Large values are in the file too, or else in a directory beside it (`shelf.rs`).
 
 mod file;
 mod load;
 mod save;
+mod shelf;
 
 pub use file::Header;
-pub use load::{Purpose, is_unfinished, load};
-pub use save::{Contents, save};
+pub use load::{BlobsApart, Purpose, is_unfinished, load};
+pub use save::{Contents, Saved, save};
+pub use shelf::{BlobDirectory, Shelf};

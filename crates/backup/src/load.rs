@@ -3,19 +3,23 @@
 //! Nothing is published before the whole file has passed its checksum. Until the end the folder has a marker, so that one
 //! whose loading was cut short is never taken for a node's, and can be loaded again.
 
+use std::borrow::Cow;
 use std::fs::{self, DirBuilder, File};
 use std::io::Read;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use siding_store::{Document, Options, Publication, Store};
+use siding_store::{BlobId, Document, Options, Publication, RowKey, StagedBlob, Store};
 use siding_tables::Database;
 
-use crate::file::{Header, Reader, Record};
+use crate::file::{Bytes, Header, Reader, Record};
 use crate::save::OWN_FILES;
+use crate::shelf::BlobDirectory;
 
 const MARKER: &str = "RESTORING";
+/// So many large values are made durable together.
+const BLOBS_IN_A_SYNC: usize = 256;
 
 /// What the folder is to become.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,6 +28,14 @@ pub enum Purpose {
     AsWritten,
     /// A new node, even if the file is a backup.
     NewNode,
+}
+
+/// Where the large values are that a file does not have itself.
+pub struct BlobsApart {
+    /// `None` if the file is a stream.
+    pub directory: Option<BlobDirectory>,
+    /// Whether to go on without those that are missing or damaged.
+    pub may_be_missing: bool,
 }
 
 /// Whether a load into this folder was begun and not finished.
@@ -35,6 +47,7 @@ pub fn is_unfinished(folder: &Path) -> bool {
 /// The header that comes back says whether the folder is a seed's.
 pub fn load(
     input: impl Read,
+    apart: &BlobsApart,
     folder: &Path,
     options: Options,
     purpose: Purpose,
@@ -43,7 +56,8 @@ pub fn load(
     let (mut header, reader) = Reader::open(input)?;
     header.key.take_if(|_| purpose == Purpose::NewNode);
     let _claim = claim(folder)?;
-    let outcome = empty(folder).and_then(|()| fill(folder, options, &header, reader, indexing));
+    let outcome =
+        empty(folder).and_then(|()| fill(folder, options, &header, reader, apart, indexing));
     if outcome.is_err() {
         empty(folder)?;
     }
@@ -93,11 +107,49 @@ fn empty(folder: &Path) -> Result<()> {
     Ok(())
 }
 
+/// `None` for one that is missing, and may be.
+fn stage_blob(
+    store: &Store,
+    id: BlobId,
+    bytes: Option<Bytes>,
+    apart: &BlobsApart,
+) -> Result<Option<(RowKey, StagedBlob)>> {
+    let bytes = match bytes {
+        Some(bytes) => Some(Cow::Borrowed(bytes.0)),
+        None => apart
+            .directory
+            .as_ref()
+            .and_then(|it| it.read(id))
+            .map(Cow::Owned),
+    };
+    let Some(bytes) = bytes else {
+        let place = apart
+            .directory
+            .as_ref()
+            .map(|it| it.path().display().to_string());
+        ensure!(
+            apart.may_be_missing,
+            "the large value {id} is missing from {}, or is damaged. Keep that directory beside the \
+             backup's file, and name the file. With --skip-missing, such values are left to be fetched from peers",
+            place.as_deref().unwrap_or("the backup's .blobs directory")
+        );
+        return Ok(None);
+    };
+    ensure!(!bytes.is_empty(), "the file is damaged");
+    let staged = store.blobs().stage(&bytes)?;
+    ensure!(
+        staged.reference(false).id(id.row) == id,
+        "the file is damaged"
+    );
+    Ok(Some((id.row, staged)))
+}
+
 fn fill(
     folder: &Path,
     options: Options,
     header: &Header,
     mut reader: Reader<impl Read>,
+    apart: &BlobsApart,
     indexing: impl FnOnce(),
 ) -> Result<()> {
     let store = Store::open(
@@ -110,6 +162,7 @@ fn fill(
     )?;
     store.enrol(header.fleet, header.holdings.clone())?;
     let (mut publication, mut batch) = (Publication::default(), store.batch());
+    let mut blobs = Vec::new();
     loop {
         match reader.read()? {
             Record::File { .. } | Record::Local { .. } if header.is_seed() => {}
@@ -124,10 +177,18 @@ fn fill(
                 head,
             } => _ = publication.heads.insert((scope, writer), head),
             Record::Row { key, document } => batch.add_row(key, Document::decode(document.0)?)?,
+            Record::Blob { id, bytes } => {
+                blobs.extend(stage_blob(&store, id, bytes, apart)?);
+                if blobs.len() >= BLOBS_IN_A_SYNC {
+                    store.blobs().put(&std::mem::take(&mut blobs))?;
+                }
+            }
             Record::End => break,
         }
     }
     reader.finish()?;
+    // Indexes may read them.
+    store.blobs().put(&blobs)?;
 
     indexing();
     publication.batches.push(batch);

@@ -7,13 +7,13 @@ use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use siding_backup::{Contents, Purpose};
+use siding_backup::{BlobDirectory, BlobsApart, Contents, Purpose, Shelf};
 use siding_members::Scopes;
 use siding_net::Network;
 use siding_store::Store;
 use tempfile::NamedTempFile;
 
-use crate::control::{self, Answer, Request};
+use crate::control::{self, Answer, Destination, Request};
 use crate::progress::Progress;
 use crate::serve::keep_files_private;
 use crate::settings::Folder;
@@ -21,9 +21,20 @@ use crate::settings::Folder;
 #[derive(clap::Args)]
 #[command(
     after_help = "The file has the node's key and logins as well as its rows, so keep it as safe as the node.\n\n\
+                        Large values go to the directory FILE.blobs, which belongs with the file. Those that a backup \
+                        beside it has already are linked, not copied.\n\n\
                         Example:\n  siding backup --data /var/lib/siding depot.backup"
 )]
 pub struct Backup {
+    #[command(flatten)]
+    target: Target,
+    /// Put the large values into the file too, as is done for standard output.
+    #[arg(long)]
+    one_file: bool,
+}
+
+#[derive(clap::Args)]
+struct Target {
     #[command(flatten)]
     folder: Folder,
     /// The file to write, or - for standard output. It appears whole or not at all.
@@ -39,7 +50,7 @@ pub struct Backup {
 )]
 pub struct Seed {
     #[command(flatten)]
-    target: Backup,
+    target: Target,
     /// Only these scopes and the unscoped tables, for a tablet. Without it, all that the node holds.
     #[arg(long, alias = "scope", value_name = "SCOPE,...", value_delimiter = ',')]
     scopes: Vec<String>,
@@ -60,6 +71,9 @@ pub struct Restore {
     /// Take only the rows of a backup, to make a new node with a key and logins of its own.
     #[arg(long)]
     as_seed: bool,
+    /// Go on without large values that the backup's .blobs directory lacks. Peers that have them supply them.
+    #[arg(long)]
+    skip_missing: bool,
     /// The memory for sorting and caches.
     #[arg(long, env = "SIDING_CACHE_MB", value_name = "N", default_value_t = 512)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -68,13 +82,44 @@ pub struct Restore {
 
 impl Backup {
     pub fn run(&self) -> Result<()> {
-        self.fetch(&Request::Backup)
+        let has_blobs_apart = !self.one_file && self.target.file != Path::new("-");
+        self.target.fetch(&Request::Backup { has_blobs_apart })
+    }
+}
+
+/// A backup or a seed that is being written.
+struct Files {
+    path: PathBuf,
+    /// Until it has its name.
+    unfinished: Option<NamedTempFile>,
+    blobs: BlobDirectory,
+}
+
+impl Destination for Files {
+    fn shelf(&mut self) -> &mut dyn Shelf {
+        &mut self.blobs
     }
 
+    fn keep(&mut self) -> Result<()> {
+        let file = self.unfinished.take().context("the node finished twice")?;
+        self.blobs.sync()?;
+        file.as_file().sync_all()?;
+        // If there is no file, its directory may be that of a backup which was renamed without it.
+        let overwrites = self.path.exists();
+        file.persist(&self.path)?;
+        File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()?;
+        if overwrites {
+            self.blobs.remove_unlisted()?;
+        }
+        Ok(())
+    }
+}
+
+impl Target {
     fn fetch(&self, request: &Request) -> Result<()> {
-        let ask = |out: &mut dyn io::Write| {
+        let ask = |out: &mut dyn io::Write, files: Option<&mut dyn Destination>| {
             let mut progress = Progress::start("Reading the node");
-            control::ask(&self.folder.data, request, out, |done, total| {
+            control::ask(&self.folder.data, request, out, files, |done, total| {
                 progress.show(done, total, "rows")
             })
         };
@@ -83,7 +128,7 @@ impl Backup {
                 !io::stdout().is_terminal(),
                 "standard output is a terminal; send it to a file or a program"
             );
-            return ask(&mut io::stdout());
+            return ask(&mut io::stdout(), None);
         }
         let path = std::path::absolute(&self.file)?;
         ensure!(
@@ -92,13 +137,29 @@ impl Backup {
             path.display()
         );
         let parent = path.parent().unwrap_or(&path);
-        let mut file = NamedTempFile::with_prefix_in(".siding-unfinished-", parent)
+        let file = NamedTempFile::with_prefix_in(".siding-unfinished-", parent)
             .with_context(|| format!("could not write in {}", parent.display()))?;
-        ask(&mut file)?;
-        file.as_file().sync_all()?;
-        let megabytes = file.persist(&path)?.metadata()?.len() as f64 / 1e6;
-        File::open(parent)?.sync_all()?;
+        let mut out = file.as_file().try_clone()?;
+        let mut files = Files {
+            blobs: BlobDirectory::beside(&path),
+            unfinished: Some(file),
+            path,
+        };
+        ask(&mut out, Some(&mut files))?;
+        ensure!(
+            files.unfinished.is_none(),
+            "the node runs another version of Siding; restart it"
+        );
+        let megabytes = out.metadata()?.len() as f64 / 1e6;
         eprintln!("Wrote {} ({megabytes:.1} MB).", self.file.display());
+        if files.blobs.count() > 0 {
+            eprintln!(
+                "Its {} large values are in {}, which must stay beside it. {:.1} MB of them were new.",
+                files.blobs.count(),
+                files.blobs.path().display(),
+                files.blobs.copied_bytes as f64 / 1e6
+            );
+        }
         Ok(())
     }
 }
@@ -116,24 +177,48 @@ pub fn answer(
     store: &Store,
     network: &Network,
     seed: Option<Vec<String>>,
+    has_blobs_apart: bool,
     answer: Answer,
 ) -> Result<()> {
     network.readiness().map_err(anyhow::Error::msg)?;
     let name = network.membership().roster().name(store.node())?;
-    let kind = if seed.is_some() { "seed" } else { "backup" };
+    let is_backup = seed.is_none();
+    let kind = if is_backup { "backup" } else { "seed" };
     let contents = seed.map_or(Contents::Backup, |scopes| {
         Contents::Seed((!scopes.is_empty()).then(|| Scopes::only(scopes).holdings()))
     });
-    let saved = siding_backup::save(store, &name, contents, answer, &mut |done, total| {
-        answer.progress(done, total)
-    });
-    match &saved {
-        Ok(()) => tracing::info!(kind, "wrote a file of this node's rows"),
+    let save = || {
+        let mut shelf = answer;
+        let shelf = has_blobs_apart.then_some(&mut shelf as &mut dyn Shelf);
+        let progress = &mut |done, total| answer.progress(done, total);
+        let saved = siding_backup::save(store, &name, contents, answer, shelf, progress)?;
+        // Authors let go of an attachment on the word of a backup, so one into a pipe does not count.
+        if answer.keep()? && is_backup {
+            let has_blob = |id| !saved.lacking.contains(&id);
+            // A full disk is no reason to fail a backup. The authors only keep their copies longer.
+            if let Err(error) = siding_net::note_backed_up(store, &saved.snapshot, &has_blob) {
+                tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");
+            }
+        }
+        anyhow::Ok(saved.lacking.len())
+    };
+    match save() {
+        Ok(large_values_elsewhere) => {
+            tracing::info!(
+                kind,
+                large_values_elsewhere,
+                "wrote a file of this node's rows"
+            );
+            if large_values_elsewhere > 0 {
+                answer.warn(format!("{large_values_elsewhere} large values are left out, since they are not on this node or are damaged. siding.attachments and siding.check() show which."))?;
+            }
+            Ok(())
+        }
         Err(error) => {
-            tracing::warn!(kind, %error, "could not write a file of this node's rows; run the command again")
+            tracing::warn!(kind, %error, "could not write a file of this node's rows; run the command again");
+            Err(error)
         }
     }
-    saved
 }
 
 impl Restore {
@@ -162,8 +247,14 @@ impl Restore {
             cache_bytes: (self.cache_mb as usize) << 20,
             ..Default::default()
         };
+        let is_stream = self.file == Path::new("-");
+        let path = std::path::absolute(&self.file)?;
+        let apart = BlobsApart {
+            directory: (!is_stream).then(|| BlobDirectory::beside(&path)),
+            may_be_missing: self.skip_missing,
+        };
         keep_files_private();
-        let header = siding_backup::load(input, &self.data, options, purpose, || {
+        let header = siding_backup::load(input, &apart, &self.data, options, purpose, || {
             progress.take();
             eprintln!("Building the tables and their indexes, which takes a few times as long...");
         })?;

@@ -6,7 +6,8 @@
 //!
 //! ```text
 //! to the node     | a Request in JSON | newline |
-//! from the node   | a Reply in JSON | newline | the bytes of an Output | ...
+//! from the node   | a Reply in JSON | newline | the bytes of an Output or a Blob | ...
+//! to the node     | 0 or 1 |    after each Reply that is a question
 //! ```
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -21,9 +22,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::net::sockopt::socket_peercred;
 use serde::{Deserialize, Serialize};
+use siding_backup::Shelf;
+use siding_store::BlobId;
 
 /// A reader that takes nothing for this long is given up, since a backup keeps old data on disk while it runs.
 const PATIENCE: Duration = Duration::from_secs(600);
+
+const STOPPED: &str = "the node stopped before it had finished";
+const UNASKED: &str = "the node sent a large value apart, which was not asked for";
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -31,7 +37,10 @@ pub enum Request {
         selection: siding_status::Selection,
         json: bool,
     },
-    Backup,
+    Backup {
+        /// Whether large values are sent apart from the output.
+        has_blobs_apart: bool,
+    },
     Seed {
         scopes: Vec<String>,
     },
@@ -42,6 +51,13 @@ enum Reply {
     /// This many bytes of output follow.
     Output(u64),
     Progress(u64, u64),
+    Warning(String),
+    /// Asks whether the backup has this large value already.
+    Offer(BlobId),
+    /// The bytes of this large value follow.
+    Blob(BlobId),
+    /// Says that the output is whole, and asks whether it is now on a disk.
+    Keep,
     End(Result<(), String>),
 }
 
@@ -54,9 +70,46 @@ impl Answer<'_> {
         Ok(self.send(&Reply::Progress(done, total))?)
     }
 
+    /// Has the command print something that did not stop it.
+    pub fn warn(self, text: String) -> Result<()> {
+        Ok(self.send(&Reply::Warning(text))?)
+    }
+
+    /// Has the other end finish its files, and tells whether they are durable.
+    pub fn keep(self) -> Result<bool> {
+        self.question(&Reply::Keep)
+    }
+
+    fn question(mut self, reply: &Reply) -> Result<bool> {
+        self.send(reply)?;
+        let mut answer = [0];
+        self.0.read_exact(&mut answer)?;
+        Ok(answer == [1])
+    }
+
     fn send(mut self, reply: &Reply) -> io::Result<()> {
         self.0.write_all(&line(reply))
     }
+}
+
+impl Shelf for Answer<'_> {
+    fn has(&mut self, id: BlobId) -> Result<bool> {
+        self.question(&Reply::Offer(id))
+    }
+
+    fn put(&mut self, id: BlobId, bytes: &[u8]) -> Result<()> {
+        self.send(&Reply::Blob(id))?;
+        Ok(self.0.write_all(bytes)?)
+    }
+}
+
+/// The files that a backup is written to, other than by its output.
+pub trait Destination {
+    /// Where large values go.
+    fn shelf(&mut self) -> &mut dyn Shelf;
+
+    /// Makes the output and the large values durable, under their final names.
+    fn keep(&mut self) -> Result<()>;
 }
 
 impl Write for Answer<'_> {
@@ -128,6 +181,7 @@ pub fn ask(
     folder: &Path,
     request: &Request,
     out: impl Write,
+    mut destination: Option<&mut dyn Destination>,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<()> {
     let place = folder.display();
@@ -154,12 +208,36 @@ pub fn ask(
         match serde_json::from_str(&reply) {
             Ok(Reply::Output(length)) => _ = io::copy(&mut (&mut replies).take(length), &mut out)?,
             Ok(Reply::Progress(done, total)) => progress(done, total),
+            Ok(Reply::Warning(text)) => eprintln!("\n{text}"),
+            Ok(Reply::Offer(id)) => {
+                let destination = destination.as_mut().context(UNASKED)?;
+                let has_it = destination.shelf().has(id)?;
+                replies.get_mut().write_all(&[has_it.into()])?;
+            }
+            Ok(Reply::Blob(id)) => {
+                let mut bytes = vec![0; id.length as usize];
+                replies.read_exact(&mut bytes).context(STOPPED)?;
+                destination
+                    .as_mut()
+                    .context(UNASKED)?
+                    .shelf()
+                    .put(id, &bytes)?;
+            }
+            Ok(Reply::Keep) => {
+                out.flush()?;
+                if let Some(destination) = &mut destination {
+                    destination.keep()?;
+                }
+                replies
+                    .get_mut()
+                    .write_all(&[destination.is_some().into()])?;
+            }
             Ok(Reply::End(outcome)) => {
                 return outcome
                     .map_err(anyhow::Error::msg)
                     .and_then(|()| Ok(out.flush()?));
             }
-            Err(_) => bail!("the node stopped before it had finished"),
+            Err(_) => bail!(STOPPED),
         }
     }
 }

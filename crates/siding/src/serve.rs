@@ -156,8 +156,10 @@ fn take_commands(store: Arc<Store>, network: Arc<Network>, watcher: Arc<Watcher>
         Request::Status { selection, json } => {
             Ok(answer.write_all(watcher.print(&selection, json).as_bytes())?)
         }
-        Request::Backup => backup::answer(&store, &network, None, answer),
-        Request::Seed { scopes } => backup::answer(&store, &network, Some(scopes), answer),
+        Request::Backup { has_blobs_apart } => {
+            backup::answer(&store, &network, None, has_blobs_apart, answer)
+        }
+        Request::Seed { scopes } => backup::answer(&store, &network, Some(scopes), false, answer),
     });
     if let Err(error) = listening {
         tracing::warn!(%error, "`siding status` and `siding backup` cannot reach this node; restart it to try again");

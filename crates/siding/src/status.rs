@@ -42,7 +42,13 @@ pub fn run(options: &Options) -> Result<()> {
         selection,
         json: options.json,
     };
-    match control::ask(&options.folder.data, &request, std::io::stdout(), |_, _| ()) {
+    match control::ask(
+        &options.folder.data,
+        &request,
+        std::io::stdout(),
+        None,
+        |_, _| (),
+    ) {
         // Whoever reads the output, such as `head`, has seen enough.
         Err(error)
             if error.downcast_ref().map(std::io::Error::kind)

@@ -306,7 +306,7 @@ impl Blobs {
         // The bytes are good even if there is no room to store them again.
         _ = self
             .stage(&bytes)
-            .and_then(|staged| self.put(id.row, &staged));
+            .and_then(|staged| self.put(&[(id.row, staged)]));
         Ok(Some(bytes))
     }
 

@@ -22,7 +22,7 @@ use crate::errors::from_store;
 use crate::snapshot::Snapshot;
 
 /// A value with more bytes than this is stored apart from its row.
-pub const LARGE_VALUE_BYTES: usize = 1 << 30;
+pub const LARGE_VALUE_BYTES: usize = 32 << 10;
 
 /// The same in an attachment column. A smaller value is not worth a file and a round trip.
 pub const ATTACHMENT_BYTES: usize = 1 << 10;

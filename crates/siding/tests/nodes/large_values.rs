@@ -2,8 +2,10 @@
 //!
 //! To show that a statement does not touch a value, these tests take the values' files away first.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use siding_fleet::{Fleet, Node};
@@ -20,21 +22,24 @@ const DIGESTS: &str = "SELECT id, md5(jpeg) FROM photos ORDER BY id";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Kind {
+    Ordinary,
     Attachment,
 }
 
-const KINDS: [Kind; 1] = [Kind::Attachment];
+const KINDS: [Kind; 2] = [Kind::Ordinary, Kind::Attachment];
 
 impl Kind {
     /// The SQLSTATE of a read whose bytes cannot be had.
     fn unreadable(self) -> &'static str {
         match self {
+            Self::Ordinary => "XX001",
             Self::Attachment => "58P01",
         }
     }
 
     fn schema(self) -> String {
         match self {
+            Self::Ordinary => PHOTOS.to_owned(),
             Self::Attachment => format!("{PHOTOS} SELECT siding.set_attachment('photos', 'jpeg')"),
         }
     }
@@ -256,4 +261,254 @@ fn a_value_that_does_not_fit_on_the_disk_is_refused_and_leaves_nothing() {
     node.run(insert);
     assert_eq!(blob_files(&node).len(), 11);
     assert_sound(&node);
+}
+
+/// The bytes on disk under `folder`, with each file counted once however many names it has.
+fn bytes_in(folder: &Path) -> u64 {
+    let files = files_in(folder)
+        .into_iter()
+        .map(|file| file.metadata().unwrap());
+    let sizes = BTreeMap::from_iter(files.map(|file| (file.ino(), file.len())));
+    sizes.values().sum()
+}
+
+fn restored(fleet: &Fleet, name: &str, file: &Path) -> Node {
+    succeeds(siding("restore", &fleet.folder().join(name)).arg(file));
+    fleet.node(name).dial_only().start().unwrap()
+}
+
+#[test]
+fn backups_hold_large_values_and_copy_each_once() {
+    for kind in KINDS {
+        let fleet = fleet();
+        let node = with_photos(&fleet, kind, 20);
+        let vault = fleet.folder().join("vault");
+        fs::create_dir(&vault).unwrap();
+        let back_up = |name: &str| succeeds(siding("backup", node.data()).arg(vault.join(name)));
+        back_up("monday");
+        let (monday, first_size) = (node.rows(DIGESTS), bytes_in(&vault));
+        node.run(
+            "DELETE FROM photos WHERE id = 1; UPDATE photos SET jpeg = noise(100) WHERE id = 2",
+        );
+        assert_says(&back_up("tuesday"), "0.1 MB of them were new");
+        assert!(bytes_in(&vault) < first_size + 150_000);
+        assert_eq!(
+            restored(&fleet, "a", &vault.join("monday")).rows(DIGESTS),
+            monday
+        );
+
+        // Each stands alone, and does not take a damaged copy from another.
+        fs::remove_dir_all(vault.join("monday.blobs")).unwrap();
+        flip_a_byte(&files_in(&vault.join("tuesday.blobs"))[5]);
+        let restore = || siding("restore", &fleet.folder().join("b"));
+        assert_says(
+            &refuses(restore().arg(vault.join("tuesday"))),
+            "or is damaged",
+        );
+        succeeds(restore().arg(vault.join("tuesday")).arg("--skip-missing"));
+        assert_eq!(files_in(&fleet.folder().join("b/blobs")).len(), 18);
+        node.run("DELETE FROM photos WHERE id = 20");
+        assert_says(&back_up("monday"), "0.1 MB of them were new");
+        assert_says(&back_up("tuesday"), "0.0 MB of them were new");
+        assert_eq!(files_in(&vault.join("tuesday.blobs")).len(), 18);
+        let copy = restored(&fleet, "c", &vault.join("tuesday"));
+        assert_eq!(copy.rows(DIGESTS), node.rows(DIGESTS));
+        assert_sound(&copy);
+
+        let whole = fleet.folder().join("whole");
+        succeeds(siding("backup", node.data()).arg(&whole).arg("--one-file"));
+        assert_eq!(
+            restored(&fleet, "d", &whole).rows(DIGESTS),
+            node.rows(DIGESTS)
+        );
+        without_blobs(&node, || {
+            let printed = succeeds(siding("backup", node.data()).arg(&whole));
+            assert_says(&printed, "18 large values are left out");
+        });
+    }
+}
+
+#[test]
+fn a_seed_has_the_large_values_of_its_scopes_and_no_others() {
+    for kind in KINDS {
+        let fleet = fleet();
+        let depot = with_photos(&fleet, kind, 6);
+        depot.run("UPDATE photos SET region = 1 + id % 2; SELECT siding.set_scope_column('photos', 'region')");
+        depot.run("UPDATE photos SET region = 2 WHERE id = 2");
+        let (seed, folder) = (fleet.folder().join("seed"), fleet.folder().join("tablet"));
+        succeeds(
+            siding("seed", depot.data())
+                .args(["--scopes", "1"])
+                .arg(&seed),
+        );
+        succeeds(siding("restore", &folder).arg(&seed));
+        assert_eq!(files_in(&folder.join("blobs")).len(), 2);
+
+        let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+        link.cut();
+        let own = "SELECT id, md5(jpeg) FROM photos WHERE region = 1 ORDER BY id";
+        assert_eq!(tablet.rows(DIGESTS), depot.rows(own));
+        assert_sound(&tablet);
+    }
+}
+
+#[test]
+fn indexes_checks_and_conversions_read_large_values_on_every_node_and_only_when_they_change() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        "CREATE TABLE reports (id int PRIMARY KEY, seen int, doc jsonb CHECK (doc ? 'n'), body text, numbers int[]);
+         CREATE UNIQUE INDEX ON reports ((doc ->> 'n'));
+         CREATE FUNCTION long(n int) RETURNS text LANGUAGE sql AS $$ SELECT repeat(md5(n::text), 2000) $$",
+    );
+    let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    let insert = |id: u32, n: u32| {
+        format!(
+            "INSERT INTO reports VALUES ({id}, 0, jsonb_build_object('n', {n}, 'text', long({id})), long({id}),
+                ARRAY(SELECT generate_series({id}, 20000)))"
+        )
+    };
+    depot.run(&insert(1, 1));
+    depot.fails(&insert(2, 1), "23505");
+    depot.fails("UPDATE reports SET doc = doc - 'n'", "23514");
+    tablet.wait_for_sync().unwrap();
+    assert_eq!(blob_files(&tablet).len(), 3);
+    without_blobs(&depot, || {
+        without_blobs(&tablet, || {
+            depot.run("UPDATE reports SET seen = 1");
+            tablet.eventually("SELECT seen FROM reports", &["1"]);
+            tablet.expect(
+                "SELECT * FROM siding.conflicts WHERE kind <> 'incomplete'",
+                &[],
+            );
+        })
+    });
+
+    link.cut();
+    tablet.run(&insert(3, 3));
+    depot.run(&insert(4, 3));
+    depot.run(
+        "ALTER TABLE reports ALTER body TYPE bytea USING decode(body, 'hex');
+         ALTER TABLE reports ADD COLUMN last int GENERATED ALWAYS AS (numbers[array_length(numbers, 1)]) STORED;
+         CREATE INDEX ON reports (md5(body))",
+    );
+    link.heal();
+    tablet.wait_for_sync().unwrap();
+    let duplicates =
+        "SELECT row_data -> 'id', row_data -> 'doc' ->> 'text' = long((row_data ->> 'id')::int)
+                      FROM siding.conflicts WHERE kind = 'unique' ORDER BY 1";
+    for node in [&depot, &tablet] {
+        node.eventually(duplicates, &["3|t", "4|t"]);
+        node.expect(
+            "SELECT id, length(body), last FROM reports WHERE md5(body) = md5(decode(long(3), 'hex'))",
+            &["3|32000|20000"],
+        );
+    }
+    tablet.run("DELETE FROM reports WHERE id = 4");
+    tablet.wait_for_sync().unwrap();
+    assert_identical(&[&depot, &tablet], &["TABLE reports"]);
+}
+
+#[test]
+fn a_large_value_that_loses_to_a_delete_is_kept_while_it_is_listed() {
+    for kind in KINDS {
+        let fleet = fleet();
+        let depot = with_photos(&fleet, kind, 1);
+        let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+        link.cut();
+        depot.run("DELETE FROM photos");
+        let late = tablet.value("UPDATE photos SET jpeg = noise(50) RETURNING md5(jpeg)");
+        link.heal();
+        tablet.eventually("SELECT siding.reached_depot()", &["t"]);
+        tablet.wait_for_sync().unwrap();
+        assert_identical(&[&depot, &tablet], &[]);
+        // The collector has passed once the deleted value is gone.
+        wait_until(|| blob_files(&depot).len() == 1);
+        let value = match kind {
+            Kind::Ordinary => "(row_data ->> 'jpeg')::bytea",
+            Kind::Attachment => "siding.read_attachment(row_id, row_data -> 'jpeg' ->> 'blake3')",
+        };
+        let listed = format!("SELECT kind, md5({value}) FROM siding.conflicts");
+        depot.expect(&listed, &[&format!("update_delete|{late}")]);
+        depot.run("SELECT siding.dismiss(row_id) FROM siding.conflicts");
+        wait_until(|| blob_files(&depot).is_empty());
+    }
+}
+
+#[test]
+fn a_column_with_values_becomes_an_attachment_while_a_tablet_writes_offline() {
+    let fleet = fleet();
+    let depot = with_photos(&fleet, Kind::Ordinary, 3);
+    depot.run("INSERT INTO photos (id, jpeg) VALUES (4, noise(5))");
+    let (offline, link) = enrol(&fleet, "offline", &depot, &["1"]);
+    link.cut();
+    let late = offline.value("UPDATE photos SET jpeg = noise(60) WHERE id = 1 RETURNING md5(jpeg)");
+    without_blobs(&depot, || {
+        depot.run("SELECT siding.set_attachment('photos', 'jpeg')")
+    });
+    link.heal();
+    offline.wait_for_sync().unwrap();
+    depot.expect("SELECT md5(jpeg) FROM photos WHERE id = 1", &[&late]);
+
+    // What was written as an ordinary value, or is too small to be a blob, comes with its row.
+    let (new, _link) = enrol(&fleet, "new", &depot, &["1"]);
+    new.expect(
+        "SELECT id, bytes, is_local FROM siding.attachments JOIN photos ON row_id = _row_id ORDER BY id",
+        &["1|60000|t", "2|100000|f", "3|100000|f", "4|5000|t"],
+    );
+    assert_identical(&[&depot, &offline, &new], &[DIGESTS, "TABLE siding.rules"]);
+}
+
+#[test]
+fn an_index_that_races_with_the_rule_lists_the_attachments_until_it_is_dropped() {
+    let fleet = fleet();
+    let depot = with_photos(&fleet, Kind::Ordinary, 2);
+    let digests = depot.rows(DIGESTS);
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    link.cut();
+    depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
+    other.run("CREATE INDEX by_hash ON photos (md5(jpeg))");
+    link.heal();
+    other.wait_for_sync().unwrap();
+    let listed = "SELECT kind, row_data -> 'jpeg' -> 'bytes' FROM siding.conflicts";
+    other.expect(listed, &["schema|100000"; 2]);
+    assert_identical(&[&depot, &other], &[DIGESTS]);
+
+    other.run("DROP INDEX by_hash");
+    other.wait_for_sync().unwrap();
+    depot.expect(listed, &[]);
+    assert_eq!(depot.rows(DIGESTS), digests);
+    assert_identical(&[&depot, &other], &[DIGESTS]);
+}
+
+#[test]
+fn a_node_whose_database_is_replaced_keeps_its_large_values() {
+    for kind in KINDS {
+        let fleet = fleet();
+        let depot = found(&fleet, &kind.schema());
+        let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+        link.cut();
+        tablet.stop().unwrap();
+        tablet.restart().unwrap();
+        tablet.run("INSERT INTO photos (id, jpeg) VALUES (1, noise(100))");
+        let digests = tablet.rows(DIGESTS);
+        tablet.kill();
+        // A value whose row the damage has taken.
+        let own = blob_files(&tablet).remove(0);
+        let name = own.file_name().unwrap().to_str().unwrap();
+        let orphan = format!("ffffffff{}", &name[8..]);
+        fs::copy(&own, own.with_file_name(&orphan)).unwrap();
+        for file in files_in(&tablet.data().join("rows")) {
+            if file.extension() == Some("sst".as_ref()) {
+                fs::remove_file(file).unwrap();
+            }
+        }
+
+        link.heal();
+        tablet.restart().unwrap();
+        assert_eq!(tablet.rows(DIGESTS), digests);
+        tablet.wait_for_sync().unwrap();
+        assert_eq!(depot.rows(DIGESTS), digests);
+        assert!(tablet.data().join("salvaged-1/blobs").join(orphan).exists());
+    }
 }

@@ -8,6 +8,7 @@
 //! the reference. So a blob that is in no snapshot while the pins are locked is garbage.
 
 use std::fs::{self, DirEntry};
+use std::path::Path;
 use std::time::Duration;
 
 use super::{BlobId, Blobs, Form, remove_if_present};
@@ -93,6 +94,30 @@ impl Store {
             self.blobs().verify(&id)?;
             last_checked = Some(id);
         }
+    }
+
+    /// Gives the blobs that no row refers to a second name in `directory`, where they outlive
+    /// collection. After a salvage they may be all that is left of rows that could not be read.
+    pub(crate) fn keep_unreferenced_blobs(&self, directory: &Path) -> Result<()> {
+        let snapshot = self.snapshot();
+        for source in self.blobs().directories()? {
+            for entry in fs::read_dir(source)? {
+                let entry = entry?;
+                let (source, kept) = (entry.path(), directory.join(entry.file_name()));
+                if let Some((id, Form::Whole)) = identify(&entry)
+                    && !snapshot.refers_to(&id)?
+                    && !kept.exists()
+                {
+                    fs::create_dir_all(directory)?;
+                    fs::hard_link(&source, &kept)
+                        .or_else(|_| fs::copy(&source, &kept).map(drop))?;
+                }
+            }
+        }
+        if directory.exists() {
+            fs::File::open(directory)?.sync_all()?;
+        }
+        Ok(())
     }
 
     /// False while rows may yet come back that no snapshot shows: those of a damaged database, and

@@ -66,11 +66,28 @@ impl Blobs {
         })
     }
 
-    /// Stores a value durably as a blob of `row`, outside any commit.
-    pub fn put(&self, row: RowKey, staged: &StagedBlob) -> Result<()> {
-        let file = self.another_name(&staged.path)?;
-        sync(&file)?;
-        self.install(vec![(staged.reference(false).id(row), &file)])
+    /// Stores values durably as blobs of their rows, outside any commit.
+    pub fn put(&self, values: &[(RowKey, StagedBlob)]) -> Result<()> {
+        let mut files = BTreeMap::new();
+        for (row, staged) in values {
+            let id = staged.reference(false).id(*row);
+            files.insert(id, self.another_name(&staged.path)?);
+        }
+        self.sync_and_install(&files)
+    }
+
+    fn sync_and_install(&self, files: &BTreeMap<BlobId, TempPath>) -> Result<()> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        let threads = files.len().min(SYNC_THREADS);
+        share_out(threads, files.values().map(Ok), |paths| {
+            for path in paths {
+                File::options().write(true).open(path)?.sync_all()?;
+            }
+            Ok(())
+        })?;
+        self.install(files.iter().map(|(id, path)| (*id, &**path)).collect())
     }
 
     /// A scratch file with the same bytes, which are copied only where there are no hard links.
@@ -90,10 +107,6 @@ fn scratch_files() -> tempfile::Builder<'static, 'static> {
     let mut builder = tempfile::Builder::new();
     builder.prefix("blob-").rand_bytes(12);
     builder
-}
-
-fn sync(path: &Path) -> Result<()> {
-    Ok(File::options().write(true).open(path)?.sync_all()?)
 }
 
 /// The blobs that one commit adds.
@@ -134,17 +147,7 @@ impl NewBlobs {
 
     /// Makes them durable. The pins must be held until a snapshot refers to the blobs.
     pub(crate) fn install(self, blobs: &Blobs) -> Result<Vec<BlobPin>> {
-        if self.files.is_empty() {
-            return Ok(self.pins);
-        }
-        let threads = self.files.len().min(SYNC_THREADS);
-        share_out(threads, self.files.values().map(Ok), |files| {
-            for file in files {
-                sync(file)?;
-            }
-            Ok(())
-        })?;
-        blobs.install(self.files.iter().map(|(id, path)| (*id, &**path)).collect())?;
+        blobs.sync_and_install(&self.files)?;
         Ok(self.pins)
     }
 }

@@ -199,6 +199,7 @@ impl Store {
         );
         self.save_tally()?;
         drop(wreck);
+        self.keep_unreferenced_blobs(&damaged.join("blobs"))?;
         let kept = (1..)
             .map(|number| self.folder().join(format!("salvaged-{number}")))
             .find(|path| !path.exists());

@@ -467,7 +467,7 @@ fn an_attachment_is_listed_while_its_author_and_every_depot_lack_it() {
     // As if the tablet's old disk had turned up.
     let blobs = fleet.store(1).blobs();
     blobs
-        .put(id.row, &blobs.stage(&noise(0, MB)).unwrap())
+        .put(&[(id.row, blobs.stage(&noise(0, MB)).unwrap())])
         .unwrap();
     fleet.restart(1);
     fleet.connect(1, 0);
