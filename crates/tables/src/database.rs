@@ -47,6 +47,7 @@ impl Database {
     }
 
     pub fn new(store: Arc<Store>) -> Result<Arc<Self>> {
+        crate::unreadable::load(&store.snapshot())?;
         let sequences = Arc::new(Sequences::new(&store));
         Ok(Arc::new(Self {
             locks: Locks::default(),

@@ -12,6 +12,7 @@ use std::any::Any;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -30,12 +31,15 @@ use crate::renumbering;
 use crate::sample;
 use crate::scopes;
 use crate::sequences;
+use crate::unreadable;
 
 /// The catalog as the store holds it.
 pub(crate) struct StoredSchema {
     catalog: Arc<Catalog>,
     /// When a row was last noted as needing upkeep, under any version of the schema.
     last_unsettled: Arc<Mutex<Option<Instant>>>,
+    /// Whether there have ever been any marks of `unreadable.rs`, likewise.
+    has_marks: Arc<AtomicBool>,
 }
 
 impl StoredSchema {
@@ -43,6 +47,7 @@ impl StoredSchema {
         Self {
             catalog: Arc::new(Catalog::empty()),
             last_unsettled: Arc::default(),
+            has_marks: Arc::default(),
         }
     }
 
@@ -55,6 +60,10 @@ impl StoredSchema {
 
     pub fn catalog_of(schema: &dyn siding_store::Schema) -> &Arc<Catalog> {
         &Self::of(schema).catalog
+    }
+
+    pub fn has_marks(schema: &dyn siding_store::Schema) -> &AtomicBool {
+        &Self::of(schema).has_marks
     }
 
     pub fn has_noted_unsettled(schema: &dyn siding_store::Schema, since: Instant) -> bool {
@@ -135,6 +144,7 @@ impl siding_store::Schema for StoredSchema {
             Arc::new(Self {
                 catalog: evolve(),
                 last_unsettled: Arc::clone(&self.last_unsettled),
+                has_marks: Arc::clone(&self.has_marks),
             }) as _
         })
     }
@@ -340,17 +350,14 @@ impl StoredSchema {
                         *self.last_unsettled.lock() = Some(Instant::now());
                     }
                 }
-                if change.has_the_same_flaws_in_large_values() {
-                    return;
+                if !change.has_the_same_flaws_in_large_values() {
+                    change.derive_flaws(old, new);
                 }
-                let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
-                    Some(side) => !flaws::in_row(&mut side.row).is_empty(),
-                    None => flaws::outside_tables(catalog, key.table.0, document).is_some(),
-                };
-                if is_flawed(&mut change.new, new) {
-                    change.out.put(&keys::flaw(key), &[]);
-                } else if is_flawed(&mut change.old, old) {
-                    change.out.delete(&keys::flaw(key));
+                for side in change.old.iter().chain(&change.new) {
+                    if side.row.failure.is_some() {
+                        self.has_marks.store(true, Ordering::Relaxed);
+                        unreadable::derive(key, &side.row, change.out);
+                    }
                 }
             },
         );
@@ -376,6 +383,19 @@ impl Change<'_, '_> {
         }
         if new.is_some_and(refreshes::is_placeholder) {
             self.new = None;
+        }
+    }
+
+    fn derive_flaws(&mut self, old: (&Catalog, &Document), new: (&Catalog, &Document)) {
+        let key = self.key;
+        let is_flawed = |side: &mut Option<Side>, (catalog, document)| match side {
+            Some(side) => !flaws::in_row(&mut side.row).is_empty(),
+            None => flaws::outside_tables(catalog, key.table.0, document).is_some(),
+        };
+        if is_flawed(&mut self.new, new) {
+            self.out.put(&keys::flaw(key), &[]);
+        } else if is_flawed(&mut self.old, old) {
+            self.out.delete(&keys::flaw(key));
         }
     }
 

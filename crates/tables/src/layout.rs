@@ -13,7 +13,7 @@ use siding_values::{Body, Error, Expr, ExprKind, NoSession, Result, Value, Volat
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
-use crate::catalog::{Column, Index, KeySource, Table};
+use crate::catalog::{Column, Index, KeySource, Oid, Table};
 use crate::conflicts::checks::RowCheck;
 use crate::large::{self, ByteUse, HeldBlob, Owner};
 use crate::read_marks::DroppedInput;
@@ -531,6 +531,8 @@ pub(crate) struct LazyRow<'a> {
     has_large_value: bool,
     /// Why a large value could not be read, if one could not. It was taken for NULL.
     pub failure: Option<Error>,
+    /// The columns of such values.
+    pub unreadable: Vec<Oid>,
 }
 
 impl Drop for LazyRow<'_> {
@@ -566,6 +568,7 @@ impl<'a> LazyRow<'a> {
             buffers,
             has_large_value: false,
             failure: None,
+            unreadable: Vec::new(),
         }
     }
 
@@ -576,6 +579,7 @@ impl<'a> LazyRow<'a> {
         let read = column.read(&Owner::local(self.table, self.id), bytes, loads_from);
         read.unwrap_or_else(|error| {
             self.failure = Some(error);
+            self.unreadable.push(column.oid);
             Some(Value::Null)
         })
     }

@@ -18,6 +18,7 @@ mod refreshes;
 mod renumbering;
 mod scopes;
 mod type_history;
+mod unreadable;
 mod witness;
 
 // Reading and writing.

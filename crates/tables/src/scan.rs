@@ -15,6 +15,7 @@ use crate::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
 use crate::layout::Decoder;
 use crate::refreshes::Refresh;
 use crate::snapshot::Snapshot;
+use crate::unreadable;
 use crate::writes::{RowVersion, TableWrites, Tick, Write};
 
 /// Some columns of a table's rows. It can be started again and again, as the inner side of a join is, and then costs
@@ -434,16 +435,27 @@ impl IndexScan {
             .position(|candidate| candidate.oid == index)
             .ok_or_else(|| vanished(index))?;
         let stored_signature = || snapshot.catalog().table(table.oid)?.index_signature(index);
+        let is_marked = unreadable::is_marked(&snapshot.stored, index)?;
+        if is_marked && let Some(database) = &snapshot.reader.database {
+            // The value may have been fetched again since the checker last looked.
+            database.checker.review_suspects();
+        }
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
-        } else if stored_signature() == Some(table.layout.indexes[place].signature) {
+        } else if !is_marked && stored_signature() == Some(table.layout.indexes[place].signature) {
             let spare = is_check.then(|| snapshot.take_spare(index)).flatten();
             Entries::Stored(
                 spare
                     .unwrap_or_else(|| Box::new(snapshot.stored.entry_reader(index.to_be_bytes()))),
             )
         } else {
-            Entries::Built(snapshot.reader.built.get(snapshot, table, place)?, 0..0)
+            Entries::Built(
+                snapshot
+                    .reader
+                    .built
+                    .get(snapshot, table, place, is_marked)?,
+                0..0,
+            )
         };
         let key_decoder = decoder
             .stored_columns()
@@ -518,7 +530,8 @@ impl IndexScan {
 type SortedEntries = Vec<Box<[u8]>>;
 
 /// Indexes that the store has no entries for, made in memory from the stored rows. That is an index which this very
-/// transaction has created or changed, or one that is newer than its snapshot.
+/// transaction has created or changed, or one that is newer than its snapshot. It is also one whose stored
+/// entries cannot be trusted (`unreadable.rs`).
 #[derive(Default)]
 pub(crate) struct BuiltIndexes(Mutex<Vec<Built>>);
 
@@ -540,13 +553,16 @@ impl BuiltIndexes {
         snapshot: &Snapshot,
         table: &Arc<Table>,
         place: usize,
+        is_marked: bool,
     ) -> Result<Arc<SortedEntries>> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();
         // Whoever changes an index has locked the table, so once the store agrees about its schema, only merges count.
+        // Nobody has locked the table of a marked one.
         let is_current = |built: &Built| {
             built.from.sequence() == stored.sequence()
-                || built.from.last_merge() == stored.last_merge()
+                || !is_marked
+                    && built.from.last_merge() == stored.last_merge()
                     && Arc::ptr_eq(built.from.schema(), stored.schema())
         };
         let is_wanted =

@@ -512,3 +512,25 @@ fn a_node_whose_database_is_replaced_keeps_its_large_values() {
         assert!(tablet.data().join("salvaged-1/blobs").join(orphan).exists());
     }
 }
+
+#[test]
+fn an_index_is_not_trusted_after_the_delete_of_a_row_whose_indexed_value_was_damaged() {
+    let fleet = fleet();
+    let mut node = found(
+        &fleet,
+        "CREATE TABLE reports (id int PRIMARY KEY, body text);
+         CREATE UNIQUE INDEX ON reports (left(body, 4));
+         INSERT INTO reports VALUES (1, repeat('a', 50000));
+         INSERT INTO reports SELECT n, n FROM generate_series(2, 2000) n",
+    );
+    flip_a_byte(&blob_files(&node)[0]);
+    node.run("DELETE FROM reports WHERE id = 1");
+    node.kill();
+    node.restart().unwrap();
+    let lookup = "SELECT id FROM reports WHERE left(body, 4) = 'aaaa'";
+    assert_says(&node.rows(&format!("EXPLAIN {lookup}")).concat(), "Index");
+    node.expect(lookup, &[]);
+    node.run("INSERT INTO reports VALUES (0, 'aaaa')");
+    node.expect(lookup, &["0"]);
+    node.eventually("SELECT * FROM siding.check()", &[]);
+}

@@ -290,6 +290,7 @@ impl Work {
         self.clear_notes()?;
         let start = Instant::now();
         self.review(self.should_review.swap(false, Ordering::Relaxed))?;
+        crate::unreadable::mend(&self.store)?;
         let review = start.elapsed();
         heirs::forget_own_keys(&self.store, own_keys)?;
         Ok(review)
