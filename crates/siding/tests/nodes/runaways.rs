@@ -41,6 +41,12 @@ fn what_functions_and_sessions_keep_counts_too() {
         .arguments(["--cache-mb", "8", "--memory-mb", "128"])
         .start()
         .unwrap();
+    // A record holds only a reference to a large value, so this row has its million bytes in small ones.
+    let small_values = Vec::from_iter((0..50).map(|n| format!("repeat('x', 20000) AS c{n}")));
+    node.run(&format!(
+        "CREATE TABLE wide AS SELECT {}",
+        small_values.join(", ")
+    ));
     node.run(
         "CREATE TABLE t AS SELECT repeat('x', 1000000) AS text;
          CREATE FUNCTION computes(n int, bytes int) RETURNS int LANGUAGE plpgsql AS $$
@@ -48,7 +54,10 @@ fn what_functions_and_sessions_keep_counts_too() {
              BEGIN RETURN CASE WHEN n > 0 THEN computes(n - 1, bytes) END; END $$;
          CREATE FUNCTION reads(n int) RETURNS int LANGUAGE plpgsql AS $$
              DECLARE own record;
-             BEGIN SELECT * INTO own FROM t; RETURN CASE WHEN n > 0 THEN reads(n - 1) END; END $$;
+             BEGIN SELECT * INTO own FROM wide; RETURN CASE WHEN n > 0 THEN reads(n - 1) END; END $$;
+         CREATE FUNCTION loads(n int) RETURNS int LANGUAGE plpgsql AS $$
+             DECLARE own text;
+             BEGIN SELECT * INTO own FROM t; RETURN CASE WHEN n > 0 THEN loads(n - 1) END; END $$;
          CREATE FUNCTION passes(n int, text text, more text) RETURNS int LANGUAGE plpgsql AS $$
              BEGIN
                  IF more <> '' THEN text := text || more; END IF;
@@ -78,6 +87,7 @@ fn what_functions_and_sessions_keep_counts_too() {
     for statement in [
         "SELECT computes(100, 1000000)".to_owned(),
         "SELECT reads(100)".to_owned(),
+        "SELECT loads(100)".to_owned(),
         "SELECT passes(100, text, 'x') FROM t".to_owned(),
         "SELECT waits(100)".to_owned(),
         "SELECT hashes(150)".to_owned(),
