@@ -90,6 +90,8 @@ pub struct Blobs {
     pins: Mutex<HashMap<BlobId, usize>>,
     /// Blobs whose files have their final names, in directories that are not yet synced.
     not_yet_durable: Mutex<HashSet<BlobId>>,
+    /// The directories whose own names are known to be durable.
+    durable_directories: Mutex<HashSet<PathBuf>>,
     receive_locks: [Mutex<()>; RECEIVE_LOCKS],
     /// Every snapshot that may still be in use, since each keeps the blobs that it refers to.
     snapshots: Mutex<Vec<WeakSnapshot>>,
@@ -135,6 +137,7 @@ impl Blobs {
             scratch,
             pins: Mutex::default(),
             not_yet_durable: Mutex::default(),
+            durable_directories: Mutex::default(),
             receive_locks: std::array::from_fn(|_| Mutex::default()),
             snapshots: Mutex::default(),
             fetcher: RwLock::default(),
@@ -345,13 +348,17 @@ impl Blobs {
 
     /// Makes the names in these directories durable, and the directories' own names.
     fn sync_directories(&self, directories: impl IntoIterator<Item = PathBuf>) -> Result<()> {
-        let mut paths = Vec::from_iter(directories);
-        if !paths.is_empty() {
-            paths.push(self.root.clone());
-            paths.push(self.root.join(".."));
+        let mut new_directories = Vec::new();
+        for directory in directories {
+            File::open(&directory)?.sync_all()?;
+            if !self.durable_directories.lock().contains(&directory) {
+                new_directories.push(directory);
+            }
         }
-        for path in paths {
-            File::open(path)?.sync_all()?;
+        if !new_directories.is_empty() {
+            File::open(&self.root)?.sync_all()?;
+            File::open(self.root.join(".."))?.sync_all()?;
+            self.durable_directories.lock().extend(new_directories);
         }
         Ok(())
     }
