@@ -15,9 +15,9 @@
 //! frames. Every method takes `&self`, may read the disk, and may run at the same time as any
 //! other, except that one stream's frames are handed over one at a time.
 //!
-//! A bulk frame can take many seconds on a poor link. Show the session what has arrived of it
-//! meanwhile ([`Session::receive_bulk_prefix`]), and after each control frame let it
-//! [save](Session::save_frames) its own. A transfer then resumes at the byte where it stopped.
+//! A bulk frame can take many seconds on a poor link. Give the session what has arrived of it
+//! meanwhile ([`Session::receive_bulk_prefix`]), and run each [`Session::next_flush`]. A transfer
+//! then resumes at the byte where it stopped.
 //!
 //! After any call, any change of the store, any wake and at the session's deadlines, ask again for
 //! [`Session::next_control`], [`Session::next_bulk`] and [`Replica::next_apply_task`]. Any error
@@ -48,6 +48,7 @@ pub use proto::codec::MAX_FRAME_BYTES;
 pub use proto::manifest::Progress;
 pub use replica::Replica;
 pub use replica::task::ApplyTask;
+pub use session::flush::Flush;
 pub use session::job::{Demand, Job};
 pub use session::questions::Ticket;
 pub use session::{Role, Session, Status};

@@ -1,5 +1,6 @@
 //! Sync with one peer, in both directions, for the life of one connection: a succession of rounds.
 
+pub(crate) mod flush;
 pub(crate) mod job;
 pub(crate) mod overtaking;
 pub(crate) mod questions;
@@ -11,7 +12,7 @@ pub(crate) mod upload;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -25,13 +26,13 @@ use crate::proto::manifest::{Cursor, Progress, Span};
 use crate::proto::message::{Body, ControlMessage};
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
+use crate::session::flush::Flush;
 use crate::session::job::Job;
 use crate::session::questions::Ticket;
 use crate::session::round::{Permissions, Round, RoundSetting};
 use crate::session::sender::Sender;
-use crate::staging::files::FramePart;
-use crate::staging::payload::Checker;
-use crate::staging::retained::Retained;
+use crate::staging::files::{FramePart, UnflushedFile};
+use crate::staging::payload::{Checker, Payload};
 use crate::staging::shortage::Unfitting;
 use crate::staging::transfer::{TransferHandle, TransferState};
 
@@ -92,6 +93,9 @@ pub struct Session {
     replica: Arc<Replica>,
     /// Never held while rows are encoded or decoded, so that control messages do not wait for them.
     state: Mutex<SessionState>,
+    /// The staging file that is to be flushed next. No other lock is taken while it is held.
+    unflushed: Mutex<Option<UnflushedFile>>,
+    is_flushing: Arc<AtomicBool>,
 }
 
 struct SessionState {
@@ -144,6 +148,8 @@ impl Session {
         Session {
             replica,
             state: Mutex::new(state),
+            unflushed: Mutex::default(),
+            is_flushing: Arc::default(),
         }
     }
 
@@ -153,22 +159,31 @@ impl Session {
         self.state.lock().receive(message, now)
     }
 
-    /// Whether [`Session::save_frames`] has something to do. Ask after each control frame.
-    pub fn is_save_due(&self) -> bool {
-        self.retained().is_some_and(|it| it.is_save_due())
-    }
-
-    /// Writes the frames that are slow to cross the link to disk, so that a restart of this node
-    /// does not waste what has arrived of them. It waits for the disk.
-    pub fn save_frames(&self) {
-        if let Some(retained) = self.retained() {
-            retained.save();
-        }
-    }
-
-    fn retained(&self) -> Option<Arc<Retained>> {
+    /// What is to be written to the disk, so that a crash does not waste what has crossed a slow
+    /// link. Run it on a thread of its own, and ask again when it has ended.
+    pub fn next_flush(&self) -> Option<Flush> {
         let state = self.state.lock();
-        Some(state.round.as_ref()?.setting.retained.clone())
+        if self.is_flushing.load(Ordering::Acquire) {
+            return None;
+        }
+        let retained = state.round.as_ref().map(|round| &round.setting.retained);
+        let sent = retained.filter(|retained| retained.is_save_due()).cloned();
+        let received = self.unflushed.lock().take();
+        if sent.is_none() && received.is_none() {
+            return None;
+        }
+        self.is_flushing.store(true, Ordering::Release);
+        Some(Flush {
+            received,
+            sent,
+            is_running: self.is_flushing.clone(),
+        })
+    }
+
+    fn note_written(&self, payload: &mut Payload, now: Instant) {
+        if let Some(file) = payload.take_due_flush(now) {
+            *self.unflushed.lock() = Some(file);
+        }
     }
 
     /// The next frame of the control stream. The dialler's first opens the first round.
@@ -237,11 +252,12 @@ impl Session {
         {
             let staged = loan
                 .make_file(&config.staging_directory, transfer)
-                .and_then(|()| loan.payload().receive_partial(part, now));
+                .and_then(|()| loan.payload().receive_partial(part));
             if staged.is_err() {
                 loan.delete_payload();
                 return staged;
             }
+            self.note_written(loan.payload(), now);
         }
         let mut inbox = inbox.lock();
         if let Some(transfer) = inbox.transfers.get_mut(transfer.id) {
@@ -282,7 +298,7 @@ impl Session {
             let checker = Checker::new(&replica.store, &*replica.authority, transfer);
             let received = loan
                 .make_file(&replica.config().staging_directory, transfer)
-                .and_then(|()| loan.payload().receive(&checker, frame, bytes, now))
+                .and_then(|()| loan.payload().receive(&checker, frame, bytes))
                 .and_then(|mut addition| {
                     addition.fetch_blobs(&replica.blobs, transfer.peer)?;
                     Ok(addition)
@@ -301,6 +317,7 @@ impl Session {
             let is_first_copy = transfer.manifest.whole_in.is_some();
             let charge = if is_first_copy { 0 } else { addition.bytes };
             replica.quotas.charge(transfer.peer, charge, now);
+            self.note_written(loan.payload(), now);
             loan.finish(addition, now);
             let limit = replica.config().staging_bytes_per_peer;
             replica.inbox.lock().limit_bytes(transfer.peer, limit)?;

@@ -454,6 +454,15 @@ impl Driver<'_> {
                     },
                 ));
             }
+            if let Some(flush) = self.connection.session.next_flush() {
+                let connection = Arc::downgrade(self.connection);
+                tokio::task::spawn_blocking(move || {
+                    flush.run();
+                    if let Some(connection) = connection.upgrade() {
+                        connection.wake();
+                    }
+                });
+            }
             for frame in turn.frames {
                 lane.write(frame).await?;
             }
@@ -514,10 +523,6 @@ impl Driver<'_> {
                 briefly(receive)?
             } else {
                 self.node.blocking(move |_| receive()).await?
-            }
-            if self.connection.session.is_save_due() {
-                let connection = self.connection.clone();
-                tokio::task::spawn_blocking(move || connection.session.save_frames());
             }
             self.follow_up().await;
         }

@@ -87,7 +87,6 @@ pub(crate) struct StagingFile {
     partial_bytes: usize,
     /// When it was last flushed, or else when its first frame was written.
     flushed_at: Option<Instant>,
-    is_name_flushed: bool,
 }
 
 impl StagingFile {
@@ -97,7 +96,6 @@ impl StagingFile {
             length: 0,
             partial_bytes: 0,
             flushed_at: None,
-            is_name_flushed: false,
         }
     }
 
@@ -213,19 +211,14 @@ impl StagingFile {
         self.length += PREFIX_BYTES + frame.len() as u64;
     }
 
-    /// Makes what has been written safe from a power cut, if it is time to.
-    pub fn flush_if_due(&mut self, now: Instant) -> Result<()> {
-        let flushed_at = *self.flushed_at.get_or_insert(now);
-        if now < flushed_at + FLUSH_INTERVAL {
-            return Ok(());
+    /// Has the caller flush the file, if it is time to.
+    pub fn take_due_flush(&mut self, now: Instant) -> Option<UnflushedFile> {
+        let flushed_at = self.flushed_at.get_or_insert(now);
+        if now < *flushed_at + FLUSH_INTERVAL {
+            return None;
         }
-        self.open_at(0)?.sync_data()?;
-        if !self.is_name_flushed {
-            flush_directory(self.path.parent().expect("it is in a directory"))?;
-            self.is_name_flushed = true;
-        }
-        self.flushed_at = Some(now);
-        Ok(())
+        *flushed_at = now;
+        Some(UnflushedFile(self.path.clone()))
     }
 
     /// The header, and the records for as far as they are whole. `None` if not even the header is.
@@ -260,6 +253,22 @@ impl StagingFile {
             remove_if_present(&file.path)?;
         }
         Ok(flush_directory(directory)?)
+    }
+}
+
+/// A staging file that has grown since it was last made safe from a power cut.
+pub(crate) struct UnflushedFile(PathBuf);
+
+impl UnflushedFile {
+    /// The file may be gone by now. Any other failure is found when it is read.
+    pub fn flush(&self) {
+        assert_unlocked();
+        let directory = self.0.parent().expect("it is in a directory");
+        let opened = File::options().write(true).open(&self.0);
+        let flushed = opened.and_then(|file| file.sync_data());
+        if let Err(error) = flushed.and_then(|()| flush_directory(directory)) {
+            tracing::debug!(path = %self.0.display(), %error, "could not flush a staging file");
+        }
     }
 }
 

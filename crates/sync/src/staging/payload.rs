@@ -11,7 +11,7 @@ use crate::proto::chunk;
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Cursor, Manifest, Span};
 use crate::reconcile::sets::position;
-use crate::staging::files::{Finding, FramePart, StagingFile, assert_unlocked};
+use crate::staging::files::{Finding, FramePart, StagingFile, UnflushedFile, assert_unlocked};
 use crate::staging::moves;
 use crate::staging::transfer::{Addition, TransferHandle};
 
@@ -99,13 +99,7 @@ impl Payload {
 
     /// Checks a frame, whose encoding is `bytes`, and stages it. After an error the payload may
     /// hold part of the frame, and must be thrown away.
-    pub fn receive(
-        &mut self,
-        checker: &Checker,
-        frame: Frame,
-        bytes: &[u8],
-        now: Instant,
-    ) -> Result<Addition> {
+    pub fn receive(&mut self, checker: &Checker, frame: Frame, bytes: &[u8]) -> Result<Addition> {
         assert_unlocked();
         // The file's header has the manifest, as it is after trimming.
         let is_written = !frame.is_heading();
@@ -123,20 +117,21 @@ impl Payload {
                 Finding::HasRequirements
             };
             file.approve(bytes, finding)?;
-            if !addition.is_last {
-                file.flush_if_due(now)?;
-            }
         }
         Ok(addition)
     }
 
     /// Keeps a part of the next frame, if there is a file to keep it in.
-    pub fn receive_partial(&mut self, part: &FramePart, now: Instant) -> Result<()> {
+    pub fn receive_partial(&mut self, part: &FramePart) -> Result<()> {
         if let Some(file) = &mut self.file {
             file.append_partial(part)?;
-            file.flush_if_due(now)?;
         }
         Ok(())
+    }
+
+    /// Its file, if it is time to flush that.
+    pub fn take_due_flush(&mut self, now: Instant) -> Option<UnflushedFile> {
+        self.file.as_mut()?.take_due_flush(now)
     }
 
     /// How much of the next frame is kept.

@@ -103,6 +103,12 @@ impl End {
             bulk_bytes: 0,
         }
     }
+
+    pub fn flush(&self) {
+        if let Some(flush) = self.session.next_flush() {
+            flush.run();
+        }
+    }
 }
 
 pub struct Link {

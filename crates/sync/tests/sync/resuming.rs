@@ -27,7 +27,7 @@ fn window(fleet: &mut Fleet, bytes: usize) -> usize {
         has_moved |= fleet.publish();
         for from in 0..2 {
             let link = fleet.link(link);
-            link.ends[from].session.save_frames();
+            link.ends[from].flush();
             let room = bytes.saturating_sub(carried[from] + link.ends[from].control_bytes);
             let Some(frame) = link.ends[from].bulk.front().filter(|_| room > 0) else {
                 continue;

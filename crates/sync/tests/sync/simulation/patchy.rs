@@ -76,7 +76,7 @@ impl Simulation {
                     self.fleet.pass(Duration::from_millis(2100));
                 }
                 self.exhaust(link, &steps);
-                self.fleet.link(link).ends[from].session.save_frames();
+                self.fleet.link(link).ends[from].flush();
                 if frames_left > 0 {
                     let now = self.fleet.now;
                     self.fleet
