@@ -42,6 +42,10 @@ enum Command {
     },
     /// A tablet brings a week's work to its depot.
     Return(Scenario<ReturnOptions>),
+    /// A tablet brings a week's work and its photographs, and a mate opens one.
+    PhotoWeek(Scenario<bench::PhotoWeekOptions>),
+    /// Large values cross a link that keeps breaking, and both sides are killed once.
+    PhotoPatchy(Scenario<bench::PhotoPatchyOptions>),
     /// A tablet commits transactions of every size, while it is idle and while it merges.
     CommitSizes(Scenario<bench::CommitSizesOptions>),
     /// Two nodes with a long history reconnect.
@@ -128,6 +132,12 @@ fn main() -> Result<()> {
         }
         Command::Return(Scenario { options, own }) => {
             print!("{}", bench::tablet_return(&options, &own)?)
+        }
+        Command::PhotoWeek(Scenario { options, own }) => {
+            print!("{}", bench::photo_week(&options, &own)?)
+        }
+        Command::PhotoPatchy(Scenario { options, own }) => {
+            print!("{}", bench::photo_patchy(&options, &own)?)
         }
         Command::CommitSizes(Scenario { options, own }) => {
             print!("{}", bench::commit_sizes(&options, &own)?)

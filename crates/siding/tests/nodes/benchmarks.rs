@@ -70,6 +70,26 @@ fn commits_of_every_size_to_the_rows_that_are_being_merged_are_kept() {
 }
 
 #[test]
+fn a_mate_fetches_only_the_photograph_that_it_opens() {
+    let variant = bench::PhotoWeekOptions {
+        link: Profile::YARD,
+        no_comparison: true,
+    };
+    let report = bench::photo_week(&options(0.005, 0.0005), &variant).unwrap();
+    assert_at_most(&report, "mate's bytes against the photograph", 1.2);
+}
+
+#[test]
+fn photographs_cross_a_link_once_although_both_sides_are_killed() {
+    let variant = bench::PhotoPatchyOptions {
+        link: Some(Profile::POOR),
+    };
+    let report = bench::photo_patchy(&options(0.2, 0.2), &variant).unwrap();
+    assert_at_most(&report, "ordinary: bytes against the values", 1.5);
+    assert_at_most(&report, "attachments: bytes against the values", 1.5);
+}
+
+#[test]
 fn nodes_that_agree_say_little() {
     let report = bench::idle(&options(0.001, 0.0002)).unwrap();
     assert_at_most(&report, "agreeing (by siding.peers): bytes", 10_000.0);
