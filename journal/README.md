@@ -31,6 +31,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [A mesh that does not drown](mesh.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)
+- [Moving large values](moving-large-values.md)
 - [Strict mode](strict-mode.md)
 - [Hardening: resumed transfers, fuzzing, slots and grants](hardening.md)
 

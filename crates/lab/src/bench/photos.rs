@@ -98,7 +98,10 @@ fn count(client: &mut Client, query: &str) -> Result<u64> {
 }
 
 fn local_attachments(client: &mut Client) -> Result<u64> {
-    count(client, "SELECT count(*) FROM siding.attachments WHERE is_local")
+    count(
+        client,
+        "SELECT count(*) FROM siding.attachments WHERE is_local",
+    )
 }
 
 /// Runs `photo-week`.
@@ -137,7 +140,10 @@ pub fn photo_week(options: &Options, variant: &PhotoWeekOptions) -> Result<Repor
         site::settle(node)?;
     }
 
-    let mut report = Report::new(format!("photo-week on {}, seed {}", link.name, options.seed));
+    let mut report = Report::new(format!(
+        "photo-week on {}, seed {}",
+        link.name, options.seed
+    ));
     report.count("depot rows", dataset.size(&dataset.regions()));
     report.count("photographs", album.lengths.len() as u64);
     tablet.link.reset_traffic();
@@ -155,7 +161,11 @@ pub fn photo_week(options: &Options, variant: &PhotoWeekOptions) -> Result<Repor
     report.seconds("link floor by then", link.time_to_send(row_bytes));
     if let Some(plain_time) = plain_time {
         report.add("return's time", plain_time, "s");
-        report.add("rows against return", rows_time.as_secs_f64() / plain_time, "x");
+        report.add(
+            "rows against return",
+            rows_time.as_secs_f64() / plain_time,
+            "x",
+        );
     }
 
     eprintln!("waiting for the photographs ...");
@@ -166,13 +176,21 @@ pub fn photo_week(options: &Options, variant: &PhotoWeekOptions) -> Result<Repor
     report.count("bytes up", tablet.link.traffic(Direction::Up).bytes);
     let floor = link.time_to_send(album.bytes());
     report.seconds("photographs' floor", floor);
-    report.add("photographs' share of the link", 100.0 * floor.div_duration_f64(time - rows_time), "%");
+    report.add(
+        "photographs' share of the link",
+        100.0 * floor.div_duration_f64(time - rows_time),
+        "%",
+    );
     report.megabytes("tablet peak resident", tablet.node.usage()?.peak_resident);
 
     open_one_on_mate(&album, &mate, &mate_link, link, &mut report)?;
     arrival::verify_changes(watchers, dataset, &record, &Record::default())?;
     let mut tablet_client = tablet.node.connect()?;
-    arrival::wait_for_row(&mut tablet_client, "SELECT siding.reached_depot()::int::bigint", POLL_INTERVAL)?;
+    arrival::wait_for_row(
+        &mut tablet_client,
+        "SELECT siding.reached_depot()::int::bigint",
+        POLL_INTERVAL,
+    )?;
     tablet.link.cut();
     mate_link.cut();
     album.check_all(depot)?;
@@ -235,7 +253,10 @@ fn commit_until_all_are_in(album: &Album, tablet: &Node, depot: &Node) -> Result
             continue;
         }
         let (id, start) = (latencies.len(), Instant::now());
-        writer.batch_execute(&format!("INSERT INTO photo_notes VALUES ({id}, {})", album.region))?;
+        writer.batch_execute(&format!(
+            "INSERT INTO photo_notes VALUES ({id}, {})",
+            album.region
+        ))?;
         let query = format!("SELECT count(*) FROM photo_notes WHERE id = {id}");
         arrival::wait_for_row(&mut reader, &query, Duration::from_millis(5))?;
         latencies.push(start.elapsed());
@@ -253,15 +274,28 @@ fn open_one_on_mate(
 ) -> Result<()> {
     mate.wait_for_sync()?;
     let mut client = mate.connect()?;
-    ensure!(local_attachments(&mut client)? == 0, "the mate has fetched photographs unasked");
+    ensure!(
+        local_attachments(&mut client)? == 0,
+        "the mate has fetched photographs unasked"
+    );
     link.reset_traffic();
     let start = Instant::now();
     album.check(&mut client, album.lengths.len() / 2)?;
-    let (time, floor) = (start.elapsed(), profile.time_to_send(WEEK_PHOTO_BYTES as u64));
-    ensure!(local_attachments(&mut client)? == 1, "the mate has not kept just the one that it opened");
+    let (time, floor) = (
+        start.elapsed(),
+        profile.time_to_send(WEEK_PHOTO_BYTES as u64),
+    );
+    ensure!(
+        local_attachments(&mut client)? == 1,
+        "the mate has not kept just the one that it opened"
+    );
     report.seconds("mate opens one", time);
     report.add("that against its floor", time.div_duration_f64(floor), "x");
-    report.add("mate's bytes against the photograph", link.bytes() as f64 / WEEK_PHOTO_BYTES as f64, "x");
+    report.add(
+        "mate's bytes against the photograph",
+        link.bytes() as f64 / WEEK_PHOTO_BYTES as f64,
+        "x",
+    );
     Ok(())
 }
 
@@ -283,14 +317,24 @@ pub fn photo_patchy(options: &Options, variant: &PhotoPatchyOptions) -> Result<R
         deliver_with_restarts(options, &album, profile, are_attachments)
     })?;
 
-    let mut report = Report::new(format!("photo-patchy on {}, seed {}", profile.name, options.seed));
+    let mut report = Report::new(format!(
+        "photo-patchy on {}, seed {}",
+        profile.name, options.seed
+    ));
     report.count("values", album.lengths.len() as u64);
     report.count("their bytes", album.bytes());
-    report.seconds("their floor on a steady link", profile.time_to_send(album.bytes()));
+    report.seconds(
+        "their floor on a steady link",
+        profile.time_to_send(album.bytes()),
+    );
     for ((kind, _), (time, bytes)) in kinds.into_iter().zip(outcomes) {
         report.seconds(format!("{kind}: time"), time);
         report.count(format!("{kind}: bytes"), bytes);
-        report.add(format!("{kind}: bytes against the values"), bytes as f64 / album.bytes() as f64, "x");
+        report.add(
+            format!("{kind}: bytes against the values"),
+            bytes as f64 / album.bytes() as f64,
+            "x",
+        );
     }
     Ok(report)
 }
@@ -309,7 +353,12 @@ fn deliver_with_restarts(
     if are_attachments {
         depot.connect()?.batch_execute(AS_ATTACHMENTS)?;
     }
-    let link = site::link(options, depot.sync_address(), are_attachments.into(), Profile::PERFECT)?;
+    let link = site::link(
+        options,
+        depot.sync_address(),
+        are_attachments.into(),
+        Profile::PERFECT,
+    )?;
     let invite = depot.invite(&[&album.region.to_string()])?;
     let settings = site::tablet_settings(&fleet, 0).join(invite);
     let mut tablet = settings.peer(link.address()).start()?;
@@ -327,7 +376,11 @@ fn deliver_with_restarts(
         wait_until("more has crossed the link", PATIENCE, || {
             Ok(link.bytes() >= album.bytes() * thirds / 3)
         })?;
-        eprintln!("killing the {} after {:.0?} ...", node.name(), link_up.elapsed());
+        eprintln!(
+            "killing the {} after {:.0?} ...",
+            node.name(),
+            link_up.elapsed()
+        );
         node.kill();
         node.restart()?;
     }

@@ -283,7 +283,13 @@ impl Simulation {
         for blob in self.fleet.store(0).snapshot().blobs(None) {
             let (id, _) = blob.unwrap();
             if !self.fleet.has(0, id) {
-                assert!(self.photographer().photos[&id].is_orphaned, "{id} is lost");
+                // A scope that the row has left keeps its cell, even if that is overwritten since.
+                let document = self.fleet.store(0).snapshot().document(id.row).unwrap();
+                let mut blobs = document.columns().filter_map(|cell| cell.blob(id.row));
+                let is_current = blobs.any(|(current, _)| current == id);
+                let photo = &self.photographer().photos[&id];
+                let is_overwritten = photo.is_superseded && !is_current;
+                assert!(photo.is_orphaned || is_overwritten, "{id} is lost");
                 continue;
             }
             assert!(!lost.contains(&id), "{id} is listed as lost");
