@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use siding_store::{BlobFetcher, BlobId, NodeId};
-use siding_sync::blobs::{BlobChannel, Failure, MAX_BLOB_FRAME_BYTES};
+use siding_sync::blobs::{BlobChannel, Failure, Fetch, MAX_BLOB_FRAME_BYTES};
 use tokio::sync::Notify;
 
 use crate::SyncMode;
@@ -157,40 +157,55 @@ impl Node {
         self.replica.blobs().set_rows_only(is_rows_only);
     }
 
-    /// Waits until the blobs are here, or says why they will not be.
+    /// Fetches blobs side by side, for a client. Returns how many no connected peer can supply, or
+    /// why it gave up.
     pub fn fetch_blobs(
         &self,
         ids: &[BlobId],
         is_cancelled: &dyn Fn() -> bool,
-    ) -> Result<(), String> {
+    ) -> Result<usize, String> {
         let exchange = self.replica.blobs();
         let signal = Arc::<Signal>::default();
-        let raised = signal.clone();
-        let fetch = exchange.fetch(ids, Box::new(move || raised.raise()));
-        let fetch = fetch.map_err(|error| error.to_string())?;
-        let mut progress = exchange.progress(&fetch);
-        let mut progress_at = Instant::now();
+        let mut fetches = Vec::new();
+        for id in ids {
+            let raised = signal.clone();
+            let fetch = exchange.fetch(*id, Box::new(move || raised.raise()));
+            fetches.push(fetch.map_err(|error| error.to_string())?);
+        }
+        let mut unavailable = 0;
+        for (id, fetch) in ids.iter().zip(&fetches) {
+            self.wait_for_blob(fetch, &signal, is_cancelled)?;
+            match fetch.failure() {
+                None => exchange.note_use(*id),
+                Some(Failure::Unavailable(_)) => unavailable += 1,
+                Some(Failure::BadDisk(error)) => return Err(error.to_string()),
+            }
+        }
+        Ok(unavailable)
+    }
+
+    /// Waits until the fetch is done or has failed.
+    fn wait_for_blob(
+        &self,
+        fetch: &Fetch,
+        signal: &Signal,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<(), String> {
+        let (mut progress, mut progress_at) = (None, Instant::now());
         loop {
             let seen = signal.count();
-            if fetch.is_done() {
+            if fetch.is_done() || fetch.failure().is_some() {
                 return Ok(());
             }
-            match fetch.failure() {
-                Some(Failure::Unavailable(_)) => {
-                    return Err("no connected peer can supply them".to_owned());
-                }
-                Some(Failure::BadDisk(error)) => return Err(error.to_string()),
-                None => {}
-            }
             if is_cancelled() || self.is_stopping.load(Ordering::Relaxed) {
-                return Err("the wait for them was cut short".to_owned());
+                return Err("the wait for it was cut short".to_owned());
             }
-            let latest = exchange.progress(&fetch);
+            let latest = Some(self.replica.blobs().progress(fetch));
             if latest != progress {
                 progress = latest;
                 progress_at = Instant::now();
             } else if progress_at.elapsed() >= PATIENCE {
-                return Err(format!("no peer has sent any of them for {PATIENCE:?}"));
+                return Err(format!("no peer has sent any of it for {PATIENCE:?}"));
             }
             signal.wait(seen, CANCEL_INTERVAL);
         }
@@ -203,7 +218,10 @@ struct Fetcher(Weak<Node>);
 impl BlobFetcher for Fetcher {
     fn fetch(&self, id: BlobId, is_cancelled: &dyn Fn() -> bool) -> Result<(), String> {
         let node = self.0.upgrade().ok_or("the node is stopping")?;
-        node.fetch_blobs(&[id], is_cancelled)
+        match node.fetch_blobs(&[id], is_cancelled)? {
+            0 => Ok(()),
+            _ => Err("no connected peer can supply it".to_owned()),
+        }
     }
 
     fn note_read(&self, id: BlobId) {

@@ -283,17 +283,14 @@ impl Network {
     }
 
     /// Fetches those of the blobs that are not here, side by side, and counts them all as just used.
+    /// Returns how many no connected peer can supply.
     pub fn fetch_blobs(
         &self,
         ids: &[BlobId],
         cancelled: &dyn Fn() -> bool,
-    ) -> siding_store::Result<()> {
+    ) -> siding_store::Result<usize> {
         let fetched = self.node.fetch_blobs(ids, cancelled);
-        fetched.map_err(siding_store::Error::BlobUnavailable)?;
-        for id in ids {
-            self.node.replica.blobs().note_use(*id);
-        }
-        Ok(())
+        fetched.map_err(siding_store::Error::BlobUnavailable)
     }
 
     /// Gives up waiting for what the named peer's held-back batches lack, and for its attachments that

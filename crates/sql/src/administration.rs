@@ -78,6 +78,12 @@ pub fn declare(library: &mut Library) {
     );
     library
         .scalar(
+            "siding.fetch_attachments(table_name regclass, condition text = true) -> int8",
+            attachments::fetch_attachments,
+        )
+        .volatile();
+    library
+        .scalar(
             "siding.read_attachment(row_id uuid, blake3 text) -> bytea",
             attachments::read_attachment,
         )

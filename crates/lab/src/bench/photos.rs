@@ -16,11 +16,11 @@ use super::{Options, PATIENCE, Report, WEEK};
 use crate::harrowgate::{Record, Region};
 
 const SCHEMA: &str = "
-    CREATE TABLE photos (id int PRIMARY KEY, region_id int NOT NULL, caption text, jpeg bytea);
-    SELECT siding.set_scope_column('photos', 'region_id');
+    CREATE TABLE pictures (id int PRIMARY KEY, region_id int NOT NULL, caption text, jpeg bytea);
+    SELECT siding.set_scope_column('pictures', 'region_id');
     CREATE TABLE photo_notes (id int PRIMARY KEY, region_id int NOT NULL);
     SELECT siding.set_scope_column('photo_notes', 'region_id')";
-const AS_ATTACHMENTS: &str = "SELECT siding.set_attachment('photos', 'jpeg')";
+const AS_ATTACHMENTS: &str = "SELECT siding.set_attachment('pictures', 'jpeg')";
 
 const WEEK_PHOTOS: u64 = 60;
 const WEEK_PHOTO_BYTES: usize = 2_000_000;
@@ -73,14 +73,17 @@ impl Album {
 
     fn take(&self, client: &mut Client, number: usize) -> Result<()> {
         client.execute(
-            "INSERT INTO photos VALUES ($1, $2, 'a cracked fishplate', $3)",
+            "INSERT INTO pictures VALUES ($1, $2, 'a cracked fishplate', $3)",
             &[&(number as i32), &(self.region as i32), &self.photo(number)],
         )?;
         Ok(())
     }
 
     fn check(&self, client: &mut Client, number: usize) -> Result<()> {
-        let row = client.query_one("SELECT jpeg FROM photos WHERE id = $1", &[&(number as i32)])?;
+        let row = client.query_one(
+            "SELECT jpeg FROM pictures WHERE id = $1",
+            &[&(number as i32)],
+        )?;
         let is_right = row.try_get::<_, &[u8]>(0)? == self.photo(number);
         ensure!(is_right, "photograph {number} is not as it was taken");
         Ok(())
@@ -151,7 +154,7 @@ pub fn photo_week(options: &Options, variant: &PhotoWeekOptions) -> Result<Repor
     let link_up = Instant::now();
     arrival::wait_for_all(&mut watchers, link_up)?;
     let all_photos = format!(
-        "SELECT (count(*) = {})::int::bigint FROM photos",
+        "SELECT (count(*) = {})::int::bigint FROM pictures",
         album.lengths.len()
     );
     arrival::wait_for_row(&mut depot_client, &all_photos, POLL_INTERVAL)?;
@@ -389,7 +392,7 @@ fn deliver_with_restarts(
         let present = if are_attachments {
             local_attachments(&mut client)?
         } else {
-            count(&mut client, "SELECT count(*) FROM photos")?
+            count(&mut client, "SELECT count(*) FROM pictures")?
         };
         Ok(present == album.lengths.len() as u64)
     })?;

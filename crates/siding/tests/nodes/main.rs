@@ -1,5 +1,6 @@
 //! Tests of running nodes, through real clients and real links. Each module has one subject.
 
+mod attachments;
 mod backups;
 mod benchmarks;
 mod browser;

@@ -1,12 +1,16 @@
-//! Attachment columns: making one, listing their values, and reading one that only a conflict has.
+//! Attachment columns: making one, listing and fetching their values, and reading one that only a conflict has.
 
-use siding_tables::{RowId, Snapshot, TableLock, Wait};
-use siding_values::{Call, Result, Value, bail};
+use siding_tables::{RowId, Snapshot, Table, TableLock, Wait, from_store};
+use siding_values::{Call, Context, Result, Value, bail, error, quote_identifier};
 
 use super::{administrator, row_id, rules};
 use crate::functions::{runner, void};
 use crate::names::column_position;
 use crate::runner::Runner;
+use crate::statement::{Inputs, PlanCache};
+
+/// So many attachments are fetched side by side, which keeps the link full.
+const FETCHED_AT_A_TIME: usize = 128;
 
 /// `siding.set_attachment(table, column)`.
 pub(super) fn set_attachment(call: &Call) -> Result<Value> {
@@ -26,6 +30,72 @@ pub(super) fn set_attachment(call: &Call) -> Result<Value> {
     let table = runner.table(oid)?;
     let position = column_position(&table, call.text(1))?;
     void(transaction.set_attachment(&table.columns[position]))
+}
+
+/// `siding.fetch_attachments(table, condition)`. If some cannot be had, it fetches the others before
+/// it fails, since the caller is about to go offline.
+pub(super) fn fetch_attachments(call: &Call) -> Result<Value> {
+    let runner = runner(call)?;
+    let table = runner.table(call.oid(0))?;
+    let statement = siding_syntax::parse_statement(&rows_to_fetch(runner, &table, call.text(1))?)?;
+    let mut results = runner.execute(&statement, Inputs::new(&PlanCache::default(), &[], &[]))?;
+    let snapshot = runner.snapshot();
+
+    let (mut count, mut blobs, mut unavailable) = (0, Vec::new(), 0);
+    let mut is_done = false;
+    while !is_done {
+        match results.next(runner)? {
+            Some([Value::Uuid(row), values]) => {
+                count += values.as_int().unwrap_or(0);
+                let row = RowId(u128::from_be_bytes(*row));
+                blobs.extend(snapshot.attachment_blobs(&table, row)?);
+            }
+            _ => is_done = true,
+        }
+        if is_done || blobs.len() >= FETCHED_AT_A_TIME {
+            let is_cancelled = || runner.check_interrupt().is_err();
+            let fetched = runner.engine().network.fetch_blobs(&blobs, &is_cancelled);
+            runner.check_interrupt()?;
+            unavailable += fetched.map_err(from_store)?;
+            blobs.clear();
+        }
+    }
+    if unavailable > 0 {
+        let error = error!(
+            UNDEFINED_FILE,
+            "no connected peer can supply {unavailable} of the {count} attachments"
+        );
+        return Err(
+            error.with_hint("The others have been fetched. siding.attachments shows which.")
+        );
+    }
+    Ok(count.into())
+}
+
+/// A query for the id of each row that meets `condition`, and the number of its attachments.
+fn rows_to_fetch(runner: &Runner, table: &Table, condition: &str) -> Result<String> {
+    let mut counts = Vec::new();
+    for column in table.columns.iter().filter(|column| column.is_attachment) {
+        counts.push(format!(
+            "({} IS NOT NULL)::int",
+            quote_identifier(&column.name)
+        ));
+    }
+    if counts.is_empty() {
+        bail!(
+            WRONG_OBJECT_TYPE,
+            "table \"{}\" has no attachment column",
+            table.name
+        );
+    }
+    // Otherwise it could close its bracket and go on with the statement.
+    siding_syntax::parse_expression(condition)?;
+    Ok(format!(
+        "SELECT _row_id, {} FROM {}.{} WHERE ({condition}\n)",
+        counts.join(" + "),
+        quote_identifier(runner.catalog().schema_name(table.schema)),
+        quote_identifier(&table.name)
+    ))
 }
 
 /// The rows of `siding.attachments`.

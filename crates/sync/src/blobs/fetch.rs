@@ -120,17 +120,14 @@ impl Fetch {
 }
 
 impl Exchange {
-    /// Starts to fetch blobs for a client, ahead of all others. `wake` is called when they are all
-    /// here, or one will not come.
-    pub fn fetch(&self, ids: &[BlobId], wake: Wake) -> Result<Arc<Fetch>> {
+    /// Starts to fetch a blob for a client, ahead of all others. `wake` is called when it is here,
+    /// or will not come.
+    pub fn fetch(&self, id: BlobId, wake: Wake) -> Result<Arc<Fetch>> {
         let fetch = Fetch::new(Purpose::Query, wake);
-        let snapshot = self.store.snapshot();
-        for &id in ids {
-            let reference = Reference::find(&snapshot, id)?;
-            let mut state = self.state.lock();
-            if fetch.add(state.blobs.pin(id), !state.blobs.has(&id)) {
-                state.wait_for(id, reference.as_ref(), Waiter::new(&fetch));
-            }
+        let reference = Reference::find(&self.store.snapshot(), id)?;
+        let mut state = self.state.lock();
+        if fetch.add(state.blobs.pin(id), !state.blobs.has(&id)) {
+            state.wait_for(id, reference.as_ref(), Waiter::new(&fetch));
         }
         Ok(fetch)
     }

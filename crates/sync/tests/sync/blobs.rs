@@ -92,7 +92,7 @@ impl Fleet {
 
     pub fn fetch(&self, node: usize, id: BlobId) -> Arc<Fetch> {
         let exchange = self.nodes[&node].replica.blobs();
-        exchange.fetch(&[id], Box::new(|| {})).unwrap()
+        exchange.fetch(id, Box::new(|| {})).unwrap()
     }
 
     pub fn is_delivered(&self, node: usize) -> bool {

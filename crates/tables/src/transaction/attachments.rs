@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use siding_store::{BlobRef, RowId};
+use siding_store::{BlobId, BlobRef, RowId};
 use siding_values::{Result, Type, Value, cell, error};
 
 use super::{Transaction, conversions};
 use crate::catalog::{Catalog, Column, Definition, Table};
+use crate::errors::from_store;
 use crate::layout::CellSource;
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
@@ -104,6 +105,22 @@ pub(super) fn require_bytes_unneeded(
 }
 
 impl Snapshot {
+    /// The blobs of a row's attachment columns, but for those that the transaction has replaced.
+    pub fn attachment_blobs(&self, table: &Arc<Table>, row: RowId) -> Result<Vec<BlobId>> {
+        let key = table.key(row);
+        let document = self.stored.document(key).map_err(from_store)?;
+        let version = self.version(table, row)?;
+        let mut blobs = Vec::new();
+        for column in table.columns.iter().filter(|column| column.is_attachment) {
+            let cell = column.storage.cell;
+            if version.as_ref().is_some_and(|it| it.change(cell).is_none()) {
+                let blob = document.cell(cell).and_then(|cell| cell.blob(key));
+                blobs.extend(blob.map(|(id, _)| id));
+            }
+        }
+        Ok(blobs)
+    }
+
     /// The values of the attachment column at `position` that are not NULL. It reads no blob.
     pub fn attachments(&self, table: &Arc<Table>, position: usize) -> Result<Vec<Attachment>> {
         let mut scan = Scan::lazy(self, table, &[position]);

@@ -1,0 +1,298 @@
+//! Large values and attachments between nodes. `large_values.rs` has them on one node.
+
+use std::fs;
+
+use siding_fleet::{Fleet, Link, Node, Profile};
+
+use crate::support::*;
+
+const PHOTOS: &str = "
+    CREATE EXTENSION pgcrypto;
+    CREATE FUNCTION noise(kilobytes int) RETURNS bytea LANGUAGE sql AS
+        $$ SELECT string_agg(gen_random_bytes(1024), '') FROM generate_series(1, kilobytes) $$;
+    CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL DEFAULT 1, seen int, jpeg bytea);
+    SELECT siding.set_scope_column('photos', 'region');";
+const AS_ATTACHMENTS: &str = "SELECT siding.set_attachment('photos', 'jpeg')";
+
+const DIGESTS: &str = "SELECT id, md5(jpeg) FROM photos ORDER BY id";
+const LOCAL: &str =
+    "SELECT id FROM photos JOIN siding.attachments ON row_id = _row_id WHERE is_local ORDER BY id";
+const LOCAL_COUNT: &str = "SELECT count(*) FROM siding.attachments WHERE is_local";
+const REACHED: &str = "SELECT siding.reached_depot()";
+const CONFLICTS: &str = "SELECT kind, table_name, row_data->'id', written_by FROM siding.conflicts";
+
+fn depot_with_attachments(fleet: &Fleet) -> Node {
+    found(fleet, &format!("{PHOTOS} {AS_ATTACHMENTS}"))
+}
+
+/// Inserts the photographs 1 to `count`, of a megabyte each, and returns their digests.
+fn take_photos(node: &Node, count: usize) -> Vec<String> {
+    for id in 1..=count {
+        node.run(&format!(
+            "INSERT INTO photos (id, jpeg) VALUES ({id}, noise(1024))"
+        ));
+    }
+    node.rows(DIGESTS)
+}
+
+fn limit(node: &mut Node, megabytes: &str) {
+    node.reconfigure(|node| node.arguments(["--attachments-mb", megabytes]));
+    node.restart().unwrap();
+}
+
+fn tablet_in_rows_mode(fleet: &Fleet, depot: &Node, scopes: &[&str]) -> (Node, Link) {
+    let (tablet, link) = enrol(fleet, "tablet", depot, scopes);
+    tablet.run("SELECT siding.set_sync_mode('rows')");
+    (tablet, link)
+}
+
+#[test]
+fn ordinary_values_of_any_type_come_with_their_rows_and_are_sent_once() {
+    let fleet = fleet();
+    let depot = found(
+        &fleet,
+        &format!("{PHOTOS} ALTER TABLE photos ADD report jsonb, ADD notes text[]"),
+    );
+    let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    take_photos(&tablet, 3);
+    tablet.run("UPDATE photos SET report = jsonb_build_object('scan', noise(50)), notes = ARRAY[noise(50)::text]");
+    tablet.wait_for_sync().unwrap();
+    let (newcomer, newcomers_link) = enrol(&fleet, "newcomer", &depot, &["1"]);
+    link.reset_traffic();
+    tablet.run("UPDATE photos SET seen = 3");
+    tablet.wait_for_sync().unwrap();
+    assert!(link.bytes() < 50_000, "{}", link.bytes());
+
+    newcomer.wait_for_sync().unwrap();
+    link.cut();
+    newcomers_link.cut();
+    let everything =
+        "SELECT id, seen, md5(jpeg), md5(report::text), md5(notes[1]) FROM photos ORDER BY id";
+    assert_identical(&[&tablet, &depot, &newcomer], &[everything]);
+}
+
+#[test]
+fn rows_come_first_and_bytes_only_where_they_are_wanted() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (tablet, _link) = tablet_in_rows_mode(&fleet, &depot, &["1"]);
+    let (mate, mates_link) = enrol(&fleet, "mate", &depot, &["1"]);
+    let before = tablet.number("SELECT siding.last_commit()");
+    let digests = take_photos(&tablet, 4);
+    tablet.wait_for_sync().unwrap();
+    mate.eventually("SELECT sum(length(jpeg)) FROM photos", &["4194304"]);
+    tablet.expect(
+        &format!("{REACHED}, siding.reached_depot({before})"),
+        &["f|t"],
+    );
+    assert_says(
+        &succeeds(&mut siding("status", tablet.data())),
+        "4 on no depot, 4.2 MB to send",
+    );
+    depot.expect(LOCAL, &[]);
+
+    // Through a depot that does not have it yet.
+    mate.expect(
+        "SELECT id, md5(jpeg) FROM photos WHERE id = 2",
+        &[&digests[1]],
+    );
+    depot.expect(LOCAL, &["2"]);
+    tablet.run("SELECT siding.set_sync_mode('all')");
+    tablet.eventually(REACHED, &["t"]);
+    depot.expect(LOCAL_COUNT, &["4"]);
+    mate.expect(LOCAL, &["2"]);
+
+    mate.expect(
+        "SELECT siding.fetch_attachments('photos', 'id IN (2, 3) -- ahead')",
+        &["2"],
+    );
+    mate.fails(
+        "SELECT siding.fetch_attachments('photos', 'true) OR (true')",
+        "42601",
+    );
+    mates_link.cut();
+    mate.expect(
+        "SELECT id, md5(jpeg) FROM photos WHERE id = 3",
+        &[&digests[2]],
+    );
+    mate.run("SELECT siding.set_sync_mode('paused')");
+    mate.fails(DIGESTS, "58P01");
+    mate.fails("SELECT siding.fetch_attachments('photos')", "58P01");
+}
+
+#[test]
+fn a_query_gives_up_on_a_silent_peer_and_can_be_cancelled() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let digests = take_photos(&depot, 1);
+    let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    link.set_profile(Profile::AWFUL);
+    tablet.fails(&format!("SET statement_timeout = 1500; {DIGESTS}"), "57014");
+    link.cut();
+    tablet.fails(DIGESTS, "58P01");
+    link.set_profile(Profile::PERFECT);
+    link.heal();
+    tablet.wait_for_sync().unwrap();
+    assert_eq!(tablet.rows(DIGESTS), digests);
+}
+
+#[test]
+fn a_tablet_keeps_its_own_until_two_depots_have_them_and_then_what_it_used_last() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    limit(&mut tablet, "2");
+    let digests = take_photos(&tablet, 5);
+    tablet.eventually(REACHED, &["t"]);
+    tablet.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    tablet.expect(LOCAL_COUNT, &["5"]);
+
+    let (second, _second_link) = enrol(&fleet, "second", &depot, &[]);
+    second.eventually(LOCAL_COUNT, &["5"]);
+    tablet.eventually(LOCAL_COUNT, &["2"]);
+    for id in [4, 2, 1, 2, 3] {
+        tablet.expect(
+            &format!("SELECT id, md5(jpeg) FROM photos WHERE id = {id}"),
+            &[&digests[id - 1]],
+        );
+    }
+    tablet.eventually(LOCAL, &["2", "3"]);
+    assert_eq!(tablet.rows(DIGESTS), digests);
+    assert_sound(&tablet);
+}
+
+#[test]
+fn photographs_reach_a_depot_through_a_regional_one_after_their_scope_is_gone() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (regional, _link) = enrol(&fleet, "regional", &depot, &["1", "2"]);
+    let joining = fleet
+        .node("tablet")
+        .join(depot.invite(&["1", "2"]).unwrap());
+    let mut tablet = joining
+        .dial_only()
+        .peer(regional.sync_address())
+        .start()
+        .unwrap();
+    tablet.run("SELECT siding.set_sync_mode('rows')");
+    let digests = take_photos(&tablet, 3);
+    depot.eventually("SELECT count(*) FROM photos", &["3"]);
+    depot.run("SELECT siding.set_scopes('tablet', ARRAY['2'])");
+    tablet.eventually("SELECT count(*) FROM photos", &["0"]);
+    tablet.restart().unwrap();
+    tablet.expect(REACHED, &["f"]);
+
+    tablet.run("SELECT siding.set_sync_mode('all')");
+    tablet.eventually(REACHED, &["t"]);
+    depot.expect(LOCAL_COUNT, &["3"]);
+    assert_eq!(depot.rows(DIGESTS), digests);
+}
+
+#[test]
+fn a_revoked_tablets_photographs_are_listed_until_it_joins_again() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (mut tablet, _link) = tablet_in_rows_mode(&fleet, &depot, &["1"]);
+    let (mate, _mates_link) = enrol(&fleet, "mate", &depot, &["1"]);
+    let (stranger, _strangers_link) = enrol(&fleet, "stranger", &depot, &["2"]);
+    let digests = take_photos(&tablet, 2);
+    tablet.wait_for_sync().unwrap();
+    depot.run("SELECT siding.revoke('tablet')");
+    let listed = ["incomplete|photos|1|tablet", "incomplete|photos|2|tablet"];
+    depot.eventually(CONFLICTS, &listed);
+    mate.eventually(CONFLICTS, &listed);
+    stranger.wait_for_sync().unwrap();
+    stranger.expect(CONFLICTS, &[]);
+    mate.fails(DIGESTS, "58P01");
+    depot.expect(
+        "SELECT siding.dismiss(_row_id) FROM photos WHERE id = 1",
+        &["t"],
+    );
+    depot.expect(CONFLICTS, &listed[1..]);
+
+    let invite = depot.invite(&["1"]).unwrap();
+    tablet.reconfigure(|node| node.join(invite));
+    tablet.restart().unwrap();
+    tablet.run("SELECT siding.set_sync_mode('all')");
+    mate.eventually(CONFLICTS, &[]);
+    depot.eventually(LOCAL_COUNT, &["2"]);
+    assert_eq!(mate.rows(DIGESTS), digests);
+}
+
+#[test]
+fn release_gives_up_the_photographs_of_a_tablet_that_is_gone() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (mut tablet, _link) = tablet_in_rows_mode(&fleet, &depot, &["1"]);
+    take_photos(&tablet, 1);
+    tablet.wait_for_sync().unwrap();
+    tablet.stop().unwrap();
+    depot.expect("SELECT siding.release('tablet')", &["t"]);
+    depot.expect(CONFLICTS, &["incomplete|photos|1|tablet"]);
+    depot.run("UPDATE photos SET jpeg = NULL");
+    depot.expect(CONFLICTS, &[]);
+}
+
+#[test]
+fn a_strict_commit_is_on_its_peer_with_its_bytes() {
+    for rule in ["", AS_ATTACHMENTS] {
+        let fleet = fleet();
+        let mut depot = found(&fleet, &format!("{PHOTOS} {rule}"));
+        // It would not fetch them of its own accord.
+        limit(&mut depot, "0");
+        let (mut writer, link) = enrol(&fleet, "writer", &depot, &["1"]);
+        writer.reconfigure(|node| node.arguments(["--strict", "--strict-timeout-ms", "100000"]));
+        writer.restart().unwrap();
+        link.set_profile(Profile::YARD);
+        let digests = take_photos(&writer, 3);
+        writer.kill();
+        depot.kill();
+        depot.restart().unwrap();
+        assert_eq!(depot.rows(DIGESTS), digests);
+    }
+}
+
+#[test]
+fn a_damaged_value_is_mended_from_a_peer() {
+    for rule in ["", AS_ATTACHMENTS] {
+        let fleet = fleet();
+        let depot = found(&fleet, &format!("{PHOTOS} {rule}"));
+        let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+        let digests = take_photos(&tablet, 2);
+        tablet.eventually(REACHED, &["t"]);
+        for directory in fs::read_dir(depot.data().join("blobs")).unwrap() {
+            for file in fs::read_dir(directory.unwrap().path()).unwrap() {
+                let path = file.unwrap().path();
+                let mut bytes = fs::read(&path).unwrap();
+                bytes[500_000] ^= 1;
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        // One is mended for a query, and the other because the check has found it.
+        depot.expect(
+            "SELECT id, md5(jpeg) FROM photos WHERE id = 1",
+            &[&digests[0]],
+        );
+        depot.eventually("SELECT * FROM siding.check()", &[]);
+        wait_until(|| rule.is_empty() || depot.number(LOCAL_COUNT) == 2);
+        assert_eq!(depot.rows(DIGESTS), digests);
+    }
+}
+
+#[test]
+fn values_that_become_attachments_stay_where_they_are_until_they_are_safe() {
+    let fleet = fleet();
+    let depot = found(&fleet, PHOTOS);
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    limit(&mut tablet, "0");
+    let digests = take_photos(&tablet, 3);
+    tablet.wait_for_sync().unwrap();
+    depot.run(AS_ATTACHMENTS);
+    tablet.wait_for_sync().unwrap();
+    tablet.eventually(REACHED, &["t"]);
+    tablet.expect(LOCAL_COUNT, &["3"]);
+    let (_second, _second_link) = enrol(&fleet, "second", &depot, &[]);
+    tablet.eventually(LOCAL_COUNT, &["0"]);
+    assert_eq!(tablet.rows(DIGESTS), digests);
+}
