@@ -174,41 +174,55 @@ impl Node {
         }
         let mut unavailable = 0;
         for (id, fetch) in ids.iter().zip(&fetches) {
-            self.wait_for_blob(fetch, &signal, is_cancelled)?;
-            match fetch.failure() {
-                None => exchange.note_use(*id),
-                Some(Failure::Unavailable(_)) => unavailable += 1,
-                Some(Failure::BadDisk(error)) => return Err(error.to_string()),
+            if self.wait_for_blob(fetch, &signal, is_cancelled)? {
+                exchange.note_use(*id);
+            } else {
+                unavailable += 1;
             }
         }
         Ok(unavailable)
     }
 
-    /// Waits until the fetch is done or has failed.
+    /// Waits until the fetch is done. False if no connected peer can supply it.
     fn wait_for_blob(
         &self,
         fetch: &Fetch,
         signal: &Signal,
         is_cancelled: &dyn Fn() -> bool,
-    ) -> Result<(), String> {
-        let (mut progress, mut progress_at) = (None, Instant::now());
+    ) -> Result<bool, String> {
+        let exchange = self.replica.blobs();
+        let (mut progress, mut progress_at) = (exchange.progress(fetch), Instant::now());
+        let mut has_begun = false;
         loop {
             let seen = signal.count();
-            if fetch.is_done() || fetch.failure().is_some() {
-                return Ok(());
+            // Once bytes have come, an outage is waited out. This is looked at first, since a fetch
+            // that is done has no suppliers.
+            let has_hope = has_begun || self.is_connected_to_any(&exchange.suppliers(fetch));
+            match fetch.failure() {
+                None if fetch.is_done() => return Ok(true),
+                None if has_hope => {}
+                None | Some(Failure::Unavailable(_)) => return Ok(false),
+                Some(Failure::BadDisk(error)) => return Err(error.to_string()),
             }
             if is_cancelled() || self.is_stopping.load(Ordering::Relaxed) {
                 return Err("the wait for it was cut short".to_owned());
             }
-            let latest = Some(self.replica.blobs().progress(fetch));
+            let latest = exchange.progress(fetch);
             if latest != progress {
                 progress = latest;
                 progress_at = Instant::now();
+                has_begun = true;
             } else if progress_at.elapsed() >= PATIENCE {
                 return Err(format!("no peer has sent any of it for {PATIENCE:?}"));
             }
             signal.wait(seen, CANCEL_INTERVAL);
         }
+    }
+
+    /// Whether `siding.peers` shows one of these peers as connected.
+    fn is_connected_to_any(&self, peers: &[NodeId]) -> bool {
+        let mut connections = self.connections().into_iter();
+        connections.any(|it| peers.contains(&it.peer) && !it.line.is_lost())
     }
 }
 

@@ -121,6 +121,8 @@ enum Event {
     Arrived(BlobPin, NodeId),
     /// The blob is damaged, or a peer has said something about it.
     Changed(BlobId),
+    /// A client used the blob at this time, in microseconds since 1970.
+    Used(BlobId, u64),
     /// The rows that the blob came for will not be applied.
     Abandoned(BlobId),
 }

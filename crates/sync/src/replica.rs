@@ -220,6 +220,9 @@ impl Replica {
                     (self.wake)();
                 }
                 Some(Failure::BadDisk(error)) => {
+                    // First, or the room that they give back would look like a reason to try again.
+                    self.blobs
+                        .free_unfitting(&transfer.requirements.blobs, &error);
                     let unfitting = Unfitting {
                         peer: transfer.peer,
                         id: Some(transfer.id),

@@ -121,7 +121,7 @@ fn rows_come_first_and_bytes_only_where_they_are_wanted() {
 }
 
 #[test]
-fn a_query_gives_up_on_a_silent_peer_and_can_be_cancelled() {
+fn a_query_can_be_cancelled_and_does_not_wait_for_a_peer_that_is_gone() {
     let fleet = fleet();
     let depot = depot_with_attachments(&fleet);
     let digests = take_photos(&depot, 1);
@@ -129,7 +129,12 @@ fn a_query_gives_up_on_a_silent_peer_and_can_be_cancelled() {
     link.set_profile(Profile::AWFUL);
     tablet.fails(&format!("SET statement_timeout = 1500; {DIGESTS}"), "57014");
     link.cut();
-    tablet.fails(DIGESTS, "58P01");
+    tablet.eventually("SELECT connected FROM siding.peers", &["f"]);
+    let error = tablet.send(DIGESTS).map(drop).unwrap_err();
+    assert_says(
+        error.as_db_error().unwrap().message(),
+        "no connected peer can supply it",
+    );
     link.set_profile(Profile::PERFECT);
     link.heal();
     tablet.wait_for_sync().unwrap();

@@ -12,7 +12,7 @@ use siding_store::{BlobId, ScopeId, ScopeSet, Snapshot};
 
 use super::records::{self, ARRIVED, Arrival, CUSTODY, Record, Stage, Writes};
 use super::reference::Reference;
-use super::{DEFAULT_ATTACHMENT_BYTES, Exchange};
+use super::{DEFAULT_ATTACHMENT_BYTES, Event, Exchange};
 use crate::error::Result;
 
 /// The rate of sending is taken over this long.
@@ -166,10 +166,9 @@ impl Exchange {
     /// Takes in that a client has used a blob, which puts it last in line for eviction.
     pub fn note_use(&self, id: BlobId) {
         let mut state = self.state.lock();
-        if let Some(record) = state.custody.get(id) {
-            let used_at = self.wall_clock();
-            state.custody.set(id, Some(Record { used_at, ..record }));
-            (state.wake_tender)();
+        // It waits its turn among the events, since a blob that has just come has no record yet.
+        if !state.role.is_keeper {
+            state.note(Event::Used(id, self.wall_clock()));
         }
     }
 
@@ -278,7 +277,12 @@ impl Exchange {
         }
         self.state.lock().custody.save(&mut chores.writes);
         chores.writes.commit(&self.store)?;
+        chores.is_dropping = true;
+        drop(chores);
+
         let dropped = drop_scopes();
+        let mut chores = self.chores.lock();
+        chores.is_dropping = false;
         // If the scopes are still here, this takes the marks off again.
         chores.restart_scan();
         (self.state.lock().wake_tender)();

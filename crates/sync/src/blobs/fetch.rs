@@ -108,14 +108,9 @@ impl Fetch {
         }
     }
 
-    /// Lets go of the blobs, and returns them.
-    pub(super) fn fail(&self, failure: Failure) -> Vec<BlobId> {
-        let mut progress = self.progress.lock();
-        progress.failure.get_or_insert(failure);
-        let pins = std::mem::take(&mut progress.pins);
-        drop(progress);
+    pub(super) fn fail(&self, failure: Failure) {
+        self.progress.lock().failure.get_or_insert(failure);
         (self.wake)();
-        pins.iter().map(BlobPin::id).collect()
     }
 }
 
@@ -171,6 +166,30 @@ impl Exchange {
             }
         }
         Ok(fetch)
+    }
+
+    /// Ends fetches whose rows do not fit on the disk, and returns once what they took is free.
+    pub(crate) fn free_unfitting(&self, fetches: &[Arc<Fetch>], error: &siding_store::Error) {
+        let mut ids = Vec::new();
+        for fetch in fetches {
+            fetch.fail(Failure::BadDisk(error.clone()));
+            let pins = std::mem::take(&mut fetch.progress.lock().pins);
+            ids.extend(pins.iter().map(BlobPin::id));
+        }
+        self.abandon(&ids);
+        // If this fails, they go when they have waited for their rows for long enough.
+        _ = self.examine_news(&mut self.chores.lock());
+    }
+
+    /// The peers that may yet supply what the fetch lacks, whether or not their links are silent.
+    pub fn suppliers(&self, fetch: &Fetch) -> Vec<NodeId> {
+        let missing = fetch.progress.lock().missing.clone();
+        let state = self.state.lock();
+        let mut peers = Vec::new();
+        for want in missing.iter().filter_map(|id| state.wants.get(id)) {
+            peers.extend(want.suppliers().map(|link| state.links[&link].peer));
+        }
+        peers
     }
 
     /// A number that changes whenever the fetch gets nearer to its end. Urgent blobs that are ahead

@@ -80,11 +80,14 @@ impl Exchange {
     pub fn give_up(&self, author: NodeId) -> Result<bool> {
         self.catch_up()?;
         let mut lost = Vec::new();
-        for (id, want) in &self.state.lock().wants {
-            if want.own_priority.is_some() && want.author == Some(author) && !want.has_hope(None) {
+        let state = self.state.lock();
+        for (id, want) in &state.wants {
+            let can_be_had = want.suppliers().any(|link| !state.links[&link].is_silent);
+            if want.own_priority.is_some() && want.author == Some(author) && !can_be_had {
                 lost.push(*id);
             }
         }
+        drop(state);
         self.store.note_lost_blobs(&lost)?;
         Ok(!lost.is_empty())
     }

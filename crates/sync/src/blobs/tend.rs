@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use siding_store::{BlobId, NodeId, ScopeSet, Snapshot};
+use siding_store::{BlobId, BlobPin, NodeId, ScopeSet, Snapshot};
 
 use super::fetch::Priority;
 use super::message::{Control, Role};
@@ -32,8 +32,10 @@ const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Chores {
     scan: Scan,
-    /// Whether a scan has passed over blobs that it had no room for.
-    has_skipped: bool,
+    /// The first blob that is missing and was not wanted, for lack of room. A scan goes on from it.
+    first_skipped: Option<BlobId>,
+    /// Whether scopes are being dropped, so that the marks of their attachments must stay.
+    pub is_dropping: bool,
     pub writes: Writes,
     reviewed_at: Option<Instant>,
     reviews: u32,
@@ -97,7 +99,7 @@ impl Exchange {
             Some(now)
         } else if is_any_in_use {
             Some(now + EVICTION_INTERVAL)
-        } else if is_busy || chores.has_arrivals || chores.has_skipped {
+        } else if is_busy || chores.has_arrivals || chores.first_skipped.is_some() {
             chores.reviewed_at.map(|at| at + REVIEW_INTERVAL)
         } else {
             None
@@ -116,7 +118,7 @@ impl Exchange {
     }
 
     /// Deals with all events, and takes a step of the scan.
-    fn examine_news(&self, chores: &mut Chores) -> Result<()> {
+    pub(super) fn examine_news(&self, chores: &mut Chores) -> Result<()> {
         let holds_everything = self.scopes_of(&self.store.node()) == ScopeSet::Everything;
         let is_keeper = holds_everything && self.config.attachment_bytes.is_none();
         let mut state = self.state.lock();
@@ -134,7 +136,7 @@ impl Exchange {
         // After an error some events are lost, and a scan makes up for them.
         let scan = std::mem::replace(&mut chores.scan, Scan::Due);
         let mut has_overflowed = false;
-        let mut arrivals = Vec::new();
+        let mut arrivals = Vec::<BlobPin>::new();
         for event in events {
             match event {
                 Event::Referenced(references) => {
@@ -149,7 +151,14 @@ impl Exchange {
                     arrivals.push(pin);
                 }
                 Event::Changed(id) => self.examine(chores, id, Cause::Other)?,
+                Event::Used(id, used_at) => {
+                    let custody = &mut self.state.lock().custody;
+                    if let Some(record) = custody.get(id) {
+                        custody.set(id, Some(Record { used_at, ..record }));
+                    }
+                }
                 Event::Abandoned(id) => {
+                    arrivals.retain(|pin| pin.id() != id);
                     self.state.lock().advance(id);
                     chores.writes.delete(records::key(ARRIVED, id));
                     let is_unused = || {
@@ -179,7 +188,7 @@ impl Exchange {
         let snapshot = self.store.snapshot();
         match scan {
             Scan::Due => {
-                chores.has_skipped = false;
+                chores.first_skipped = None;
                 let mut recorded = records::list(&snapshot, CUSTODY)?;
                 recorded.extend(records::list(&snapshot, ARRIVED)?);
                 for id in recorded {
@@ -195,6 +204,9 @@ impl Exchange {
                         return Ok(Scan::After(last));
                     }
                     let (id, is_attachment) = blob?;
+                    if is_keeper && chores.first_skipped.is_some_and(|first| first <= id) {
+                        break;
+                    }
                     last = Some(id);
                     // Most are as they should be, and their rows need not be read.
                     let belongs_here = is_keeper || !is_attachment;
@@ -221,6 +233,7 @@ impl Exchange {
         let is_keeper = state.role.is_keeper;
         let known = state.custody.get(id).or(stored);
         let record = match reference {
+            _ if chores.is_dropping && known.is_some_and(|it| it.dropped_at.is_some()) => known,
             Some(reference) if reference.is_attachment && !is_keeper => {
                 self.record_for(reference, known, is_here, cause)
             }
@@ -245,7 +258,7 @@ impl Exchange {
             state.want(id, reference).own_priority = priority;
             state.advance(id);
         } else if priority.is_some() {
-            chores.has_skipped = true;
+            chores.first_skipped = Some(chores.first_skipped.map_or(id, |first| first.min(id)));
         }
         if !is_keeper {
             return Ok(());
@@ -359,8 +372,12 @@ impl Exchange {
         for id in doubtful {
             self.examine(chores, id, Cause::Other)?;
         }
-        if chores.has_skipped && has_room && chores.scan == Scan::Done {
-            chores.scan = Scan::Due;
+        if has_room
+            && chores.scan == Scan::Done
+            && let Some(first) = chores.first_skipped.take()
+        {
+            let length = first.length - 1;
+            chores.scan = Scan::After(Some(BlobId { length, ..first }));
         }
         chores.has_arrivals = false;
         if is_keeper {

@@ -10,11 +10,11 @@ use std::time::Instant;
 
 use siding_store::{BLOB_BLOCK_BYTES, BlobId, BlobPin, NodeId, ScopeId};
 
+use super::State;
 use super::fetch::{Failure, Fetch, Priority, Purpose};
 use super::link::{Link, LinkId};
 use super::message::{Ask, Control, MAX_HOPS, News, Read};
 use super::reference::Reference;
-use super::{Event, State};
 
 /// So many reads may be outstanding on a link, however small they are.
 pub(super) const MAX_READS: usize = 512;
@@ -92,10 +92,16 @@ impl Want {
         priorities.chain(self.own_priority).min()
     }
 
-    /// Whether a peer, other than the one on `except`, may yet supply it.
+    /// The links whose peers may yet supply it.
+    pub(super) fn suppliers(&self) -> impl Iterator<Item = LinkId> {
+        let answers = self.answers.iter();
+        let hopeful = answers.filter(|(_, answer)| **answer != Answer::Lacks);
+        hopeful.map(|(link, _)| *link)
+    }
+
+    /// Whether there is any such link, other than `except`.
     pub(super) fn has_hope(&self, except: Option<LinkId>) -> bool {
-        let mut answers = self.answers.iter();
-        answers.any(|(link, answer)| Some(*link) != except && *answer != Answer::Lacks)
+        self.suppliers().any(|link| Some(link) != except)
     }
 
     fn release_claim(&mut self, link: LinkId) {
@@ -274,21 +280,12 @@ impl State {
     }
 
     fn fail(&mut self, id: BlobId, fetch: &Fetch, failure: Failure) {
-        let is_bad_disk = matches!(failure, Failure::BadDisk(_));
-        let blobs = fetch.fail(failure);
-        match fetch.purpose {
-            Purpose::Relay(asker, _) => {
-                if let Some(link) = self.links.get_mut(&asker) {
-                    link.relayed.remove(&id);
-                    link.tell(id, News::Failed);
-                }
-            }
-            Purpose::RowsOf(_) if is_bad_disk => {
-                for blob in blobs {
-                    self.note(Event::Abandoned(blob));
-                }
-            }
-            _ => {}
+        fetch.fail(failure);
+        if let Purpose::Relay(asker, _) = fetch.purpose
+            && let Some(link) = self.links.get_mut(&asker)
+        {
+            link.relayed.remove(&id);
+            link.tell(id, News::Failed);
         }
     }
 
