@@ -144,7 +144,13 @@ async fn tend(node: Arc<Node>) {
         has_failed = outcome.is_err();
         tokio::time::sleep(CHORE_PAUSE).await;
         match outcome.unwrap_or_else(|_| Some(Instant::now() + RETRY_INTERVAL)) {
-            Some(due) => _ = tokio::time::timeout_at(due.into(), waker.notified()).await,
+            Some(due) => {
+                _ = crate::timer::timeout(
+                    due.saturating_duration_since(Instant::now()),
+                    waker.notified(),
+                )
+                .await
+            }
             None => waker.notified().await,
         }
     }

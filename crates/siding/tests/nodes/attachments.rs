@@ -240,6 +240,20 @@ fn release_gives_up_the_photographs_of_a_tablet_that_is_gone() {
 }
 
 #[test]
+fn the_photographs_of_a_tablet_that_was_emptied_in_the_middle_of_sending_them_are_listed() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    link.set_profile(Profile::PATCHY);
+    take_photos(&tablet, 1);
+    depot.eventually("SELECT count(*) FROM photos", &["1"]);
+    tablet.kill();
+    fs::remove_dir_all(tablet.data()).unwrap();
+    let (_again, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    depot.eventually(CONFLICTS, &["incomplete|photos|1|tablet"]);
+}
+
+#[test]
 fn a_strict_commit_is_on_its_peer_with_its_bytes() {
     for rule in ["", AS_ATTACHMENTS] {
         let fleet = fleet();

@@ -67,7 +67,10 @@ impl Exchange {
             };
             let has_asked_enough =
                 depots.iter().all(has_denied) || want.hopeless_reviews >= PATIENCE_REVIEWS;
-            if (is_gone || is_denied_by_author(want)) && has_asked_enough && !want.has_hope(None) {
+            if (is_gone || is_denied_by_author(want))
+                && has_asked_enough
+                && !want.has_live_supplier(&state.links)
+            {
                 lost.push(*id);
             }
         }
@@ -82,7 +85,7 @@ impl Exchange {
         let mut lost = Vec::new();
         let state = self.state.lock();
         for (id, want) in &state.wants {
-            let can_be_had = want.suppliers().any(|link| !state.links[&link].is_silent);
+            let can_be_had = want.has_live_supplier(&state.links);
             if want.own_priority.is_some() && want.author == Some(author) && !can_be_had {
                 lost.push(*id);
             }

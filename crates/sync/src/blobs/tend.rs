@@ -349,10 +349,11 @@ impl Exchange {
         }
         let mut hopeless = Vec::new();
         for id in Vec::from_iter(state.wants.keys().copied()) {
+            let can_be_had = state.wants[&id].has_live_supplier(&state.links);
             let want = state.wants.get_mut(&id).expect("only this one is changed");
             if want.own_priority.is_none() {
                 state.advance(id);
-            } else if want.has_hope(None) {
+            } else if can_be_had {
                 want.hopeless_reviews = 0;
             } else {
                 want.hopeless_reviews += 1;
@@ -430,13 +431,15 @@ impl Exchange {
             };
             let reviews = want.hopeless_reviews;
             let is_due = reviews.is_power_of_two() || reviews.is_multiple_of(LONGEST_REST_REVIEWS);
-            if !is_due || want.has_hope(None) {
+            if !is_due || want.has_live_supplier(&state.links) {
                 continue;
             }
             want.search = search;
             want.answers.retain(|link, answer| {
                 let will_tell = state.role.is_keeper && state.links[link].role.is_keeper;
-                *answer != Answer::Lacks || will_tell
+                // A silent peer's answer would be to the old question, and would not count.
+                let is_stale = matches!(answer, Answer::Lacks | Answer::Awaited);
+                !is_stale || (will_tell && *answer == Answer::Lacks)
             });
             state.advance(*id);
         }

@@ -100,8 +100,13 @@ impl Want {
     }
 
     /// Whether there is any such link, other than `except`.
-    pub(super) fn has_hope(&self, except: Option<LinkId>) -> bool {
+    fn has_hope(&self, except: Option<LinkId>) -> bool {
         self.suppliers().any(|link| Some(link) != except)
+    }
+
+    /// Whether any such link is live. A silent one is kept for long, and may never come back.
+    pub(super) fn has_live_supplier(&self, links: &BTreeMap<LinkId, Link>) -> bool {
+        self.suppliers().any(|link| !links[&link].is_silent)
     }
 
     fn release_claim(&mut self, link: LinkId) {
@@ -235,7 +240,7 @@ impl State {
         if !want.answers.contains_key(&link_id) {
             if let Some(answer) = want.foresee(id, link) {
                 want.answers.insert(link_id, answer);
-            } else if want.is_worth_asking(link_id, link) {
+            } else if want.is_worth_asking(link_id, link) && !(is_background && link.is_silent) {
                 want.answers.insert(link_id, Answer::Awaited);
                 link.send(Control::Ask(Ask {
                     blob: id,
@@ -261,8 +266,9 @@ impl State {
                 Purpose::Relay(asker, _) => !want.has_hope(Some(asker)),
                 // Rows wait for as long as their sender is away.
                 Purpose::RowsOf(peer) => {
-                    let answers = want.answers.iter();
-                    let mut senders = answers.filter(|(link, _)| self.links[link].peer == peer);
+                    let mut senders = want.answers.iter().filter(|(link, _)| {
+                        self.links[link].peer == peer && !self.links[link].is_silent
+                    });
                     let lacks = |(_, answer): (_, &Answer)| *answer == Answer::Lacks;
                     senders.next().is_some_and(lacks) && senders.all(lacks)
                 }
