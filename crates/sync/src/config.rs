@@ -25,6 +25,7 @@ pub struct Config {
 }
 
 impl Config {
+    /// The usual limits.
     pub fn new(staging_directory: PathBuf) -> Self {
         Self {
             staging_directory,

@@ -2,33 +2,47 @@
 
 use std::io;
 
+/// The result of anything that can end a session.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Cloneable, because one failed merge fails the session of every batch in it.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
+    /// A frame cannot be decoded, or breaks the protocol.
     #[error("the peer sent a frame that cannot be used: {0}")]
     Malformed(&'static str),
+    /// The peer speaks another version of the protocol.
     #[error(
         "the peer speaks version {theirs} of the sync protocol and this node version {ours}; upgrade the older one"
     )]
-    Version { ours: u8, theirs: u8 },
+    Version {
+        /// This node's.
+        ours: u8,
+        /// The peer's.
+        theirs: u8,
+    },
+    /// The same as `Malformed`, for strict mode.
     #[error("the peer sent a strict transaction that cannot be used: {0}")]
     Strict(String),
+    /// The peer sent what it, or the signer, has no right to.
     #[error("the peer's changes were refused: {0}")]
     Forbidden(String),
+    /// The peer's transfers would take more than this many bytes.
     #[error(
         "the peer's unpublished changes need more than the {0} bytes of staging space that one peer may use"
     )]
     StagingFull(u64),
+    /// The peer has used its allowance of this many bytes a day.
     #[error(
         "the peer has sent more than its quota of {0} bytes a day; the rest waits, or raise --peer-quota-mb"
     )]
     OverQuota(u64),
+    /// The peer keeps referring to a large value that it does not supply.
     #[error(
         "the peer's changes refer to the large value {0}, which it does not supply; if its file is damaged there, update or delete that row there"
     )]
     BlobWithheld(siding_store::BlobId),
+    /// This node's own store has failed.
     #[error(transparent)]
     Store(#[from] siding_store::Error),
 }

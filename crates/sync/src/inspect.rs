@@ -6,14 +6,17 @@ use crate::proto::codec::{seal, unseal};
 use crate::proto::frame::{Continuation, Frame};
 use crate::proto::message::ControlMessage;
 
+/// A frame without its version and checksum, if those are right.
 pub fn body(frame: &[u8]) -> Result<&[u8]> {
     unseal(frame)
 }
 
+/// Decodes a body as a control message.
 pub fn control(body: &[u8]) -> Result<()> {
     ControlMessage::decode(&seal(body.to_vec())).map(drop)
 }
 
+/// Decodes a body as a bulk frame, with its rows.
 pub fn bulk(body: &[u8]) -> Result<()> {
     let sealed = seal(body.to_vec());
     if Continuation::decode(&sealed)?.is_some() {

@@ -24,6 +24,8 @@
 //! ends the session: close the connection, show the error and dial again. A full disk is no error:
 //! see `staging/shortage.rs`.
 
+#![warn(missing_docs)]
+
 mod apply;
 mod authority;
 pub mod blobs;

@@ -55,6 +55,7 @@ const REGAINING: Duration = Duration::from_secs(1);
 pub enum Role {
     /// Speaks first.
     Dialler,
+    /// Answers the first round.
     Listener,
 }
 
@@ -82,9 +83,13 @@ pub struct Status {
     pub out_of_room: bool,
     /// The peer takes nothing from us until its disk has room.
     pub peer_out_of_room: bool,
+    /// The items that this session has encoded for the peer.
     pub rows_sent: u64,
+    /// The items that it has staged.
     pub rows_received: u64,
+    /// The batch that is being encoded, if any.
     pub sending: Option<Progress>,
+    /// The oldest batch on disk that is not applied, if any.
     pub receiving: Option<Progress>,
 }
 
@@ -494,6 +499,7 @@ impl Session {
         Some((sender.applied_sequence?, sender.scopes.clone()))
     }
 
+    /// How the session stands now.
     pub fn status(&self) -> Status {
         let state = self.state.lock();
         let status = Status {

@@ -56,46 +56,62 @@ pub type Rows = Vec<(RowKey, Vec<u8>)>;
 pub enum Message {
     /// From the writer. Parts are numbered from 0.
     Part {
+        /// The transaction.
         id: Version,
+        /// Which part this is.
         number: u32,
+        /// Some of its rows.
         rows: Rows,
     },
     /// The parts are all sent. Answer when they are on disk and your heads meet `after`.
     Prepare {
+        /// The transaction.
         id: Version,
+        /// How many rows all its parts have.
         rows: u64,
+        /// What it may have seen.
         after: Vec<Dependency>,
     },
     /// It is committed. Answer when your heads meet `reach`.
     Confirm {
+        /// The transaction.
         id: Version,
+        /// The heads that cover it.
         reach: Vec<Dependency>,
     },
     /// It was refused.
     Discard {
+        /// The transaction.
         id: Version,
     },
     /// It was refused or committed, some time ago. Sync with me, and once your heads meet `reach`,
     /// you need its prepared transaction no more. What I have handed over since must come to you
     /// from others.
     Decided {
+        /// The transaction.
         id: Version,
+        /// The heads that cover it, if it was committed.
         reach: Vec<Dependency>,
     },
 
     /// From the peer.
     Stored {
+        /// The transaction that is on my disk.
         id: Version,
     },
+    /// The answer to `Confirm`.
     Applied {
+        /// The transaction that my queries see.
         id: Version,
     },
     /// I have a prepared transaction from an earlier connection. Tell me when it is decided.
     Enquire {
+        /// The transaction.
         id: Version,
     },
     /// My disk did not take the prepared transaction, so `Stored` will not come.
     NoRoom {
+        /// The transaction.
         id: Version,
     },
 }
@@ -129,6 +145,7 @@ struct Votes {
 }
 
 impl Coordinator {
+    /// Make one for each node.
     pub fn new(replica: Arc<Replica>) -> Arc<Self> {
         Arc::new(Self {
             replica,

@@ -54,7 +54,9 @@ struct Epochs {
 
 /// The tombstones of one scope, and who keeps them from being collected.
 pub struct Collection {
+    /// The scope that this is about.
     pub scope: ScopeId,
+    /// How many of them this node has.
     pub tombstones: u64,
     /// Only a depot hears of all answers, so elsewhere this is empty.
     pub waiting_for: Vec<NodeId>,

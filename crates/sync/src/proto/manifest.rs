@@ -117,7 +117,9 @@ impl Early {
 /// How far a running transfer has come, in positions: about one for each row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
+    /// How many have been covered.
     pub done: u64,
+    /// How many the batch has.
     pub total: u64,
 }
 

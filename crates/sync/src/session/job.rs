@@ -18,6 +18,7 @@ use crate::session::upload::{Cut, Source};
 pub struct Demand(Arc<AtomicBool>);
 
 impl Demand {
+    /// Whether the frame is no longer wanted.
     pub fn has_ended(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }
@@ -54,6 +55,7 @@ impl Job {
         }
     }
 
+    /// Tells later whether its frame is still wanted.
     pub fn demand(&self) -> Demand {
         self.demand.clone()
     }

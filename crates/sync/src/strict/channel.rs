@@ -25,6 +25,7 @@ enum Outgoing {
     },
 }
 
+/// One connection's lane for strict mode, in both directions.
 pub struct Channel {
     pub(super) coordinator: Arc<Coordinator>,
     pub(super) peer: NodeId,

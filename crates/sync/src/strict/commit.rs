@@ -17,7 +17,7 @@ use crate::blobs::Loan;
 /// The shares of the time-out by which the peers must have stored a transaction, and confirmed it.
 /// The gap between them is what makes "committed but unconfirmed" rare.
 const STORED_BY: f64 = 0.6;
-const SHOWN_BY: f64 = 0.94;
+const APPLIED_BY: f64 = 0.94;
 /// A transaction is held in memory while it is sent, and no larger one could be sent within a
 /// time-out anyway.
 const LARGEST_TRANSACTION: usize = 1 << 30;
@@ -47,6 +47,7 @@ impl Default for Strict {
 pub struct Required {
     /// Who answered at its address last.
     pub node: Option<NodeId>,
+    /// `None` while it is not connected.
     pub channel: Option<Arc<Channel>>,
     /// From the [`Status`](crate::Status) of that channel's session.
     pub peer_applied: Option<u64>,
@@ -57,6 +58,7 @@ pub struct Required {
 pub enum Count {
     /// Poll again when woken or when the peers change, and at this time at the latest.
     Waiting(Instant),
+    /// Enough peers have answered.
     Enough,
     /// The time is up, or too many peers have no room. These are the indexes of the peers at fault.
     Missed(Vec<usize>),
@@ -205,7 +207,7 @@ impl Commit {
             .for_each(|channel| self.confirm(&channel, &receipt.reach));
         // A commit that was slow here must still leave the peers their share of the time.
         let share = |share| self.strict.timeout.mul_f64(share);
-        self.deadline = (self.started + share(SHOWN_BY)).max(now + share(SHOWN_BY - STORED_BY));
+        self.deadline = (self.started + share(APPLIED_BY)).max(now + share(APPLIED_BY - STORED_BY));
     }
 
     /// Whether a peer could keep the whole transaction alive if this node were destroyed.

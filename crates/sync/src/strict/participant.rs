@@ -60,6 +60,7 @@ impl Open {
     }
 }
 
+/// Stores and settles the prepared transactions of one connection's peer.
 pub struct Participant {
     channel: Arc<Channel>,
     open: BTreeMap<Version, Open>,
@@ -69,6 +70,7 @@ pub struct Participant {
 }
 
 impl Participant {
+    /// Make one for each channel.
     pub fn new(channel: Arc<Channel>) -> Self {
         Self {
             channel,

@@ -30,8 +30,11 @@ const DOUBT: &[u8] = b"doubt/";
 /// heard.
 #[derive(Clone, Debug)]
 pub struct PreparedTransaction {
+    /// The node that wrote it.
     pub writer: NodeId,
+    /// Its version, which names it.
     pub id: Version,
+    /// How many rows it writes.
     pub rows: u64,
     after: Vec<Dependency>,
 }
@@ -321,6 +324,7 @@ impl Coordinator {
         Ok(Ok(()))
     }
 
+    /// Forgets a prepared transaction without committing it.
     pub fn discard_prepared(&self, prepared: &PreparedTransaction) -> Result<()> {
         remove(&self.replica, prepared.writer, &[prepared.id])
     }
