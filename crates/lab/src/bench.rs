@@ -6,6 +6,7 @@
 mod arrival;
 mod commit_sizes;
 mod enrol;
+mod fallback;
 mod fleet;
 mod group;
 mod hosts;
@@ -31,6 +32,7 @@ use std::time::Duration;
 
 pub use commit_sizes::{CommitSizesOptions, commit_sizes};
 pub use enrol::enrol;
+pub use fallback::{FallbackOptions, fallback};
 pub use fleet::{FleetOptions, fleet};
 pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots, week_end};
 pub use hosts::HostOptions;

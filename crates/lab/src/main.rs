@@ -46,6 +46,8 @@ enum Command {
     PhotoWeek(Scenario<bench::PhotoWeekOptions>),
     /// Large values cross a link that keeps breaking, and both sides are killed once.
     PhotoPatchy(Scenario<bench::PhotoPatchyOptions>),
+    /// `return` where UDP is blocked, through an HTTP proxy.
+    Fallback(Scenario<bench::FallbackOptions>),
     /// A tablet commits transactions of every size, while it is idle and while it merges.
     CommitSizes(Scenario<bench::CommitSizesOptions>),
     /// Two nodes with a long history reconnect.
@@ -138,6 +140,9 @@ fn main() -> Result<()> {
         }
         Command::PhotoPatchy(Scenario { options, own }) => {
             print!("{}", bench::photo_patchy(&options, &own)?)
+        }
+        Command::Fallback(Scenario { options, own }) => {
+            print!("{}", bench::fallback(&options, &own)?)
         }
         Command::CommitSizes(Scenario { options, own }) => {
             print!("{}", bench::commit_sizes(&options, &own)?)

@@ -40,6 +40,13 @@ fn a_return_takes_the_same_bytes_against_ten_times_the_rows() {
 }
 
 #[test]
+fn a_return_through_a_proxy_is_right_and_takes_few_more_bytes() {
+    let report = bench::fallback(&options(0.03, 0.001), &Default::default()).unwrap();
+    let by_udp = report.figure("by UDP: bytes").unwrap();
+    assert_at_most(&report, "UDP blocked: bytes", 1.3 * by_udp);
+}
+
+#[test]
 fn a_return_over_a_flapping_link_is_right_while_both_sides_write() {
     let variant = ReturnOptions {
         stall: true,
