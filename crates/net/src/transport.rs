@@ -3,6 +3,7 @@
 //! It knows nothing of fleets or sync: it connects two keys, carries frames between them, and notices silence.
 
 mod alarm;
+mod black_hole;
 mod congestion;
 mod endpoint;
 mod handshake;

@@ -95,19 +95,25 @@ impl ShapedCable {
 fn open_end((host, name): (&Host, &str)) -> Result<(Process, Arc<UnixDatagram>)> {
     let (ours, theirs) = StdDatagram::pair()?;
     let mut socat = host.command();
-    socat.args(["socat", &format!("TUN,tun-name={name},iff-no-pi"), "FD:0"]);
+    socat.args([
+        "socat",
+        &format!("TUN,tun-name={name},iff-no-pi,iff-up"),
+        "FD:0",
+    ]);
     let folder = TempDir::with_prefix("siding-cable-")?;
     let log = folder.path().join("log");
     let mut socat = Process::start_with_input(socat, OwnedFd::from(theirs).into(), &log)?;
-    wait_until("the TUN device exists", PATIENCE, || {
+    wait_until("the TUN device is up", PATIENCE, || {
         ensure!(
             socat.exit_status()?.is_none(),
             "could not make a TUN device: {}",
             std::fs::read_to_string(&log)?
         );
-        let raise = format!("ip link set dev {name} txqueuelen 10000 up");
-        Ok(host.run(&raise).is_ok())
+        let listing = host.run(&format!("ip link show dev {name} up"));
+        Ok(listing.is_ok_and(|listing| !listing.is_empty()))
     })?;
+    // Room for a sender's burst, so that only the model drops packets.
+    host.run(&format!("ip link set dev {name} txqueuelen 10000"))?;
     ours.set_nonblocking(true)?;
     Ok((socat, Arc::new(UnixDatagram::from_std(ours)?)))
 }

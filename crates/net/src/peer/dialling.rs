@@ -87,11 +87,10 @@ impl Dialling {
 
     /// Waits until `connection` ends or falls silent, or until there is a better link to replace it.
     async fn attend(&mut self, connection: Arc<Connection>) -> Option<Link> {
-        let by_udp = || async { Some(self.udp.dial().await) };
         let trouble = tokio::select! {
             trouble = connection.ended() => Some(trouble),
             () = connection.line.until_silent() => None,
-            link = self.paths.return_to_udp(&connection.line, by_udp) => return Some(link),
+            link = self.paths.return_to_udp(&connection.line, &self.udp) => return Some(link),
         };
         if connection.age() > SOUND_CONNECTION {
             self.troubled_since = None;

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::Trouble;
 use crate::node::Node;
+use crate::peer::udp::UdpPath;
 use crate::transport::{DialError, Line, Link, PeerAddress, TcpDialler, Transport, Usage};
 
 /// Longer than most round trips, so that TCP is not touched where UDP works.
@@ -31,9 +32,16 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
 /// For a proxy, TLS, the WebSocket and QUIC, with some to spare.
 const HANDSHAKE_ROUND_TRIPS: u32 = 6;
-/// The pauses between tries to get back to UDP.
-const FIRST_UDP_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_UDP_PAUSE: Duration = Duration::from_secs(20);
+/// The first pause between tries to get back to UDP. It doubles, up to one of the next two.
+const FIRST_UDP_PAUSE: Duration = Duration::from_millis(500);
+/// While probes go unanswered.
+const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(15);
+/// While they are answered and handshakes are not, which cost a hundred times as much.
+const LONGEST_HANDSHAKE_PAUSE: Duration = Duration::from_secs(600);
+/// Between look-ups of the peer's name meanwhile.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(600);
+/// A return to UDP that did not last this long makes the next one wait longer.
+const SOUND_RETURN: Duration = Duration::from_secs(60);
 
 /// The choice of path for one configured peer.
 pub(crate) struct Paths {
@@ -42,6 +50,8 @@ pub(crate) struct Paths {
     /// The peer's number among the configured ones.
     index: usize,
     peer: Arc<PeerAddress>,
+    /// When UDP last replaced TCP, and the pause with which the tries for that began.
+    last_return: Option<(Instant, Duration)>,
 }
 
 impl Paths {
@@ -52,6 +62,7 @@ impl Paths {
             node,
             tcp,
             index,
+            last_return: None,
         }
     }
 
@@ -80,22 +91,35 @@ impl Paths {
     }
 
     /// Finds a link by UDP to replace `line`, if that is our own call by TCP. Otherwise it never ends.
-    pub async fn return_to_udp<F>(&self, line: &Line, udp: impl Fn() -> F) -> Link
-    where
-        F: Future<Output = Option<Link>>,
-    {
+    pub async fn return_to_udp(&mut self, line: &Line, udp: &UdpPath) -> Link {
         if line.transport == Transport::Udp || !line.dialled || !self.peer.has_udp() {
             return pending().await;
         }
-        let mut pause = FIRST_UDP_PAUSE;
+        // Some firewalls let a handshake through, and then block. Each switch costs what is in flight.
+        let mut pause = match self.last_return {
+            Some((at, first_pause)) if at.elapsed() < SOUND_RETURN => {
+                (2 * first_pause).min(SOUND_RETURN)
+            }
+            _ => FIRST_UDP_PAUSE,
+        };
+        let first_pause = pause;
         let mut hurried = self.node.dialling.hurried();
+        let mut looked_up_at = Instant::now();
         loop {
-            _ = timeout(pause, hurried.changed()).await;
-            let patience = Duration::from_millis(300) + 3 * line.reading().round_trip;
-            if let Ok(Some(link)) = timeout(patience, udp()).await {
+            let is_hurried = timeout(pause, hurried.changed()).await.is_ok();
+            if is_hurried || looked_up_at.elapsed() > LOOKUP_INTERVAL {
+                _ = udp.look_up().await;
+                looked_up_at = Instant::now();
+            }
+            let Some(found) = udp.probe(line.reading().round_trip).await else {
+                pause = (2 * pause).min(LONGEST_PROBE_PAUSE);
+                continue;
+            };
+            if let Some(link) = udp.shake_hands(found).await {
+                self.last_return = Some((Instant::now(), first_pause));
                 return link;
             }
-            pause = (2 * pause).min(LONGEST_UDP_PAUSE);
+            pause = (2 * pause).min(LONGEST_HANDSHAKE_PAUSE);
         }
     }
 
@@ -104,7 +128,9 @@ impl Paths {
     /// Tries may overlap. One that hangs, as after an outage beyond a proxy, must not keep us from
     /// a link that is back, and cannot be told from one that is merely slow.
     async fn dial_tcp(&self) -> Link {
-        let usage = Arc::<Usage>::default();
+        let usage = Arc::new(Usage::new(
+            self.node.peers.lock().dials[self.index].bytes.clone(),
+        ));
         let mut handshakes = JoinSet::new();
         let (mut back_off, mut paid_for) = (FIRST_PAUSE, 0);
         let mut hurried = self.node.dialling.hurried();

@@ -7,6 +7,7 @@
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,6 +93,19 @@ impl UdpPath {
         link
     }
 
+    /// Probes the peer once or twice, for a caller that knows the round trip and dials no further.
+    pub async fn probe(&self, round_trip: Duration) -> Option<Found> {
+        let patience = 2 * round_trip + LEAST_ROUND_TRIP;
+        timeout(patience, self.target.find()).await.ok()
+    }
+
+    /// Looks the peer's name up once. If that fails, the old addresses are the best that there is.
+    pub async fn look_up(&self) -> io::Result<()> {
+        self.target
+            .set_addresses(tokio::net::lookup_host(&self.address).await?);
+        Ok(())
+    }
+
     /// A node that has just started is likely to be online, so it does not wait for a probe's answer.
     async fn dial_blindly(&self) -> Link {
         let has_dialled = std::mem::replace(&mut self.history.lock().has_dialled, true);
@@ -142,7 +156,8 @@ impl UdpPath {
         found
     }
 
-    async fn shake_hands(&self, found: Found) -> Option<Link> {
+    /// One handshake with a peer that has answered a probe.
+    pub async fn shake_hands(&self, found: Found) -> Option<Link> {
         let factor = {
             // It counts as failed until it has succeeded, because this future may be dropped.
             let mut history = self.history.lock();
@@ -159,7 +174,9 @@ impl UdpPath {
         let attempt = self.dialler.call(&self.target, found.address, round_trip);
         let link = timeout(limit.min(HANDSHAKE_LIMIT), attempt).await;
         self.history.lock().next_handshake = Some(Instant::now() + pause);
-        link.ok()?.ok()
+        let link = link.ok()?.ok()?;
+        self.history.lock().failures = 0;
+        Some(link)
     }
 
     /// Looks the peer's name up now and then, and has it probed at once when that is asked for.
@@ -174,10 +191,8 @@ impl UdpPath {
         }
         let mut pause = FIRST_LOOKUP_PAUSE;
         loop {
-            // If this fails, the old addresses are the best that there is.
-            match tokio::net::lookup_host(&self.address).await {
-                Ok(addresses) => self.target.set_addresses(addresses),
-                Err(error) => self.report(format!("could not look the address up: {error}")),
+            if let Err(error) = self.look_up().await {
+                self.report(format!("could not look the address up: {error}"));
             }
             if self.target.first_address().is_some() {
                 pause = LOOKUP_INTERVAL;

@@ -8,6 +8,10 @@
 //!
 //! Unlike BBR it never drains the queue to measure the round trip: a connection is idle between transfers, and
 //! measures it then. Loss matters only when it is too heavy to be the radio's.
+//!
+//! Inside a WebSocket the kernel's TCP controls congestion. Two controllers that each wait for the
+//! other to go faster can settle at a fraction of the link, so this one then does not pace, and its
+//! window only bounds what queues up in proxies.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -18,6 +22,8 @@ use s2n_quic::provider::congestion_controller::{
     CongestionController, Endpoint, PathInfo, Publisher, RandomGenerator, RttEstimator, Timestamp,
 };
 
+use super::black_hole::BlackHole;
+use super::link::Transport;
 use super::route::Route;
 use super::router::Router;
 
@@ -57,9 +63,14 @@ impl Endpoint for Controllers {
     type CongestionController = Controller;
 
     fn new_congestion_controller(&mut self, path: PathInfo) -> Controller {
+        let phase = match self.0.transport {
+            Transport::Udp => Phase::Starting { flat_rounds: 0 },
+            Transport::Tcp => Phase::Tunnelled,
+        };
         Controller {
             route: self.0.route_of(SocketAddr::from(&path.remote_address)),
-            phase: Phase::Starting { flat_rounds: 0 },
+            black_hole: BlackHole::default(),
+            phase,
             window: FIRST_WINDOW,
             first_window: FIRST_WINDOW,
             in_flight: 0,
@@ -88,6 +99,8 @@ enum Phase {
     Probing { flat_rounds: u8 },
     /// The last round lost heavily: keep almost no queue.
     Yielding,
+    /// Over TCP, for good. The window lets TCP double its rate, or wait a round for a lost packet.
+    Tunnelled,
 }
 
 impl Phase {
@@ -98,6 +111,7 @@ impl Phase {
             Phase::Cruising { .. } => (1.4, 1.2),
             Phase::Probing { .. } => (1.75, 1.3),
             Phase::Yielding => (1.2, 1.05),
+            Phase::Tunnelled => (3.0, f64::INFINITY),
         }
     }
 }
@@ -143,6 +157,7 @@ impl Round {
 pub struct Controller {
     /// `None` only for a connection that is about to be closed.
     route: Option<Arc<Route>>,
+    black_hole: BlackHole,
     phase: Phase,
     window: f64,
     first_window: f64,
@@ -199,6 +214,9 @@ impl Controller {
             Phase::Starting { .. } => {
                 (self.window + acknowledged as f64).min(target.max(1.5 * self.first_window))
             }
+            // TCP is looking for the rate in the first rounds, and would take a plateau for it.
+            Phase::Tunnelled if self.rates[3] == 0.0 => target.max(2.0 * self.first_window),
+            Phase::Tunnelled => target.max(self.first_window / 2.0),
             _ => target,
         };
         self.window = window.clamp(self.least_window(), GREATEST_WINDOW);
@@ -219,12 +237,14 @@ impl Controller {
 
     fn next_phase(&mut self, round: &Round, delivered: u64) -> Phase {
         let sent = (delivered - round.delivered_before + round.lost) as f64;
-        if round.lost as f64 > (HEAVY_LOSS * sent).max(4.0 * PACKET) {
+        let is_loss_heavy = round.lost as f64 > (HEAVY_LOSS * sent).max(4.0 * PACKET);
+        if is_loss_heavy && self.phase != Phase::Tunnelled {
             return Phase::Yielding;
         }
         let grew_by = |factor: f64| round.best_rate >= factor * round.rate_before;
         let queued = round.shortest_trip > self.padded_round_trip().mul_f64(1.25);
         match self.phase {
+            Phase::Tunnelled => Phase::Tunnelled,
             Phase::Starting { .. } if grew_by(1.25) => Phase::Starting { flat_rounds: 0 },
             Phase::Starting { flat_rounds } if flat_rounds < 2 && !queued => Phase::Starting {
                 flat_rounds: flat_rounds + 1,
@@ -250,6 +270,10 @@ impl Controller {
 
     /// A tablet that leaves the yard's Wi-Fi keeps its connection but not its path: start the model again.
     fn notice_longer_path(&mut self, shortest_trip: Duration) {
+        // A TCP connection keeps its path, and its queue is meant to be this long.
+        if self.phase == Phase::Tunnelled {
+            return;
+        }
         let slow =
             shortest_trip != Duration::MAX && shortest_trip > self.padded_round_trip().mul_f64(2.5);
         self.slow_rounds = if slow { self.slow_rounds + 1 } else { 0 };
@@ -266,7 +290,9 @@ impl Controller {
         self.first_window = (FIRST_WINDOW * share * share).max(SLOW_FIRST_WINDOW);
         self.window = self.window.min(self.first_window);
         self.round_trip = Some(round_trip);
-        self.phase = Phase::Starting { flat_rounds: 0 };
+        if self.phase != Phase::Tunnelled {
+            self.phase = Phase::Starting { flat_rounds: 0 };
+        }
     }
 
     fn route_resumptions(&self) -> u32 {
@@ -388,6 +414,11 @@ impl CongestionController for Controller {
         _: &mut P,
     ) {
         self.leave_flight(bytes, then.resumptions);
+        if self.black_hole.on_acknowledged(bytes, Instant::now())
+            && let Some(route) = &self.route
+        {
+            route.update(|state| state.liveness.end());
+        }
         let delivered = self.progress.map_or(0, |progress| progress.delivered) + bytes as u64;
         self.progress = Some(Progress {
             delivered,
@@ -426,6 +457,7 @@ impl CongestionController for Controller {
         _: &mut P,
     ) {
         self.leave_flight(bytes as usize, then.resumptions);
+        self.black_hole.on_lost(bytes as usize, Instant::now());
         if !outage && then.resumptions == self.resumptions {
             self.round.lost += u64::from(bytes);
         }

@@ -60,6 +60,23 @@ fn udp_stops_half_way_through_a_transfer() {
     }
 }
 
+/// The connection then never falls silent, and only one side's packets go missing.
+#[test]
+fn udp_passes_only_small_packets() {
+    for direction in DIRECTIONS {
+        let path = RoutedPath::new().unwrap();
+        let (depot, mut tablet) = pair(&path, Family::V4);
+        exchange(&depot, &tablet, "udp");
+        let rule = "meta l4proto udp meta length gt 576 drop";
+        path.add_rule(direction, rule).unwrap();
+        exchange(&depot, &tablet, "tcp");
+        tablet.restart().unwrap();
+        exchange(&depot, &tablet, "tcp");
+        path.clear_rules(direction).unwrap();
+        exchange(&depot, &tablet, "udp");
+    }
+}
+
 /// No reset tells either side that the connection is dead.
 #[test]
 fn a_tcp_connection_that_hangs_after_a_change_of_address_is_replaced() {

@@ -175,6 +175,10 @@ fn a_proxys_refusals_are_named_and_its_password_is_never_shown() {
     wait_for_error(&tablet, "the proxy does not answer");
     let proxy = tinyproxy(&port, 1);
     wait_for_error(&tablet, "the proxy refused the connection (HTTP 403");
+    let sent = "SELECT bytes_sent FROM siding.peers";
+    let sent_before = tablet.number(sent);
+    tablet.run("SELECT siding.sync_now()");
+    wait_until(|| tablet.number(sent) > sent_before);
     insert(&tablet, 100);
     drop(proxy);
 

@@ -132,7 +132,7 @@ impl TcpDialler {
         usage: Arc<Usage>,
     ) -> Result<Link, DialError> {
         let lost = |_| DialError::Unreachable("the peer did not finish its handshake".to_owned());
-        let (socket, read_limit) = Socket::new(connected.stream, usage).map_err(lost)?;
+        let (socket, proof) = Socket::new(connected.stream, usage).map_err(lost)?;
         let mut stream = buffered(socket);
         if let Some(proxy) = &self.proxy {
             let through_proxy = async {
@@ -161,7 +161,7 @@ impl TcpDialler {
         let (tunnel, guard) = Tunnel::dialled(stream, connected.address, self.runtime.clone());
         let dialler = Dialler::over(tunnel, &self.pkcs8, Transport::Tcp).map_err(lost)?;
         let link = dialler.dial(connected.address).await.map_err(lost)?;
-        read_limit.lift();
+        proof.give();
         guard.keep();
         Ok(link)
     }

@@ -145,14 +145,14 @@ async fn handshake(
     pkcs8: &[u8],
     permit: OwnedSemaphorePermit,
 ) -> io::Result<Link> {
-    let (socket, read_limit) = Socket::new(stream, Arc::default())?;
+    let (socket, proof) = Socket::new(stream, Arc::default())?;
     let mut stream = buffered(socket);
     timeout(REQUEST_LIMIT, http::accept_upgrade(&mut stream)).await??;
     let (tunnel, guard) = Tunnel::accepted(stream, caller, permit);
     let mut listener = Listener::over(tunnel, pkcs8, Transport::Tcp)?;
     let link = timeout(HANDSHAKE_LIMIT, listener.accept()).await?;
     let link = link.ok_or(io::ErrorKind::UnexpectedEof)?;
-    read_limit.lift();
+    proof.give();
     guard.keep();
     Ok(link)
 }

@@ -3,78 +3,88 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::transport::DiallingBytes;
+
 /// What the other end may send before it has finished QUIC's handshake.
 const MOST_UNPROVEN_BYTES: u64 = 512 << 10;
 
-/// The bytes and packets of one attempt at a connection. The kernel does not tell how it cut the
-/// bytes into packets, so each read and write counts as one, with an acknowledgement in return.
+/// What attempts at a connection have cost, up to the end of QUIC's handshake.
 #[derive(Debug, Default)]
 pub struct Usage {
-    sent: AtomicU64,
-    received: AtomicU64,
-    packets: AtomicU64,
+    /// The payload is added to this too.
+    dialling: Arc<DiallingBytes>,
+    cost: AtomicU64,
 }
 
 impl Usage {
     /// IPv4's header, and TCP's with its usual options.
     const HEADER_BYTES: u64 = 60;
 
-    /// The payload that was written.
-    pub fn bytes_sent(&self) -> u64 {
-        self.sent.load(Ordering::Relaxed)
-    }
-
-    /// The payload that was read.
-    pub fn bytes_received(&self) -> u64 {
-        self.received.load(Ordering::Relaxed)
+    /// Starts from nothing.
+    pub fn new(dialling: Arc<DiallingBytes>) -> Usage {
+        let cost = AtomicU64::new(0);
+        Usage { dialling, cost }
     }
 
     /// An estimate of what a data plan is charged, both ways.
     pub fn cost(&self) -> u64 {
-        let headers = self.packets.load(Ordering::Relaxed) * Self::HEADER_BYTES;
-        self.bytes_sent() + self.bytes_received() + headers
+        self.cost.load(Ordering::Relaxed)
     }
 
     pub(super) fn add_packets(&self, count: u64) {
-        self.packets.fetch_add(count, Ordering::Relaxed);
+        self.cost
+            .fetch_add(count * Self::HEADER_BYTES, Ordering::Relaxed);
+    }
+
+    /// The kernel does not tell how it cut the bytes into packets. So each read and write counts
+    /// as full packets, each with an acknowledgement in return.
+    fn add_payload(&self, counter: &AtomicU64, bytes: u64) {
+        counter.fetch_add(bytes, Ordering::Relaxed);
+        self.cost.fetch_add(bytes, Ordering::Relaxed);
+        self.add_packets(2 * bytes.div_ceil(1400));
     }
 }
 
-/// Limits what a [`Socket`] reads, until it is lifted.
-#[derive(Clone)]
-pub(super) struct ReadLimit(Arc<AtomicU64>);
+/// Tells a [`Socket`] when its other end has finished QUIC's handshake. Until then, what it reads is
+/// limited, and its bytes count as dialling.
+#[derive(Clone, Default)]
+pub(super) struct Proof(Arc<AtomicBool>);
 
-impl ReadLimit {
-    pub fn lift(&self) {
-        self.0.store(u64::MAX, Ordering::Relaxed);
+impl Proof {
+    pub fn give(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    fn is_given(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
     }
 }
 
 pub(super) struct Socket {
     stream: TcpStream,
     usage: Arc<Usage>,
-    limit: ReadLimit,
+    proof: Proof,
     received: u64,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, usage: Arc<Usage>) -> io::Result<(Socket, ReadLimit)> {
+    pub fn new(stream: TcpStream, usage: Arc<Usage>) -> io::Result<(Socket, Proof)> {
         stream.set_nodelay(true)?;
         tune(&stream);
-        let limit = ReadLimit(Arc::new(MOST_UNPROVEN_BYTES.into()));
+        let proof = Proof::default();
         let socket = Socket {
             stream,
             usage,
-            limit: limit.clone(),
+            proof: proof.clone(),
             received: 0,
         };
-        Ok((socket, limit))
+        Ok((socket, proof))
     }
 }
 
@@ -95,15 +105,17 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if self.received > self.limit.0.load(Ordering::Relaxed) {
+        if self.proof.is_given() {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        if self.received > MOST_UNPROVEN_BYTES {
             return Poll::Ready(Err(io::Error::other("too much came before a handshake")));
         }
         let filled = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let count = (buffer.filled().len() - filled) as u64;
         self.received += count;
-        self.usage.received.fetch_add(count, Ordering::Relaxed);
-        self.usage.add_packets(2);
+        self.usage.add_payload(&self.usage.dialling.received, count);
         Poll::Ready(Ok(()))
     }
 }
@@ -123,8 +135,10 @@ impl AsyncWrite for Socket {
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         let count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        self.usage.sent.fetch_add(count as u64, Ordering::Relaxed);
-        self.usage.add_packets(2);
+        if !self.proof.is_given() {
+            self.usage
+                .add_payload(&self.usage.dialling.sent, count as u64);
+        }
         Poll::Ready(Ok(count))
     }
 
