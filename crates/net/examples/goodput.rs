@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use siding_fleet::{Direction, Profile};
-use siding_net::transport::{Dialler, Link, Listener};
+use siding_net::transport::{Dialler, Identity, Link, Listener};
 use siding_store::NodeKey;
 use tokio::task::JoinSet;
 
@@ -48,6 +48,7 @@ async fn run(
     let key = NodeKey::from_seed([1; 32])
         .map_err(io::Error::other)?
         .to_pkcs8();
+    let key = Identity::new(&key, b"any fleet")?;
     let socket = UdpSocket::bind("127.0.0.1:0")?;
     let emulator = siding_fleet::Link::start(socket.local_addr()?, profile, seed)?;
     let mut listener = Listener::new(socket, &key)?;

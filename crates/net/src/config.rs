@@ -26,6 +26,8 @@ pub struct Config {
     pub peers: Vec<String>,
     /// The HTTP proxy through which peers are dialled by TCP.
     pub proxy: Option<Proxy>,
+    /// Whether to look for members of the fleet on the local network.
+    pub discover: bool,
     pub strict: Option<Strict>,
     /// Where received batches wait until they are whole.
     pub staging_folder: PathBuf,
@@ -53,6 +55,7 @@ impl Config {
             may_found: true,
             peers: Vec::new(),
             proxy: None,
+            discover: false,
             strict: None,
             staging_folder: staging_folder.into(),
             staging_bytes_per_peer: 16 << 30,
@@ -67,6 +70,11 @@ impl Config {
     pub fn check(&self) -> Result<()> {
         for peer in &self.peers {
             peer.parse::<PeerAddress>().map_err(Error::Options)?;
+        }
+        if self.discover && self.listen.is_none() {
+            return Err(Error::Options(
+                "--discover needs --sync-listen, such as 0.0.0.0:7432".to_owned(),
+            ));
         }
         let peers = BTreeSet::from_iter(&self.peers).len();
         match self.strict.map(|strict| strict.quorum.unwrap_or(1)) {

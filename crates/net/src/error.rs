@@ -3,7 +3,10 @@
 use std::io;
 use std::net::SocketAddr;
 
+use siding_members::Refusal;
+
 use crate::greeting::Rejection;
+use crate::transport::OtherFleet;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -79,6 +82,19 @@ impl Trouble {
         }
     }
 
+    /// Whether it is a refusal that will not pass by itself.
+    pub fn needs_a_person(&self) -> bool {
+        match self {
+            Self::Rejected(why) | Self::Rejecting(why) => !matches!(
+                why,
+                Rejection::Membership(Refusal::UnknownIssuer)
+                    | Rejection::BothJoining
+                    | Rejection::Duplicate
+            ),
+            _ => false,
+        }
+    }
+
     /// Whether the connection merely gave way to another.
     pub fn is_duplicate(&self) -> bool {
         matches!(
@@ -95,6 +111,12 @@ impl From<io::Error> for Trouble {
             io::ErrorKind::TimedOut => Self::silence(),
             _ => Self::Link("the connection was closed".to_owned()),
         }
+    }
+}
+
+impl From<OtherFleet> for Trouble {
+    fn from(_: OtherFleet) -> Self {
+        Self::Rejected(Rejection::Membership(Refusal::OtherFleet))
     }
 }
 

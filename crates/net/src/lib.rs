@@ -7,6 +7,7 @@
 //! A connection's life, by module:
 //!
 //! 1. `dialling` dials each configured peer for ever, and `calls` accepts callers, over [`transport`].
+//!    `fallback` chooses between UDP and TCP, and `discovery` calls the nodes of the local network.
 //! 2. [`greeting`] exchanges credentials and versions.
 //! 3. `peers` lists the connection, unless there is already one to that peer.
 //! 4. `connection` drives a sync session until something fails. Only that connection ends; then back to 1.

@@ -18,9 +18,9 @@ use crate::node::Node;
 use crate::peer::connection::Connection;
 use crate::peer::fallback::Paths;
 use crate::peer::udp::UdpPath;
-use crate::peer::{calls, dialling};
+use crate::peer::{calls, dialling, discovery};
 use crate::strict::StrictGate;
-use crate::transport::{Dialler, Listener, TcpDialler, TcpListener};
+use crate::transport::{Dialler, Identity, Listener, TcpDialler, TcpListener};
 use crate::{
     Collection, Config, Error, InDoubt, LastSeen, PeerReport, Result, SyncMode, Undelivered,
     housekeeping,
@@ -57,8 +57,12 @@ fn runtime(name: &str, workers: usize) -> std::io::Result<Runtime> {
 
 /// A node whose TCP port is taken goes on with UDP alone. The port may well be meant for another
 /// use: a web server's 443, or this node's own port for SQL.
-fn listen_by_tcp(address: SocketAddr, key: &[u8], most_callers: usize) -> Option<TcpListener> {
-    let listener = TcpListener::new(address, key, most_callers);
+fn listen_by_tcp(
+    address: SocketAddr,
+    identity: &Identity,
+    most_callers: usize,
+) -> Option<TcpListener> {
+    let listener = TcpListener::new(address, identity, most_callers);
     if let Err(error) = &listener {
         tracing::warn!(
             %address,
@@ -89,6 +93,7 @@ impl Network {
         };
         let collection_interval = config.collection_interval;
         let (proxy, most_tcp_callers) = (config.proxy.clone(), config.most_tcp_callers);
+        let discovering_at = local_address.filter(|_| config.discover);
         let node = Arc::new(Node::open(store, config)?);
         node.pause_routers();
         node.review()?;
@@ -98,30 +103,41 @@ impl Network {
         }
 
         let _inside = runtimes.sessions.enter();
-        let key = node.store.key().to_pkcs8();
+        // Only members, and those who have an invite, know the fleet's id.
+        let identity = Identity::new(&node.store.key().to_pkcs8(), &node.store.fleet().0)?;
         if let Some(socket) = socket {
             let _for_endpoint = runtimes.packets.enter();
-            let tcp = listen_by_tcp(socket.local_addr()?, &key, most_tcp_callers);
-            let udp = Listener::with_router(socket, &key, node.listening.clone())?;
+            let tcp = listen_by_tcp(socket.local_addr()?, &identity, most_tcp_callers);
+            let udp = Listener::with_router(socket, &identity, node.listening.clone())?;
             runtimes
                 .sessions
                 .spawn(calls::keep_listening(node.clone(), udp, tcp));
         }
         let tcp = Arc::new(TcpDialler::new(
-            &key,
+            identity.clone(),
             proxy,
             runtimes.packets.handle().clone(),
         ));
         let dials = node.peers.lock().dials.len();
-        if dials > 0 {
+        if dials > 0 || discovering_at.is_some() {
             let dialler = {
                 let _for_endpoint = runtimes.packets.enter();
-                Dialler::with_router(&key, node.calling.clone())?
+                Dialler::with_router(&identity, node.calling.clone())?
             };
             for index in 0..dials {
                 let udp = UdpPath::new(node.clone(), dialler.clone(), index);
                 let paths = Paths::new(node.clone(), tcp.clone(), index);
                 tokio::spawn(dialling::keep_dialling(node.clone(), udp, paths, index));
+            }
+            if let Some(address) = discovering_at {
+                // A neighbour is not behind the proxy.
+                let tcp = TcpDialler::new(identity, None, runtimes.packets.handle().clone());
+                tokio::spawn(discovery::keep_discovering(
+                    node.clone(),
+                    address,
+                    dialler,
+                    tcp,
+                ));
             }
             tokio::spawn(dialling::follow_network(node.clone()));
         }

@@ -207,7 +207,7 @@ impl Node {
         let is_full =
             |peer: Member| peer.shut_out.is_none() && peer.holdings.intersection(&own) == own;
         let peer = self.membership.roster().member(NodeId(line.peer_key));
-        peer.map_or(true, |peer| peer.map_or(line.dialled, is_full))
+        peer.map_or(true, |peer| peer.map_or(line.is_named, is_full))
     }
 
     /// Takes in that a greeting or a connection has failed on this side.

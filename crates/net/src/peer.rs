@@ -4,6 +4,7 @@ pub(crate) mod barrier;
 pub(crate) mod calls;
 pub(crate) mod connection;
 pub(crate) mod dialling;
+pub(crate) mod discovery;
 pub(crate) mod fallback;
 pub(crate) mod pace;
 pub(crate) mod partners;

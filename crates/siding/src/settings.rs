@@ -74,6 +74,9 @@ pub struct Settings {
     /// An HTTP proxy for reaching peers by TCP: http://[USER:PASSWORD@]HOST:PORT.
     #[arg(long, env = "SIDING_PROXY", value_name = "URL", hide_env_values = true)]
     pub proxy: Option<String>,
+    /// Find members of the fleet on the local network, and sync with them. Needs --sync-listen.
+    #[arg(long, env = "SIDING_DISCOVER", value_parser = BoolishValueParser::new())]
+    pub discover: bool,
     /// Commit a write only if every --peer has it on disk.
     #[arg(long, env = "SIDING_STRICT", value_parser = BoolishValueParser::new())]
     pub strict: bool,

@@ -32,6 +32,6 @@ impl Node {
             peer.holdings != own.holdings && peer.holdings.union(&own.holdings) == peer.holdings;
         peer.holdings == ScopeSet::Everything
             || peer.rights.members
-            || (holds_more && connection.line.dialled)
+            || (holds_more && connection.line.is_named)
     }
 }

@@ -40,14 +40,38 @@ pub(crate) async fn greet(
     link: Link,
 ) -> Result<Arc<Connection>, Trouble> {
     node.peers.lock().dials[index].greeting = true;
+    let outcome = greet_callee(node, Some(index), link).await;
+    node.note_call(index, outcome.as_ref().err().cloned());
+    outcome
+}
+
+/// Greets a node that was found on the local network, and has answered on `link`.
+pub(crate) async fn greet_neighbour(
+    node: &Arc<Node>,
+    mut link: Link,
+) -> Result<Arc<Connection>, Trouble> {
+    link.line.is_named = false;
+    // The dialler speaks first, and one that is shut out is not to hear even our hello.
+    let peer = NodeId(link.line.peer_key);
+    if let Err(trouble) = node.blocking(move |node| node.check_standing(peer)).await {
+        link.line.close();
+        return Err(trouble);
+    }
+    greet_callee(node, None, link).await
+}
+
+/// `index` is the callee's number among the configured peers, if it is one.
+async fn greet_callee(
+    node: &Arc<Node>,
+    index: Option<usize>,
+    link: Link,
+) -> Result<Arc<Connection>, Trouble> {
     let line = link.line.clone();
     let outcome = within_limits(node, &line, call(node, index, link)).await;
-    let trouble = outcome.as_ref().err().cloned();
-    if let Some(trouble) = trouble.clone() {
+    if let Some(trouble) = outcome.as_ref().err().cloned() {
         let (node, peer) = (node.clone(), NodeId(line.peer_key));
         _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
     }
-    node.note_call(index, trouble);
     outcome
 }
 
@@ -103,7 +127,7 @@ async fn within_limits<T>(
         silence = line.watch() => Err(silence.into()),
         // Nothing is lost by starting again.
         () = line.until_lost(), if line.dialled => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
-        () = line.received_more_than(MOST_GREETING_BYTES), if !line.dialled => {
+        () = line.received_more_than(MOST_GREETING_BYTES), if !line.is_named => {
             Err(Trouble::Link("the peer sent too much before it was admitted".to_owned()))
         }
         () = sleep(limit) => Err(Trouble::Link("the peer did not finish its greeting".to_owned())),
@@ -115,10 +139,16 @@ async fn within_limits<T>(
 }
 
 /// The dialler's side of the greeting.
-async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<Arc<Connection>, Trouble> {
+async fn call(
+    node: &Arc<Node>,
+    index: Option<usize>,
+    mut link: Link,
+) -> Result<Arc<Connection>, Trouble> {
     let (line, peer) = (link.line.clone(), NodeId(link.line.peer_key));
     let mut ours = link.open_lanes().await?;
-    let (hello, session, opening) = node.blocking(move |node| node.first_words(peer)).await?;
+    let (mut hello, session, opening) = node.blocking(move |node| node.first_words(peer)).await?;
+    // Strict commits count on the disks of configured peers only.
+    hello.strict &= line.is_named;
     ours.greeting.write(encode_opening(&hello)).await?;
     if let Some(opening) = opening {
         ours.control.write(opening).await?;
@@ -126,7 +156,7 @@ async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<Arc<Conn
     let mut theirs = link.accept_lanes().await?;
     let answer =
         decode_opening::<Result<Hello, Rejection>>(&theirs.greeting.read(LARGEST_FRAME).await?);
-    if let Ok(Err(Rejection::Duplicate)) = answer {
+    if let (Some(index), Ok(Err(Rejection::Duplicate))) = (index, &answer) {
         // The peer has called us already, and that connection is to stand for this address.
         node.peers.lock().dials[index].node = Some(peer);
     }
@@ -136,7 +166,7 @@ async fn call(node: &Arc<Node>, index: usize, mut link: Link) -> Result<Arc<Conn
     let admitted = node
         .blocking(move |node| node.admit(line, session, &hello))
         .await?;
-    if admitted.is_ok() {
+    if let (Some(index), Ok(_)) = (index, &admitted) {
         node.peers.lock().dials[index].node = Some(peer);
     }
     match admitted
@@ -255,7 +285,7 @@ impl Node {
         if hello.joining && self.catch_up.is_joining() {
             return Ok(Err(Rejection::BothJoining));
         }
-        let caller = if line.dialled {
+        let caller = if line.is_named {
             Caller::ThisNode
         } else {
             Caller::Peer

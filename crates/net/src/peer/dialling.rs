@@ -18,10 +18,10 @@ use crate::greeting::Rejection;
 use crate::node::Node;
 use crate::peer::calls::greet;
 use crate::peer::connection::Connection;
-use crate::peer::fallback::Paths;
+use crate::peer::fallback::{Answer, Paths};
 use crate::peer::udp::UdpPath;
 use crate::platform::NetworkChanges;
-use crate::transport::Link;
+use crate::transport::{Link, OtherFleet};
 
 const PAUSE_AFTER_CLOSE: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_DUPLICATE: Duration = Duration::from_millis(400);
@@ -73,11 +73,18 @@ impl Dialling {
         loop {
             let connection = fresh.take();
             let link = match connection.or_else(|| self.node.answering_connection(self.index)) {
-                Some(connection) => self.attend(connection).await,
+                Some(connection) => self.attend(connection).await.map(Ok),
                 None => self.dial().await,
             };
-            let Some(link) = link else { continue };
-            match greet(&self.node, self.index, link).await {
+            let outcome = match link {
+                None => continue,
+                Some(Ok(link)) => greet(&self.node, self.index, link).await,
+                Some(Err(OtherFleet)) => {
+                    self.node.note_call(self.index, Some(OtherFleet.into()));
+                    Err(OtherFleet.into())
+                }
+            };
+            match outcome {
                 Ok(connection) => fresh = Some(connection),
                 Err(Trouble::Rejected(Rejection::Itself)) => return,
                 Err(trouble) => self.pause_after(&trouble).await,
@@ -106,7 +113,7 @@ impl Dialling {
     }
 
     /// Dials until there is a new link, or until some connection to the peer answers.
-    async fn dial(&self) -> Option<Link> {
+    async fn dial(&self) -> Option<Answer> {
         let by_udp = async {
             tokio::select! {
                 link = self.udp.dial() => Some(link),
@@ -117,7 +124,7 @@ impl Dialling {
         if self.node.answering_connection(self.index).is_none() {
             return link;
         }
-        if let Some(needless) = link {
+        if let Some(Ok(needless)) = link {
             needless.line.close();
         }
         self.node.note_call(self.index, None);
@@ -161,12 +168,10 @@ impl Dialling {
 }
 
 fn longest_pause(trouble: &Trouble) -> Duration {
-    match trouble {
-        Trouble::Rejected(why) | Trouble::Rejecting(why) => match why {
-            Rejection::Membership(Refusal::UnknownIssuer) | Rejection::BothJoining => LONGEST_PAUSE,
-            _ => LONGEST_PAUSE_WHEN_SHUT_OUT,
-        },
-        _ => LONGEST_PAUSE,
+    if trouble.needs_a_person() {
+        LONGEST_PAUSE_WHEN_SHUT_OUT
+    } else {
+        LONGEST_PAUSE
     }
 }
 

@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::error::Trouble;
 use crate::node::Node;
 use crate::peer::udp::UdpPath;
-use crate::transport::{DialError, Line, Link, PeerAddress, TcpDialler, Transport, Usage};
+use crate::transport::{
+    DialError, Line, Link, OtherFleet, PROBE_INTERVAL, PeerAddress, TcpDialler, Transport, Usage,
+};
 
 /// Longer than most round trips, so that TCP is not touched where UDP works.
 const UDP_HEAD_START: Duration = Duration::from_millis(500);
@@ -43,6 +45,9 @@ const LOOKUP_INTERVAL: Duration = Duration::from_secs(600);
 /// A return to UDP that did not last this long makes the next one wait longer.
 const SOUND_RETURN: Duration = Duration::from_secs(60);
 
+/// What a node says to a handshake.
+pub(crate) type Answer = Result<Link, OtherFleet>;
+
 /// The choice of path for one configured peer.
 pub(crate) struct Paths {
     node: Arc<Node>,
@@ -66,19 +71,29 @@ impl Paths {
         }
     }
 
-    /// Dials until a path yields a link, or until the call `is_needless`.
+    /// Dials until a path is answered, or until the call is `needless`.
     ///
     /// `udp` makes the tries by UDP, and ends with `None` when it finds the call needless.
     pub async fn dial(
         &self,
-        udp: impl Future<Output = Option<Link>>,
+        udp: impl Future<Output = Option<Answer>>,
         needless: impl Future<Output = ()>,
-    ) -> Option<Link> {
+    ) -> Option<Answer> {
         let by_tcp = async {
-            if self.peer.has_udp() {
+            if !self.peer.has_udp() {
+                return self.dial_tcp().await;
+            }
+            // A connection that has fallen silent has had its time.
+            if !self.has_silent_connection() {
                 sleep(UDP_HEAD_START).await;
             }
-            self.dial_tcp().await
+            let started = Instant::now();
+            let link = self.dial_tcp().await?;
+            // The link may only just be back, and UDP's next probe not yet due.
+            if started.elapsed() > HANDSHAKE_PATIENCE {
+                sleep(PROBE_INTERVAL.saturating_sub(link.line.reading().round_trip)).await;
+            }
+            Ok(link)
         };
         let link = tokio::select! {
             biased;
@@ -88,6 +103,11 @@ impl Paths {
         };
         self.node.peers.lock().dials[self.index].tcp_obstacle = None;
         link
+    }
+
+    fn has_silent_connection(&self) -> bool {
+        let peers = self.node.peers.lock();
+        peers.connection_for(&peers.dials[self.index]).is_some()
     }
 
     /// Finds a link by UDP to replace `line`, if that is our own call by TCP. Otherwise it never ends.
@@ -115,7 +135,7 @@ impl Paths {
                 pause = (2 * pause).min(LONGEST_PROBE_PAUSE);
                 continue;
             };
-            if let Some(link) = udp.shake_hands(found).await {
+            if let Some(Ok(link)) = udp.shake_hands(found).await {
                 self.last_return = Some((Instant::now(), first_pause));
                 return link;
             }
@@ -123,11 +143,11 @@ impl Paths {
         }
     }
 
-    /// Tries by TCP until a handshake succeeds.
+    /// Tries by TCP until a handshake is answered.
     ///
     /// Tries may overlap. One that hangs, as after an outage beyond a proxy, must not keep us from
     /// a link that is back, and cannot be told from one that is merely slow.
-    async fn dial_tcp(&self) -> Link {
+    async fn dial_tcp(&self) -> Answer {
         let usage = Arc::new(Usage::new(
             self.node.peers.lock().dials[self.index].bytes.clone(),
         ));
@@ -144,7 +164,7 @@ impl Paths {
             };
             let connected = tokio::select! {
                 connected = self.tcp.connect(&self.peer, &usage) => connected,
-                link = self.first_link(&mut handshakes) => return link,
+                answer = self.first_answer(&mut handshakes) => return answer,
                 _ = is_stale => continue,
             };
             match connected {
@@ -153,8 +173,8 @@ impl Paths {
                     let (tcp, peer, usage) = (self.tcp.clone(), self.peer.clone(), usage.clone());
                     handshakes.spawn(async move { tcp.handshake(connected, &peer, usage).await });
                     let outcome = timeout(patience, self.next_outcome(&mut handshakes)).await;
-                    if let Ok(Some(link)) = outcome {
-                        return link;
+                    if let Ok(Some(answer)) = outcome {
+                        return answer;
                     }
                 }
                 Err(error) => self.note_failure(error),
@@ -171,16 +191,16 @@ impl Paths {
             tokio::select! {
                 () = sleep_until(started + pause) => {}
                 _ = hurried.changed() => back_off = FIRST_PAUSE,
-                link = self.first_link(&mut handshakes) => return link,
+                answer = self.first_answer(&mut handshakes) => return answer,
             }
         }
     }
 
-    /// Waits until one of the handshakes succeeds, which may be never.
-    async fn first_link(&self, handshakes: &mut JoinSet<Result<Link, DialError>>) -> Link {
+    /// Waits until one of the handshakes is answered, which may be never.
+    async fn first_answer(&self, handshakes: &mut JoinSet<Result<Link, DialError>>) -> Answer {
         while !handshakes.is_empty() {
-            if let Some(link) = self.next_outcome(handshakes).await {
-                return link;
+            if let Some(answer) = self.next_outcome(handshakes).await {
+                return answer;
             }
         }
         pending().await
@@ -190,9 +210,10 @@ impl Paths {
     async fn next_outcome(
         &self,
         handshakes: &mut JoinSet<Result<Link, DialError>>,
-    ) -> Option<Link> {
+    ) -> Option<Answer> {
         match handshakes.join_next().await?.ok()? {
-            Ok(link) => Some(link),
+            Ok(link) => Some(Ok(link)),
+            Err(DialError::OtherFleet) => Some(Err(OtherFleet)),
             Err(error) => {
                 self.note_failure(error);
                 None
@@ -208,7 +229,7 @@ impl Paths {
         // The tries by UDP already say that the peer does not answer.
         let obstacle = match error {
             DialError::Obstacle(text) => Some(text),
-            DialError::Unreachable(_) => None,
+            DialError::Unreachable(_) | DialError::OtherFleet => None,
         };
         let mut peers = self.node.peers.lock();
         let dial = &mut peers.dials[self.index];

@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::error::Trouble;
 use crate::node::Node;
-use crate::transport::{Dialler, Found, HANDSHAKE_LIMIT, Link, Target};
+use crate::peer::fallback::Answer;
+use crate::transport::{Dialler, Found, HANDSHAKE_LIMIT, Link, OtherFleet, Target};
 
 /// How long the handshake that goes without a probe is waited for. It is then still one packet.
 const BLIND_LIMIT: Duration = Duration::from_millis(2500);
@@ -76,11 +77,11 @@ impl UdpPath {
         }
     }
 
-    /// Dials until a handshake succeeds. Dropping the future stops all of it.
+    /// Dials until a handshake is answered. Dropping the future stops all of it.
     ///
     /// While an earlier connection of this path is only silent, this sends nothing: that connection
     /// does the probing, and goes on if it is answered.
-    pub async fn dial(&self) -> Link {
+    pub async fn dial(&self) -> Answer {
         let link = tokio::select! {
             // The addresses come first.
             biased;
@@ -107,18 +108,18 @@ impl UdpPath {
     }
 
     /// A node that has just started is likely to be online, so it does not wait for a probe's answer.
-    async fn dial_blindly(&self) -> Link {
+    async fn dial_blindly(&self) -> Answer {
         let has_dialled = std::mem::replace(&mut self.history.lock().has_dialled, true);
         if !has_dialled && let Some(address) = self.target.first_address() {
             let attempt = self.dialler.call(&self.target, address, None);
-            if let Ok(Ok(link)) = timeout(BLIND_LIMIT, attempt).await {
-                return link;
+            if let Some(answer) = answer_within(BLIND_LIMIT, attempt).await {
+                return answer;
             }
         }
         pending().await
     }
 
-    async fn probe_and_dial(&self) -> Link {
+    async fn probe_and_dial(&self) -> Answer {
         let started = Instant::now();
         loop {
             let next_handshake = self.history.lock().next_handshake;
@@ -157,7 +158,7 @@ impl UdpPath {
     }
 
     /// One handshake with a peer that has answered a probe.
-    pub async fn shake_hands(&self, found: Found) -> Option<Link> {
+    pub async fn shake_hands(&self, found: Found) -> Option<Answer> {
         let factor = {
             // It counts as failed until it has succeeded, because this future may be dropped.
             let mut history = self.history.lock();
@@ -172,11 +173,12 @@ impl UdpPath {
 
         let round_trip = Some(factor.min(8) * found.round_trip.max(LEAST_ROUND_TRIP));
         let attempt = self.dialler.call(&self.target, found.address, round_trip);
-        let link = timeout(limit.min(HANDSHAKE_LIMIT), attempt).await;
+        let answer = answer_within(limit.min(HANDSHAKE_LIMIT), attempt).await;
         self.history.lock().next_handshake = Some(Instant::now() + pause);
-        let link = link.ok()?.ok()?;
-        self.history.lock().failures = 0;
-        Some(link)
+        if answer.is_some() {
+            self.history.lock().failures = 0;
+        }
+        answer
     }
 
     /// Looks the peer's name up now and then, and has it probed at once when that is asked for.
@@ -210,5 +212,16 @@ impl UdpPath {
             self.node
                 .note_call(self.index, Some(Trouble::Link(trouble)));
         }
+    }
+}
+
+/// What comes of a handshake, or `None` if that is nothing within `limit`.
+pub(crate) async fn answer_within(
+    limit: Duration,
+    handshake: impl Future<Output = io::Result<Link>>,
+) -> Option<Answer> {
+    match timeout(limit, handshake).await.ok()? {
+        Ok(link) => Some(Ok(link)),
+        Err(error) => OtherFleet::caused(&error).then_some(Err(OtherFleet)),
     }
 }

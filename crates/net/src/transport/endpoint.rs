@@ -23,7 +23,7 @@ use super::meter::{ConnectionIds, Meters};
 use super::route::{DiallingBytes, Route};
 use super::router::{Routed, Router};
 use super::target::Target;
-use super::tls;
+use super::tls::{self, Identity};
 use super::token::Tokens;
 
 /// What a peer may send that we have not yet read, and what we keep for it until it is acknowledged. Enough for
@@ -34,32 +34,32 @@ const STREAM_WINDOW: u32 = 2 << 20;
 pub struct Listener(Server, Transport);
 
 impl Listener {
-    /// Listens on `socket` with the key in `pkcs8`. Must be called inside a Tokio runtime.
-    pub fn new(socket: UdpSocket, pkcs8: &[u8]) -> io::Result<Listener> {
-        Listener::with_router(socket, pkcs8, Router::new(false, Transport::Udp))
+    /// Listens on `socket`. Must be called inside a Tokio runtime.
+    pub fn new(socket: UdpSocket, identity: &Identity) -> io::Result<Listener> {
+        Listener::with_router(socket, identity, Router::new(false, Transport::Udp))
     }
 
     /// The same, for a caller that keeps a hold on the router.
     pub fn with_router(
         socket: UdpSocket,
-        pkcs8: &[u8],
+        identity: &Identity,
         router: Arc<Router>,
     ) -> io::Result<Listener> {
-        Listener::start(io_for(socket, 4 << 20, &router)?, pkcs8, router)
+        Listener::start(io_for(socket, 4 << 20, &router)?, identity, router)
     }
 
     pub(super) fn over(
         io: impl Provider,
-        pkcs8: &[u8],
+        identity: &Identity,
         transport: Transport,
     ) -> io::Result<Listener> {
-        Listener::start(io, pkcs8, Router::new(false, transport))
+        Listener::start(io, identity, Router::new(false, transport))
     }
 
-    fn start(io: impl Provider, pkcs8: &[u8], router: Arc<Router>) -> io::Result<Listener> {
+    fn start(io: impl Provider, identity: &Identity, router: Arc<Router>) -> io::Result<Listener> {
         let start = || -> Result<Server, Box<dyn std::error::Error + Send + Sync>> {
             Ok(Server::builder()
-                .with_tls(quic_tls::Server::from(tls::server(pkcs8)?))?
+                .with_tls(quic_tls::Server::from(identity.server.clone()))?
                 .with_io(Routed(router.clone(), io))?
                 .with_limits(limits()?)?
                 .with_endpoint_limits(Doorman::new(router.transport))?
@@ -92,30 +92,30 @@ pub struct Dialler(Client, Arc<Router>);
 impl Dialler {
     /// Opens a socket for IPv4 and IPv6 alike, so that a connection can go from one to the other.
     /// Must be called inside a Tokio runtime.
-    pub fn new(pkcs8: &[u8]) -> io::Result<Dialler> {
-        Dialler::with_router(pkcs8, Router::new(true, Transport::Udp))
+    pub fn new(identity: &Identity) -> io::Result<Dialler> {
+        Dialler::with_router(identity, Router::new(true, Transport::Udp))
     }
 
     /// The same, for a caller that keeps a hold on the router.
-    pub fn with_router(pkcs8: &[u8], router: Arc<Router>) -> io::Result<Dialler> {
+    pub fn with_router(identity: &Identity, router: Arc<Router>) -> io::Result<Dialler> {
         // A kernel may have been built or started without IPv6.
         let socket =
             dual_stack_socket().or_else(|_| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)))?;
-        Dialler::start(io_for(socket, 256 << 10, &router)?, pkcs8, router)
+        Dialler::start(io_for(socket, 256 << 10, &router)?, identity, router)
     }
 
     pub(super) fn over(
         io: impl Provider,
-        pkcs8: &[u8],
+        identity: &Identity,
         transport: Transport,
     ) -> io::Result<Dialler> {
-        Dialler::start(io, pkcs8, Router::new(true, transport))
+        Dialler::start(io, identity, Router::new(true, transport))
     }
 
-    fn start(io: impl Provider, pkcs8: &[u8], router: Arc<Router>) -> io::Result<Dialler> {
+    fn start(io: impl Provider, identity: &Identity, router: Arc<Router>) -> io::Result<Dialler> {
         let start = || -> Result<Client, Box<dyn std::error::Error + Send + Sync>> {
             Ok(Client::builder()
-                .with_tls(quic_tls::Client::from(tls::client(pkcs8)?))?
+                .with_tls(quic_tls::Client::from(identity.client.clone()))?
                 .with_io(Routed(router.clone(), io))?
                 .with_limits(ProbedLimits(limits()?, router.clone()))?
                 .with_congestion_controller(Controllers(router.clone()))?
@@ -156,7 +156,11 @@ impl Dialler {
     async fn connect(&self, route: Arc<Route>) -> io::Result<Link> {
         let call = Connect::new(route.alias).with_server_name("siding");
         let mut attempt = Attempt(Some(route));
-        let link = Link::new(self.0.connect(call).await?, true, self.1.transport)?;
+        let link = Link::new(
+            self.0.connect(call).await.map_err(tls::explain)?,
+            true,
+            self.1.transport,
+        )?;
         attempt.0 = None;
         Ok(link)
     }

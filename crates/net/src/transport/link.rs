@@ -94,6 +94,7 @@ impl Link {
                 peer_key,
                 address,
                 dialled,
+                is_named: dialled,
                 transport,
                 handle,
                 route,
@@ -152,6 +153,8 @@ pub struct Line {
     pub address: SocketAddr,
     /// Whether this node made the call.
     pub dialled: bool,
+    /// Whether it made the call to an address that its operator gave, rather than to one it found.
+    pub is_named: bool,
     pub transport: Transport,
     handle: Arc<Handle>,
     route: Arc<Route>,

@@ -1,8 +1,12 @@
 //! TLS 1.3 in which each side proves that it holds a node key (RFC 7250, raw public keys).
 //!
-//! There are no certificates and no names here. Any key may finish a handshake: all that the handshake settles is
-//! *which* key is at the other end. Whether that key belongs to the fleet is decided afterwards, from its hello.
+//! There are no certificates and no names here. Any key may finish a handshake, if its holder
+//! knows the fleet's secret. All that the handshake settles is *which* key is at the other end.
+//! Whether that key belongs to the fleet is decided afterwards, from its hello.
 
+mod key_exchange;
+
+use std::io;
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -19,6 +23,8 @@ use rustls::{
     SignatureScheme,
 };
 
+use key_exchange::FleetGroup;
+
 /// The protocol's version is not part of this name but of the hello, so that a mismatch can be explained.
 const APPLICATION_PROTOCOL: &[u8] = b"siding";
 
@@ -32,9 +38,58 @@ pub fn public_key(presented: &[u8]) -> Option<[u8; 32]> {
     presented.strip_prefix(&KEY_PREFIX)?.try_into().ok()
 }
 
-/// The configuration for dialling with the key in `pkcs8`.
-pub fn client(pkcs8: &[u8]) -> Result<ClientConfig, Error> {
-    let provider = provider();
+/// What a node shows in handshakes, and to whom.
+#[derive(Clone)]
+pub struct Identity {
+    pub(super) client: Arc<ClientConfig>,
+    pub(super) server: Arc<ServerConfig>,
+}
+
+impl Identity {
+    /// The key in `pkcs8`, which is shown only to those who know `fleet_secret`.
+    pub fn new(pkcs8: &[u8], fleet_secret: &[u8]) -> io::Result<Identity> {
+        // With one share of X25519's size, each flight of the handshake is one packet, so a lossy
+        // link has fewer chances to delay it. rustls wants the group's 32 bytes for ever.
+        let provider = Arc::new(CryptoProvider {
+            kx_groups: vec![Box::leak(Box::new(FleetGroup::new(fleet_secret)))],
+            ..aws_lc_rs::default_provider()
+        });
+        Ok(Identity {
+            client: client(pkcs8, &provider).map_err(io::Error::other)?.into(),
+            server: server(pkcs8, &provider).map_err(io::Error::other)?.into(),
+        })
+    }
+}
+
+/// The node that answered a call does not know our fleet's secret. Neither side has seen the other's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node there belongs to another fleet")]
+pub struct OtherFleet;
+
+impl OtherFleet {
+    /// Whether this is why a call failed.
+    pub fn caused(error: &io::Error) -> bool {
+        error
+            .get_ref()
+            .is_some_and(|cause| cause.is::<OtherFleet>())
+    }
+}
+
+/// The error of a call whose handshake has failed.
+pub(super) fn explain(error: s2n_quic::connection::Error) -> io::Error {
+    // rustls raises this alert when a key exchange fails (RFC 9001, 4.8).
+    let illegal_parameter = 0x100 + u64::from(u8::from(rustls::AlertDescription::IllegalParameter));
+    match error {
+        s2n_quic::connection::Error::Transport {
+            code, initiator, ..
+        } if initiator.is_local() && code.as_u64() == illegal_parameter => {
+            io::Error::other(OtherFleet)
+        }
+        error => error.into(),
+    }
+}
+
+fn client(pkcs8: &[u8], provider: &Arc<CryptoProvider>) -> Result<ClientConfig, Error> {
     let mut config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
@@ -49,9 +104,7 @@ pub fn client(pkcs8: &[u8]) -> Result<ClientConfig, Error> {
     Ok(config)
 }
 
-/// The configuration for listening with the key in `pkcs8`.
-pub fn server(pkcs8: &[u8]) -> Result<ServerConfig, Error> {
-    let provider = provider();
+fn server(pkcs8: &[u8], provider: &Arc<CryptoProvider>) -> Result<ServerConfig, Error> {
     let mut config = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(Arc::new(AnyNodeKey(
@@ -63,14 +116,6 @@ pub fn server(pkcs8: &[u8]) -> Result<ServerConfig, Error> {
     config.alpn_protocols = vec![APPLICATION_PROTOCOL.to_vec()];
     config.send_tls13_tickets = 0;
     Ok(config)
-}
-
-/// With X25519 alone each flight of the handshake is one packet, so a lossy link has fewer chances to delay it.
-fn provider() -> Arc<CryptoProvider> {
-    Arc::new(CryptoProvider {
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
-    })
 }
 
 fn own_key(pkcs8: &[u8]) -> Result<Arc<CertifiedKey>, Error> {

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use siding_fleet::{Direction, Link, Profile};
-use siding_net::transport::{Dialler, Listener};
+use siding_net::transport::{
+    DialError, Dialler, Identity, Listener, OtherFleet, TcpDialler, TcpListener,
+};
 use siding_store::NodeKey;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
@@ -12,8 +14,13 @@ use tokio::time::timeout;
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-fn key() -> Vec<u8> {
-    NodeKey::from_seed([1; 32]).unwrap().to_pkcs8().to_vec()
+pub fn key() -> Identity {
+    identity(1, b"our fleet")
+}
+
+fn identity(seed: u8, fleet_secret: &[u8]) -> Identity {
+    let key = NodeKey::from_seed([seed; 32]).unwrap();
+    Identity::new(&key.to_pkcs8(), fleet_secret).unwrap()
 }
 
 /// Relays packets to `listener` and back, but for the `lost`-th in one direction, counted from 1.
@@ -117,4 +124,29 @@ async fn a_caller_with_a_long_round_trip_can_prove_its_address() {
     let dialler = Dialler::new(&key()).unwrap();
     let _link = dialler.dial(slow.address()).await.unwrap();
     timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
+}
+
+/// A key is shown only in a link, and the member's call shows that the stranger's made none.
+#[tokio::test]
+async fn no_link_is_made_between_fleets_whichever_calls() {
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let udp_address = socket.local_addr().unwrap();
+    let mut udp = Listener::new(socket, &key()).unwrap();
+    let port = siding_fleet::Port::claim().unwrap();
+    let mut tcp = TcpListener::new(port.address(), &key(), 16).unwrap();
+    let call = async |identity: Identity| {
+        let by_udp = Dialler::new(&identity).unwrap().dial(udp_address).await;
+        let dialler = TcpDialler::new(identity, None, tokio::runtime::Handle::current());
+        let (peer, usage) = (port.address().into(), Default::default());
+        let connected = dialler.connect(&peer, &usage).await.unwrap();
+        (by_udp, dialler.handshake(connected, &peer, usage).await)
+    };
+
+    let (by_udp, by_tcp) = call(identity(2, b"their fleet")).await;
+    assert!(OtherFleet::caused(&by_udp.err().unwrap()));
+    assert_eq!(by_tcp.err(), Some(DialError::OtherFleet));
+    let _links = call(identity(3, b"our fleet")).await;
+    let member = NodeKey::from_seed([3; 32]).unwrap().id().0;
+    assert_eq!(udp.accept().await.unwrap().line.peer_key, member);
+    assert_eq!(tcp.accept().await.unwrap().line.peer_key, member);
 }

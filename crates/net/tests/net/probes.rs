@@ -9,16 +9,13 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use siding_fleet::Profile;
 use siding_net::transport::{Dialler, FrameReader, FrameWriter, Link, Listener};
-use siding_store::NodeKey;
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
+use crate::handshakes::key;
+
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
-
-fn key() -> Vec<u8> {
-    NodeKey::from_seed([1; 32]).unwrap().to_pkcs8().to_vec()
-}
 
 fn listen(address: SocketAddr) -> (Listener, u16) {
     let socket = std::net::UdpSocket::bind(address).unwrap();

@@ -11,6 +11,7 @@ mod contention;
 mod copied_folders;
 mod damage;
 mod delivery;
+mod discovery;
 mod durability;
 mod fallback;
 mod faults;

@@ -1,6 +1,7 @@
 //! The forms of `--peer` and `--proxy`.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::str::FromStr;
 
@@ -76,6 +77,21 @@ impl PeerAddress {
         match (self.scheme, self.server.port) {
             (Scheme::Tls, 443) | (Scheme::Plain | Scheme::Either, 80) => self.server.host.clone(),
             _ => self.server.to_string(),
+        }
+    }
+}
+
+impl From<SocketAddr> for PeerAddress {
+    fn from(address: SocketAddr) -> PeerAddress {
+        let text = address.to_string();
+        let (host, _) = text.rsplit_once(':').expect("the port comes last");
+        PeerAddress {
+            scheme: Scheme::Either,
+            server: HostPort {
+                host: host.to_owned(),
+                port: address.port(),
+            },
+            path: "/".to_owned(),
         }
     }
 }

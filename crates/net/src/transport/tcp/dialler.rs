@@ -15,7 +15,7 @@ use super::certificates::Certificates;
 use super::http;
 use super::socket::{Socket, Usage, buffered};
 use super::tunnel::Tunnel;
-use crate::transport::{Dialler, Link, Transport};
+use crate::transport::{Dialler, Identity, Link, OtherFleet, Transport};
 
 /// The kernel's pauses between SYNs double, so after this long a fresh attempt finds a link sooner.
 const CONNECT_LIMIT: Duration = Duration::from_secs(12);
@@ -37,6 +37,9 @@ pub enum DialError {
     /// Something is in the way that a person could mend: a proxy, a portal, a certificate.
     #[error("{0}")]
     Obstacle(String),
+    /// See [`OtherFleet`].
+    #[error("{OtherFleet}")]
+    OtherFleet,
 }
 
 impl DialError {
@@ -48,7 +51,7 @@ impl DialError {
 
 /// Makes calls by TCP.
 pub struct TcpDialler {
-    pkcs8: Vec<u8>,
+    identity: Identity,
     proxy: Option<Proxy>,
     certificates: Certificates,
     /// Where the packets are handled.
@@ -64,10 +67,10 @@ pub struct Connected {
 }
 
 impl TcpDialler {
-    /// A dialler with the key in `pkcs8`, whose connections run on `runtime`.
-    pub fn new(pkcs8: &[u8], proxy: Option<Proxy>, runtime: Handle) -> TcpDialler {
+    /// A dialler whose connections run on `runtime`.
+    pub fn new(identity: Identity, proxy: Option<Proxy>, runtime: Handle) -> TcpDialler {
         TcpDialler {
-            pkcs8: pkcs8.to_vec(),
+            identity,
             proxy,
             certificates: Certificates::default(),
             runtime,
@@ -159,8 +162,11 @@ impl TcpDialler {
         within_limit(http::upgrade(&mut stream, peer), silence).await?;
 
         let (tunnel, guard) = Tunnel::dialled(stream, connected.address, self.runtime.clone());
-        let dialler = Dialler::over(tunnel, &self.pkcs8, Transport::Tcp).map_err(lost)?;
-        let link = dialler.dial(connected.address).await.map_err(lost)?;
+        let dialler = Dialler::over(tunnel, &self.identity, Transport::Tcp).map_err(lost)?;
+        let link = match dialler.dial(connected.address).await {
+            Err(error) if OtherFleet::caused(&error) => return Err(DialError::OtherFleet),
+            link => link.map_err(lost)?,
+        };
         proof.give();
         guard.keep();
         Ok(link)

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::http;
 use super::socket::{Socket, buffered};
 use super::tunnel::Tunnel;
-use crate::transport::{HANDSHAKE_LIMIT, Link, Listener, Transport};
+use crate::transport::{HANDSHAKE_LIMIT, Identity, Link, Listener, Transport};
 
 const MOST_CONNECTIONS: usize = 8192;
 const MOST_PENDING: usize = 2048;
@@ -36,9 +36,13 @@ pub struct TcpListener {
 }
 
 impl TcpListener {
-    /// Listens at `address` with the key in `pkcs8`, and keeps at most `most_sockets` open. Must be
+    /// Listens at `address`, and keeps at most `most_sockets` open. Must be
     /// called inside a Tokio runtime, which then handles the packets.
-    pub fn new(address: SocketAddr, pkcs8: &[u8], most_sockets: usize) -> io::Result<TcpListener> {
+    pub fn new(
+        address: SocketAddr,
+        identity: &Identity,
+        most_sockets: usize,
+    ) -> io::Result<TcpListener> {
         let socket = match address {
             SocketAddr::V4(_) => TcpSocket::new_v4()?,
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
@@ -51,7 +55,7 @@ impl TcpListener {
         let most_sockets = most_sockets.clamp(2, MOST_CONNECTIONS);
         let acceptor = Acceptor {
             socket: socket.listen(BACKLOG)?,
-            pkcs8: pkcs8.into(),
+            identity: identity.clone(),
             permits: Arc::new(Semaphore::new(most_sockets)),
             pending: VecDeque::new(),
             most_pending: MOST_PENDING.min(most_sockets / 2),
@@ -75,7 +79,7 @@ impl Drop for TcpListener {
 
 struct Acceptor {
     socket: tokio::net::TcpListener,
-    pkcs8: Arc<[u8]>,
+    identity: Identity,
     /// One for each open socket.
     permits: Arc<Semaphore>,
     /// Oldest first, with each caller's [`network`]. Some may have finished.
@@ -95,9 +99,9 @@ impl Acceptor {
             // While all are taken, callers wait in the kernel's backlog.
             let permit = self.permits.clone().acquire_owned().await;
             let permit = permit.expect("the semaphore is never closed");
-            let (pkcs8, links) = (self.pkcs8.clone(), self.links.clone());
+            let (identity, links) = (self.identity.clone(), self.links.clone());
             let task = tokio::spawn(async move {
-                match handshake(stream, caller, &pkcs8, permit).await {
+                match handshake(stream, caller, &identity, permit).await {
                     Ok(link) => _ = links.send(link).await,
                     Err(error) => tracing::debug!(%caller, %error, "a call by TCP came to nothing"),
                 }
@@ -142,14 +146,14 @@ fn network(caller: SocketAddr) -> IpAddr {
 async fn handshake(
     stream: TcpStream,
     caller: SocketAddr,
-    pkcs8: &[u8],
+    identity: &Identity,
     permit: OwnedSemaphorePermit,
 ) -> io::Result<Link> {
     let (socket, proof) = Socket::new(stream, Arc::default())?;
     let mut stream = buffered(socket);
     timeout(REQUEST_LIMIT, http::accept_upgrade(&mut stream)).await??;
     let (tunnel, guard) = Tunnel::accepted(stream, caller, permit);
-    let mut listener = Listener::over(tunnel, pkcs8, Transport::Tcp)?;
+    let mut listener = Listener::over(tunnel, identity, Transport::Tcp)?;
     let link = timeout(HANDSHAKE_LIMIT, listener.accept()).await?;
     let link = link.ok_or(io::ErrorKind::UnexpectedEof)?;
     proof.give();

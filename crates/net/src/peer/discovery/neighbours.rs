@@ -1,0 +1,203 @@
+//! The nodes that have been heard of on the local network, and the calls to them.
+//!
+//! Each has a task, and is *known* while that runs: our queries then ask it not to answer. The task
+//! ends when the neighbour cannot be reached. So one that has left costs nothing, and one that is
+//! still there answers the next query, and is called again.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use siding_store::NodeId;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::error::Trouble;
+use crate::greeting::Rejection;
+use crate::node::Node;
+use crate::peer::calls::greet_neighbour;
+use crate::peer::fallback::Answer;
+use crate::peer::udp::answer_within;
+use crate::transport::{DialError, Dialler, Link, OtherFleet, TcpDialler};
+
+/// These bound the memory and the calls that a flood of announcements can cause.
+const MOST_NEIGHBOURS: usize = 256;
+const MOST_FROM_ONE_SENDER: usize = 16;
+/// Two nodes hear of each other at about the same time. One waits this long, so that they do not
+/// both greet.
+const COURTESY: Duration = Duration::from_secs(1);
+/// A neighbour is a few milliseconds away.
+const UDP_LIMIT: Duration = Duration::from_millis(2500);
+const TCP_LIMIT: Duration = Duration::from_secs(5);
+/// The pause before calling again after a connection or a greeting has failed. It doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+/// The same for a refusal that a person has to mend.
+const LONGEST_PAUSE_WHEN_SHUT_OUT: Duration = Duration::from_secs(600);
+/// A connection that has lasted this long shows that the trouble before it was over.
+const SOUND_CONNECTION: Duration = Duration::from_secs(30);
+/// A neighbour is forgotten after this long, whatever came of it, since it may have a new name by
+/// then. Its connection goes on.
+const LONGEST_MEMORY: Duration = Duration::from_secs(3600);
+
+/// A node's announcement.
+pub struct Sighting {
+    pub name: String,
+    pub address: SocketAddr,
+    /// Where the announcement came from.
+    pub sender: IpAddr,
+    /// The name of our interface to it.
+    pub interface: String,
+    /// Whether we are the one of the two that does not wait.
+    pub calls_first: bool,
+}
+
+struct Neighbour {
+    sender: IpAddr,
+    interface: String,
+    task: AbortHandle,
+}
+
+pub struct Neighbours {
+    node: Arc<Node>,
+    udp: Dialler,
+    tcp: TcpDialler,
+    /// By name and address, so that a stranger who repeats a name cannot displace its owner.
+    table: Mutex<BTreeMap<(String, SocketAddr), Neighbour>>,
+}
+
+impl Neighbours {
+    pub fn new(node: Arc<Node>, udp: Dialler, tcp: TcpDialler) -> Neighbours {
+        Neighbours {
+            node,
+            udp,
+            tcp,
+            table: Mutex::default(),
+        }
+    }
+
+    /// Has a node called, unless it is known.
+    pub fn add(self: &Arc<Self>, sighting: Sighting) {
+        let mut table = self.table.lock();
+        table.retain(|_, neighbour| !neighbour.task.is_finished());
+        let key = (sighting.name, sighting.address);
+        let from_sender = table.values().filter(|it| it.sender == sighting.sender);
+        if table.contains_key(&key)
+            || table.len() >= MOST_NEIGHBOURS
+            || from_sender.count() >= MOST_FROM_ONE_SENDER
+        {
+            return;
+        }
+        let neighbours = self.clone();
+        let task = tokio::spawn(async move {
+            if !sighting.calls_first {
+                sleep(COURTESY).await;
+            }
+            _ = timeout(LONGEST_MEMORY, neighbours.stay_connected(sighting.address)).await;
+        });
+        let neighbour = Neighbour {
+            sender: sighting.sender,
+            interface: sighting.interface,
+            task: task.abort_handle(),
+        };
+        table.insert(key, neighbour);
+    }
+
+    /// The names of the nodes on this interface that need not answer a query.
+    pub fn known_on(&self, interface: &str) -> Vec<String> {
+        let mut names = Vec::new();
+        for ((name, _), neighbour) in self.table.lock().iter() {
+            if neighbour.interface == interface && !neighbour.task.is_finished() {
+                names.push(name.clone());
+            }
+        }
+        names
+    }
+
+    /// Stops all calls.
+    pub fn forget_all(&self) {
+        for neighbour in std::mem::take(&mut *self.table.lock()).into_values() {
+            neighbour.task.abort();
+        }
+    }
+
+    /// Keeps a connection to the node at `address`, until that cannot be reached.
+    async fn stay_connected(&self, address: SocketAddr) {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let link = match self.dial(address).await {
+                None => return,
+                Some(Ok(link)) => link,
+                Some(Err(OtherFleet)) => {
+                    tracing::debug!(%address, "a neighbour belongs to another fleet");
+                    return sleep(LONGEST_MEMORY).await;
+                }
+            };
+            let started = tokio::time::Instant::now();
+            let trouble = self.converse(link).await;
+            tracing::debug!(%address, "no connection to a neighbour: {trouble}");
+            if started.elapsed() > SOUND_CONNECTION {
+                pause = FIRST_PAUSE;
+            }
+            let longest = match trouble {
+                Trouble::Rejected(Rejection::Itself) => return sleep(LONGEST_MEMORY).await,
+                _ if trouble.needs_a_person() => LONGEST_PAUSE_WHEN_SHUT_OUT,
+                _ => LONGEST_PAUSE,
+            };
+            sleep(pause.mul_f64(rand::random_range(0.7..1.3))).await;
+            pause = (2 * pause).min(longest);
+        }
+    }
+
+    /// One try by UDP, and one by TCP. It gives `None` if neither is answered.
+    async fn dial(&self, address: SocketAddr) -> Option<Answer> {
+        if has_udp(address)
+            && let Some(answer) = answer_within(UDP_LIMIT, self.udp.clone().dial(address)).await
+        {
+            return Some(answer);
+        }
+        let by_tcp = async {
+            let (peer, usage) = (address.into(), Arc::default());
+            let connected = self.tcp.connect(&peer, &usage).await?;
+            self.tcp.handshake(connected, &peer, usage).await
+        };
+        match timeout(TCP_LIMIT, by_tcp).await {
+            Ok(Ok(link)) => Some(Ok(link)),
+            Ok(Err(DialError::OtherFleet)) => Some(Err(OtherFleet)),
+            _ => None,
+        }
+    }
+
+    /// Greets the node at the end of `link`, unless it is connected already. Tells, in the end, why
+    /// there is no connection to it.
+    async fn converse(&self, link: Link) -> Trouble {
+        let peer = NodeId(link.line.peer_key);
+        let current = || self.node.peers.lock().connection_to(peer).cloned();
+        let mut trouble = Trouble::Rejecting(Rejection::Duplicate);
+        // A connection to the peer's last run may not have fallen silent yet. It will when asked.
+        let known = current().filter(|connection| !connection.line.is_silent());
+        if let Some(known) = known {
+            known.line.probe();
+            link.line.close();
+        } else if let Err(refusal) = greet_neighbour(&self.node, link).await {
+            trouble = refusal;
+        }
+        // One may give way to another, as when both nodes have called.
+        while let Some(connection) = current() {
+            trouble = tokio::select! {
+                trouble = connection.ended() => trouble,
+                () = connection.line.until_silent() => {
+                    return Trouble::Link("the peer fell silent".to_owned());
+                }
+            };
+        }
+        trouble
+    }
+}
+
+/// QUIC's sockets cannot name an interface, so a link-local address of IPv6 is dialled by TCP only.
+pub fn has_udp(address: SocketAddr) -> bool {
+    !matches!(address, SocketAddr::V6(address) if address.scope_id() != 0)
+}
