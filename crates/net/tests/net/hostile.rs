@@ -7,7 +7,6 @@ mod claims;
 mod lapses;
 mod limits;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,7 +15,7 @@ use siding_members::{Credential, Refusal, Roster};
 use siding_net::greeting::{
     Hello, LARGEST_FRAME, Notice, Rejection, Run, VERSION, decode_opening, encode_opening,
 };
-use siding_net::transport::{Dialler, FrameReader, FrameWriter, Lanes, Link};
+use siding_net::transport::{Dialler, FrameReader, FrameWriter, Identity, Lanes, Link};
 use siding_store::{
     Ceiling, Cell, ColumnId, Dependency, Document, Dot, Head, HybridTimestamp, Item, Location,
     NodeId, NodeKey, Origin, Publication, RowId, RowKey, ScopeId, ScopeSet, Store, TableId,
@@ -63,7 +62,7 @@ impl Scene {
     }
 
     async fn greet(&self) -> Call {
-        let mut call = Call::dial(self.depot.address(), self.stolen.key()).await;
+        let mut call = Call::dial(&self.depot, self.stolen.key()).await;
         call.greet(encode_opening(&hello(self.credential())))
             .await
             .unwrap();
@@ -168,6 +167,12 @@ fn hello(credential: Credential) -> Hello {
     }
 }
 
+/// Every attacker here knows the fleet's secret, as a thief does, and so gets past the handshake.
+fn dialler(depot: &Node, key: &NodeKey) -> Dialler {
+    let identity = Identity::new(&key.to_pkcs8(), &depot.store.fleet().0).unwrap();
+    Dialler::new(&identity).unwrap()
+}
+
 struct Call {
     link: Link,
     ours: Lanes<FrameWriter>,
@@ -175,12 +180,8 @@ struct Call {
 }
 
 impl Call {
-    async fn dial(depot: SocketAddr, key: &NodeKey) -> Self {
-        let mut link = Dialler::new(&key.to_pkcs8())
-            .unwrap()
-            .dial(depot)
-            .await
-            .unwrap();
+    async fn dial(depot: &Node, key: &NodeKey) -> Self {
+        let mut link = dialler(depot, key).dial(depot.address()).await.unwrap();
         Self {
             ours: link.open_lanes().await.unwrap(),
             link,
@@ -780,7 +781,7 @@ fn strangers_and_other_versions_are_told_why_they_are_refused() {
     let stranger = NodeKey::from_seed([7; 32]).unwrap();
     let refusal = |key, opening| {
         block_on(async {
-            Call::dial(scene.depot.address(), key)
+            Call::dial(&scene.depot, key)
                 .await
                 .greet(opening)
                 .await

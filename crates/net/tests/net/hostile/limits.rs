@@ -24,10 +24,9 @@ impl Call {
 fn a_stranger_that_never_greets_or_sends_too_much_is_cut_off() {
     let scene = Scene::new();
     block_on(async {
-        let address = scene.depot.address();
         let (silent, mut flooding) = (
-            Call::dial(address, &stranger()).await,
-            Call::dial(address, &stranger()).await,
+            Call::dial(&scene.depot, &stranger()).await,
+            Call::dial(&scene.depot, &stranger()).await,
         );
         // It pings, so only the limit on the greeting can end it.
         let line = silent.link.line.clone();
@@ -53,7 +52,7 @@ fn a_crowd_of_strangers_keeps_no_member_out() {
     let Scene { depot, honest, .. } = Scene::new();
     let honest = honest.stop();
     let _honest = block_on(async {
-        let dialler = Dialler::new(&stranger().to_pkcs8()).unwrap();
+        let dialler = dialler(&depot, &stranger());
         // Handshakes that are begun and never finished: their first packets pass through here, and no answer does.
         let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
         relay.set_read_timeout(Some(PATIENCE)).unwrap();
