@@ -3,6 +3,7 @@
 //! A scenario drives real processes over real sockets and disks, and fails unless every answer is right. A clock is
 //! stopped by a query, never by a node's own word, unless the figure's name says so.
 
+mod aged;
 mod arrival;
 mod commit_sizes;
 mod enrol;
@@ -30,6 +31,7 @@ mod tablet_return;
 use std::path::PathBuf;
 use std::time::Duration;
 
+pub use aged::{AgedOptions, aged};
 pub use commit_sizes::{CommitSizesOptions, commit_sizes};
 pub use enrol::enrol;
 pub use fallback::{FallbackOptions, fallback};

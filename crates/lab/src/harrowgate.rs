@@ -11,6 +11,7 @@ mod crew;
 mod digest;
 mod load;
 mod record;
+mod reversal;
 mod schema;
 mod tables;
 mod values;

@@ -48,6 +48,8 @@ enum Command {
     PhotoPatchy(Scenario<bench::PhotoPatchyOptions>),
     /// `return` where UDP is blocked, through an HTTP proxy.
     Fallback(Scenario<bench::FallbackOptions>),
+    /// The same in a fleet that has worked for a year, against a new fleet.
+    Aged(Scenario<bench::AgedOptions>),
     /// A tablet commits transactions of every size, while it is idle and while it merges.
     CommitSizes(Scenario<bench::CommitSizesOptions>),
     /// Two nodes with a long history reconnect.
@@ -177,6 +179,7 @@ fn main() -> Result<()> {
             print!("{verdict}");
             anyhow::ensure!(verdict.is_clean(), "promises were broken");
         }
+        Command::Aged(Scenario { options, own }) => print!("{}", bench::aged(&options, &own)?),
         Command::Idle(options) => print!("{}", bench::idle(&options)?),
         Command::Regress(options) => print!("{}", regress::run(&options)?),
         Command::Quiet(options) => print!("{}", bench::quiet(&options)?),

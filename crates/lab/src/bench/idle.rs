@@ -61,7 +61,7 @@ pub fn idle(options: &Options) -> Result<Report> {
 }
 
 /// A writer is one run of one node. Other tablets are each given a share of the runs, and then sync.
-fn make_history(site: &Site, writers: u64) -> Result<()> {
+pub(super) fn make_history(site: &Site, writers: u64) -> Result<()> {
     let progress = Progress::start("making past writers", writers);
     let nodes = (parallel::connections() as u64).min(writers);
     parallel::map(0..nodes, nodes as usize, |number| {

@@ -39,6 +39,11 @@ impl Report {
         self.figures.push((name.into(), value, unit));
     }
 
+    /// Adds all figures of `other`.
+    pub(super) fn append(&mut self, other: Self) {
+        self.figures.extend(other.figures);
+    }
+
     pub(super) fn count(&mut self, name: impl Into<String>, count: u64) {
         self.add(name, count as f64, "");
     }

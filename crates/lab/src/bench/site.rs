@@ -3,6 +3,7 @@
 mod folders;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -341,6 +342,21 @@ pub(super) fn cpu_when_quiet(cpu: impl Fn() -> Result<Duration>) -> Result<Durat
         Ok(cpu()? - before < SAMPLE / 20)
     })?;
     cpu()
+}
+
+/// The size of all files in `folder`. They come and go while they are counted.
+pub(super) fn folder_bytes(folder: &Path) -> u64 {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let bytes = |entry: std::fs::DirEntry| {
+        entry.metadata().map(|it| {
+            if it.is_dir() {
+                folder_bytes(&entry.path())
+            } else {
+                it.len()
+            }
+        })
+    };
+    entries.flat_map(bytes).sum()
 }
 
 pub(super) fn depot_settings(fleet: &Fleet, number: usize) -> NodeBuilder {

@@ -3,7 +3,6 @@
 //! Each node keeps its share of a table at one size: every transaction inserts some rows, updates some, and deletes as
 //! many at random. The first tablet is stopped and started all the while, and the second is cut off half of the time.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -12,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use siding_fleet::{Fleet, Link, Node, Profile};
 
+use super::site::folder_bytes;
 use super::{Options, PATIENCE, Report};
 use crate::parallel;
 
@@ -196,21 +196,6 @@ impl Worker {
         );
         Ok(())
     }
-}
-
-/// Files come and go while they are counted.
-fn folder_bytes(folder: &Path) -> u64 {
-    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    let bytes = |entry: std::fs::DirEntry| {
-        entry.metadata().map(|it| {
-            if it.is_dir() {
-                folder_bytes(&entry.path())
-            } else {
-                it.len()
-            }
-        })
-    };
-    entries.flat_map(bytes).sum()
 }
 
 /// Every node has just the rows that its scopes' writers left.

@@ -153,7 +153,11 @@ fn turns(options: &Options) -> [u64; 2] {
 }
 
 fn run(options: &Options, variant: &ReturnOptions) -> Result<Report> {
-    let mut site = Site::start(options, 1, variant.link)?;
+    run_on(Site::start(options, 1, variant.link)?, options, variant)
+}
+
+/// One `return`, on a site whose tables are as its data set has them.
+pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions) -> Result<Report> {
     if variant.stall {
         BothSides::create_tables(&site.tablets[0].node, &site.depot)?;
     }

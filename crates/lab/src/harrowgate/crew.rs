@@ -384,7 +384,7 @@ fn popular(rows: u64, offset: u64, random: &mut SmallRng) -> Option<u64> {
     Some((rank * SHUFFLE + offset % rows) % rows)
 }
 
-fn literal(cell: &str) -> String {
+pub(super) fn literal(cell: &str) -> String {
     if cell == NULL {
         "NULL".into()
     } else {

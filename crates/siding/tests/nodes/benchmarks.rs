@@ -47,6 +47,18 @@ fn a_return_through_a_proxy_is_right_and_takes_few_more_bytes() {
 }
 
 #[test]
+fn a_return_takes_about_the_same_bytes_after_weeks_of_moves_deletes_and_restarts() {
+    let variant = bench::AgedOptions {
+        weeks: 2,
+        move_every: 2,
+        other_tablets: 75,
+        link: Profile::YARD,
+    };
+    let report = bench::aged(&options(0.005, 0.0005), &variant).unwrap();
+    assert_at_most(&report, "aged bytes", 1.5);
+}
+
+#[test]
 fn a_return_over_a_flapping_link_is_right_while_both_sides_write() {
     let variant = ReturnOptions {
         stall: true,
