@@ -2,11 +2,15 @@
 //!
 //! A *tombstone* is a deleted row with nothing left to tell but that it is deleted. It is in no fingerprint, so each
 //! node can collect its own whenever it likes. What stays is a number in each head, the *horizon*: items of that writer
-//! up to there may have been collected. A peer that does not cover it may have missed a delete, and is sent a census
-//! (`gc/live_set.rs`).
+//! up to there may have been collected. A peer that does not cover it may have missed a delete, and is sent a live
+//! set (`gc/live_set.rs`).
 //!
 //! So collecting is safe at any time. Waiting until every node has the tombstone, which is for sync to see to, only
-//! saves the cost of a census.
+//! saves the cost of a live set.
+//!
+//! Each scope has a list of its tombstones, so collecting reads no other scope's, and no grave that
+//! has to stay. A tombstone is read once for the [`Cutoff`] that it is in, and once to be removed.
+//! If it came while an earlier cutoff was waiting, it is passed over once before that.
 
 use std::collections::BTreeMap;
 
@@ -82,25 +86,51 @@ impl Snapshot {
         Ok(stored.unwrap_or_default().count)
     }
 
-    /// For each scope with tombstones, what marks off those that it has now. It reads every grave.
+    /// What marks off the tombstones that `scope` has now, if any. It reads each of them.
+    pub fn cutoff(&self, scope: ScopeId) -> Result<Option<Cutoff>> {
+        let mut cutoff = Cutoff::default();
+        self.visit_tombstones(scope, |tombstones| {
+            for (_, document) in tombstones {
+                for cell in document.cells() {
+                    cutoff.extend(cell.place);
+                }
+            }
+            Ok(())
+        })?;
+        Ok((!cutoff.0.is_empty()).then_some(cutoff))
+    }
+
+    /// The same for all scopes.
     pub fn cutoffs(&self) -> Result<BTreeMap<ScopeId, Cutoff>> {
-        let mut cutoffs = BTreeMap::<_, Cutoff>::new();
-        for grave in self.all_graves() {
-            let (key, document) = grave?;
-            if let Some(scope) = awaiting(key, &document) {
-                let cutoff = cutoffs.entry(scope).or_default();
-                document
-                    .cells()
-                    .iter()
-                    .for_each(|cell| cutoff.extend(cell.place));
+        let mut cutoffs = BTreeMap::new();
+        for scope in self.scopes()? {
+            if let Some(cutoff) = self.cutoff(scope)? {
+                cutoffs.insert(scope, cutoff);
             }
         }
         Ok(cutoffs)
     }
 
-    fn all_graves(&self) -> impl Iterator<Item = Result<(RowKey, Document)>> + use<> {
-        self.scan_prefix(&[keys::GRAVE], 0)
-            .decoded(|key, value| Ok((row_key(key)?, Document::decode(value)?)))
+    /// Gives `visit` the tombstones of `scope`, up to [`AT_ONCE`] at a time.
+    fn visit_tombstones(
+        &self,
+        scope: ScopeId,
+        mut visit: impl FnMut(Vec<(RowKey, Document)>) -> Result<()>,
+    ) -> Result<()> {
+        let mut listed = self
+            .scan_prefix(&keys::tombstones(scope), 0)
+            .decoded(|key, _| row_key(key));
+        loop {
+            let rows = listed.by_ref().take(AT_ONCE).collect::<Result<Vec<_>>>()?;
+            let mut tombstones = Vec::new();
+            for (key, document) in rows.iter().zip(self.documents(&rows)?) {
+                tombstones.push((*key, document?));
+            }
+            visit(tombstones)?;
+            if rows.len() < AT_ONCE {
+                return Ok(());
+            }
+        }
     }
 }
 
@@ -114,32 +144,35 @@ fn is_due(cutoffs: &BTreeMap<ScopeId, Cutoff>, key: RowKey, document: &Document)
     })
 }
 
-/// What one call of [`Store::collect`] did. It reads every deleted row.
+/// What one call of [`Store::collect`] did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sweep {
     /// How many tombstones it removed.
     pub collected: u64,
-    /// How many deleted rows it read and had to leave.
+    /// How many it read and had to leave, since they came after their scope's cutoff.
     pub passed_over: u64,
 }
 
 impl Store {
     /// Removes the tombstones that `cutoffs` mark off, while commits go on.
     pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<Sweep> {
-        let (mut sweep, mut due) = (Sweep::default(), Vec::new());
-        let mut graves = self.snapshot().all_graves().peekable();
-        while let Some(grave) = graves.next() {
-            let (key, document) = grave?;
-            if is_due(cutoffs, key, &document) {
-                due.push(key);
-            } else {
-                sweep.passed_over += 1;
-            }
-            if due.len() == AT_ONCE || (!due.is_empty() && graves.peek().is_none()) {
-                sweep.collected += self.collect_rows(&due, cutoffs)?;
-                self.shared.announce();
-                due.clear();
-            }
+        let (snapshot, mut sweep) = (self.snapshot(), Sweep::default());
+        for scope in cutoffs.keys() {
+            snapshot.visit_tombstones(*scope, |tombstones| {
+                let mut due = Vec::new();
+                for (key, document) in tombstones {
+                    if is_due(cutoffs, key, &document) {
+                        due.push(key);
+                    } else {
+                        sweep.passed_over += 1;
+                    }
+                }
+                if !due.is_empty() {
+                    sweep.collected += self.collect_rows(&due, cutoffs)?;
+                    self.shared.announce();
+                }
+                Ok(())
+            })?;
         }
         Ok(sweep)
     }

@@ -37,7 +37,7 @@ impl Disagreement {
         match self.key[0] {
             keys::BLOB => Some(BlobId::from_bytes(&self.key[1..])?.row),
             keys::ITEM => row_key(self.expected.as_ref().or(self.stored.as_ref())?).ok(),
-            keys::CHILD | keys::WANDERER => row_key(&self.key).ok(),
+            keys::CHILD | keys::TOMBSTONE | keys::WANDERER => row_key(&self.key).ok(),
             _ => None,
         }
     }
@@ -49,6 +49,7 @@ impl std::fmt::Display for Disagreement {
             keys::BLOB => "an entry in the list of large values",
             keys::ENTRY => "an index entry",
             keys::ITEM => "an entry in the sync order",
+            keys::TOMBSTONE => "an entry in the list of tombstones",
             keys::SUMMARY => "a range fingerprint",
             keys::TABLE_SIZE => "a table's count of rows",
             _ => "a link between scopes",
@@ -124,6 +125,7 @@ fn compare(
         keys::CHILD,
         keys::ENTRY,
         keys::ITEM,
+        keys::TOMBSTONE,
         keys::SUMMARY,
         keys::TABLE_SIZE,
         keys::WANDERER,

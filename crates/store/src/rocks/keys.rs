@@ -9,6 +9,7 @@
 //! g | table | row                       document       graves: rows that were deleted or moved away
 //! h | scope | writer                    head
 //! i | scope | writer | position         table | row    items, in sync order
+//! k | scope | table | row               -              the graves that are waiting to be collected
 //! l | whatever the caller says          the same       local data, which is not replicated
 //! m | name                              setting        the store's own
 //! n | number                            notes
@@ -32,6 +33,7 @@ pub(crate) const ENTRY: u8 = b'e';
 pub(crate) const GRAVE: u8 = b'g';
 pub(crate) const HEAD: u8 = b'h';
 pub(crate) const ITEM: u8 = b'i';
+pub(crate) const TOMBSTONE: u8 = b'k';
 pub(crate) const LOCAL: u8 = b'l';
 pub(crate) const SETTING: u8 = b'm';
 pub(crate) const NOTE: u8 = b'n';
@@ -71,9 +73,9 @@ pub(crate) fn filtered_part(key: &[u8]) -> &[u8] {
     }
 }
 
-/// Items, children and footprints are only ever scanned, so filters would be wasted on them.
+/// Items, children, tombstones and footprints are only ever scanned, so filters would be wasted on them.
 pub(crate) fn is_filtered(key: &[u8]) -> bool {
-    !matches!(key.first(), Some(&(ITEM | CHILD | OUTBOX)))
+    !matches!(key.first(), Some(&(ITEM | CHILD | TOMBSTONE | OUTBOX)))
 }
 
 /// A key of `N` bytes: `space`, then `parts`.
@@ -129,6 +131,15 @@ pub(crate) fn split_item(key: &[u8]) -> Option<(ScopeId, Dot)> {
         ScopeId(reader.u64()?),
         Dot::from_number(u128::from_be_bytes(reader.array()?)),
     ))
+}
+
+pub(crate) fn tombstone(scope: ScopeId, key: RowKey) -> [u8; 29] {
+    join(TOMBSTONE, &[&scope.0.to_be_bytes(), &key.to_bytes()])
+}
+
+/// What the keys of all tombstones in `scope` start with.
+pub(crate) fn tombstones(scope: ScopeId) -> [u8; 9] {
+    join(TOMBSTONE, &[&scope.0.to_be_bytes()])
 }
 
 pub(crate) fn note(number: u64) -> [u8; 9] {

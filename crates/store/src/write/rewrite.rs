@@ -186,6 +186,8 @@ impl<'a, S: Sink> Rewriter<'a, S> {
         let wanderer = |row: &Document| has_wandered(row).then(|| keys::row(keys::WANDERER, key));
         self.totals.has_wanderers |= wanderer(new).is_some();
         self.mark(wanderer(old), wanderer(new));
+        let tombstone = |row| Some(keys::tombstone(tombstone::awaiting(key, row)?, key));
+        self.mark(tombstone(old), tombstone(new));
 
         derive_references(key, old, new, &mut self.sink);
         match self.rehearsals.iter().find_map(|it| it.find(key, old, new)) {

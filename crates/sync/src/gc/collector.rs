@@ -22,10 +22,6 @@ const PREFIX: &[u8] = b"gc-epoch/";
 /// A larger fleet starts epochs less often, so that a depot hears about as many answers a second
 /// whatever the size.
 const MEMBERS_AT_FULL_PACE: u32 = 5;
-/// Collecting reads every deleted row, also those that must stay. The collector rests this long for
-/// each of those, so that a node with millions of them does not read them without end. It does not
-/// rest for what it removed, which it never reads again, nor for time that it spent waiting.
-const REST_PER_ROW_PASSED_OVER: Duration = Duration::from_micros(2);
 
 /// A node's part in collecting tombstones.
 pub(crate) struct Collector {
@@ -48,8 +44,6 @@ struct Epochs {
     looked: (u64, u64),
     /// The sequence of the last snapshot that was searched for new tombstones.
     searched: Option<u64>,
-    /// How much rest is still owed. Each step takes one interval off it.
-    rest: Duration,
 }
 
 /// The tombstones of one scope, and who keeps them from being collected.
@@ -88,12 +82,6 @@ impl Epochs {
         })
     }
 
-    /// Takes in that `interval` has passed, and says whether there is still rest to be had.
-    fn take_rest(&mut self, interval: Duration) -> bool {
-        self.rest = self.rest.saturating_sub(interval);
-        !self.rest.is_zero()
-    }
-
     /// Runs `change` with the next edition, which counts only if it changes anything.
     fn change<T>(&mut self, scope: ScopeId, change: impl FnOnce(&mut GcEpoch, u64) -> T) -> T {
         let epoch = self.scopes.entry(scope).or_default();
@@ -122,13 +110,8 @@ impl Collector {
     pub fn collect(&self, interval: Duration, history_changed: impl Fn()) -> Result<u64> {
         let edition = self.epochs.lock().edition;
         self.start_epochs(interval);
-        // Other nodes wait for a depot's epochs, so those go on while it rests.
-        let is_resting = self.epochs.lock().take_rest(interval);
-        let mut count = 0;
-        if !is_resting {
-            count = self.collect_due(history_changed)?;
-            self.wait_for_new_tombstones()?;
-        }
+        let count = self.collect_due(history_changed)?;
+        self.wait_for_new_tombstones()?;
         if self.epochs.lock().edition > edition {
             (self.wake)();
         }
@@ -141,8 +124,7 @@ impl Collector {
     pub fn has_timed_work(&self) -> bool {
         let leads_epochs = *self.store.snapshot().holdings() == ScopeSet::Everything;
         let epochs = self.epochs.lock();
-        let is_leading = leads_epochs && epochs.scopes.values().any(GcEpoch::is_wanted);
-        is_leading || !epochs.rest.is_zero()
+        leads_epochs && epochs.scopes.values().any(GcEpoch::is_wanted)
     }
 
     /// The scopes that have tombstones here, or whose GC epoch others wait for.
@@ -246,8 +228,6 @@ impl Collector {
         if sweep.collected > 0 {
             history_changed();
         }
-        let passed_over = u32::try_from(sweep.passed_over).unwrap_or(u32::MAX);
-        self.epochs.lock().rest = REST_PER_ROW_PASSED_OVER * passed_over;
         Ok(sweep.collected)
     }
 
@@ -260,30 +240,23 @@ impl Collector {
     }
 
     fn wait_for_new_tombstones(&self) -> Result<()> {
-        let (snapshot, mut scopes) = (self.store.snapshot(), Vec::new());
+        let snapshot = self.store.snapshot();
         if self.epochs.lock().searched.replace(snapshot.sequence()) == Some(snapshot.sequence()) {
             return Ok(());
         }
         for scope in snapshot.scopes()? {
-            let is_waiting = self
-                .epochs
-                .lock()
-                .scopes
-                .get(&scope)
-                .is_some_and(GcEpoch::is_waiting);
-            scopes.extend((!is_waiting && snapshot.tombstone_count(scope)? > 0).then_some(scope));
-        }
-        if scopes.is_empty() {
-            return Ok(());
-        }
-        let (mut cutoffs, clock) = (snapshot.cutoffs()?, self.clock());
-        for (scope, cutoff) in scopes
-            .into_iter()
-            .filter_map(|scope| Some((scope, cutoffs.remove(&scope)?)))
-        {
-            self.epochs.lock().change(scope, |epoch, edition| {
-                epoch.wait_for(cutoff, edition, clock)
-            });
+            let epochs = self.epochs.lock();
+            let is_waiting = epochs.scopes.get(&scope).is_some_and(GcEpoch::is_waiting);
+            drop(epochs);
+            if is_waiting || snapshot.tombstone_count(scope)? == 0 {
+                continue;
+            }
+            if let Some(cutoff) = snapshot.cutoff(scope)? {
+                let clock = self.clock();
+                self.epochs.lock().change(scope, |epoch, edition| {
+                    epoch.wait_for(cutoff, edition, clock)
+                });
+            }
         }
         Ok(())
     }

@@ -103,10 +103,29 @@ fn steps_to_collect_after(collected: usize, passed_over: usize) -> usize {
 }
 
 #[test]
-fn the_collector_rests_for_what_it_had_to_leave_and_not_for_what_it_collected() {
-    let unrested = steps_to_collect_after(1, 1);
-    assert_eq!(steps_to_collect_after(5000, 1), unrested);
-    assert!(steps_to_collect_after(1, 5000) > unrested);
+fn neither_what_was_collected_nor_what_must_wait_puts_collection_off() {
+    let least = steps_to_collect_after(1, 1);
+    assert_eq!(steps_to_collect_after(5000, 1), least);
+    assert_eq!(steps_to_collect_after(1, 5000), least);
+}
+
+#[test]
+fn collecting_reads_neither_another_scopes_tombstones_nor_graves_that_stay() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
+    let listed = fleet.insert(0, "a", 50);
+    fleet.sync(1, 0);
+    fleet.pass(SECOND);
+    fleet.update(1, &listed, b"loses to the delete");
+    delete(&mut fleet, 0, &listed);
+    fleet.sync(1, 0);
+    let keys = fleet.insert(0, "ab", 300);
+    delete(&mut fleet, 0, &keys);
+
+    let store = fleet.store(0);
+    let mut cutoffs = store.snapshot().cutoffs().unwrap();
+    cutoffs.remove(&scope('b')).unwrap();
+    let sweep = store.collect(&cutoffs).unwrap();
+    assert_eq!((sweep.collected, sweep.passed_over), (300, 0));
 }
 
 #[test]
