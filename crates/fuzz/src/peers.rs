@@ -7,9 +7,10 @@ use std::time::Instant;
 use siding_members::{Caller, Invite, Membership, Scopes, Terms};
 use siding_net::greeting::{Hello, Notice, Rejection, Run, decode_opening, encode_opening};
 use siding_store::{
-    ColumnId, Dependency, Document, Dot, Item, Location, NodeId, Options, Publication, RowId,
-    RowKey, ScopeId, ScopeSet, Store, TableId, Unindexed, VersionVector, WriterId,
+    BlobId, ColumnId, Dependency, Document, Dot, Item, Location, NodeId, Options, Publication,
+    RowId, RowKey, ScopeId, ScopeSet, Store, TableId, Unindexed, VersionVector, WriterId,
 };
+use siding_sync::blobs::BlobChannel;
 use siding_sync::strict::Message;
 use siding_sync::{Authority, Replica, Review, Rights, Role, Session, inspect};
 
@@ -106,6 +107,27 @@ pub const BULK: Target = Target {
     name: "bulk",
     seeds: |specimen| conversation(specimen, "bulk").1,
     run: |_, input| inspect::bulk(input).is_ok(),
+};
+
+/// Questions and answers about large values. `sync`'s own tests garble whole conversations.
+pub const BLOBS: Target = Target {
+    name: "blobs",
+    seeds: |specimen| {
+        let config = siding_sync::Config::new(specimen.folder.path().join("asker-staging"));
+        let (store, now) = (newcomer(specimen, "asker"), Instant::now());
+        let replica = Replica::open(store, Arc::new(Open), config, Box::new(|| ()), now).unwrap();
+        let exchange = replica.blobs();
+        let channel = BlobChannel::new(exchange.clone(), specimen.store.node(), Box::new(|| ()));
+        let id = BlobId {
+            row: RowKey::new(TableId::FIRST_USER, RowId(1)),
+            hash: [7; 32],
+            length: 100_000,
+        };
+        let _fetch = exchange.fetch(id, Box::new(|| ())).unwrap();
+        exchange.set_rows_only(true);
+        Vec::from_iter(std::iter::from_fn(|| channel.next_control(now)).map(Vec::from))
+    },
+    run: |_, input| inspect::blobs(input).is_ok(),
 };
 
 /// A table and any cells. The row is merged, indexed, checked for conflicts, read and taken out again.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use siding_store::{BlobFetcher, BlobId, NodeId};
 use siding_sync::blobs::{BlobChannel, Failure, Fetch, MAX_BLOB_FRAME_BYTES};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::SyncMode;
 use crate::error::Trouble;
@@ -22,6 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
 /// The chores rest this long between turns, so that many blobs share one commit of their records.
 const CHORE_PAUSE: Duration = Duration::from_millis(20);
+/// So many of one peer's blobs are synced to the disk side by side, which most disks do in one go.
+const FINISHED_AT_A_TIME: usize = 8;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// How soon chores that have failed are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -108,14 +111,31 @@ async fn hear_data(
     connection: &Arc<Connection>,
     lane: &mut FrameReader,
 ) -> Ending {
+    let turns = Arc::new(Semaphore::new(FINISHED_AT_A_TIME));
+    let mut woken_at = Instant::now();
     loop {
         let frame = lane.read(MAX_BLOB_FRAME_BYTES).await?;
-        let connection = connection.clone();
+        let receiver = connection.clone();
         let receive = move |_: &Arc<Node>| {
-            let channel = &connection.blobs.channel;
+            let channel = &receiver.blobs.channel;
             channel.receive_data(&frame, Instant::now())
         };
-        node.blocking(receive).await?;
+        if let Some(last) = node.blocking(receive).await? {
+            let turn = turns.clone().acquire_owned().await;
+            let connection = connection.clone();
+            tokio::task::spawn_blocking(move || {
+                let channel = &connection.blobs.channel;
+                if let Err(trouble) = briefly(|| channel.finish(last, Instant::now())) {
+                    connection.end(trouble);
+                }
+                drop(turn);
+            });
+        }
+        // The session's status tells how far a batch's values have come.
+        if woken_at.elapsed() > PROGRESS_INTERVAL {
+            woken_at = Instant::now();
+            connection.wake();
+        }
     }
 }
 

@@ -47,10 +47,11 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_store::{BlobId, BlobPin, Blobs, NodeId, References, Store};
 
-pub use channel::BlobChannel;
+pub use channel::{BlobChannel, LastSlice};
 pub use custody::Undelivered;
 pub use fetch::{Failure, Fetch};
 pub use message::MAX_BLOB_FRAME_BYTES;
+pub(crate) use message::check_frame;
 pub use records::note_backed_up;
 pub(crate) use records::{hold, release_holds};
 
@@ -59,7 +60,6 @@ use crate::quota::Quotas;
 use custody::Custody;
 use link::{Link, LinkId};
 use message::{Control, Role};
-use searches::Search;
 use tend::Chores;
 use wants::Want;
 
@@ -100,8 +100,6 @@ struct State {
     role: Role,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
-    /// The questions that were passed on for peers, by their ids.
-    searches: BTreeMap<u64, Search>,
     /// The blobs of strict commits that no row refers to yet, and who may read each.
     lent: BTreeSet<(BlobId, NodeId, u64)>,
     custody: Custody,
@@ -119,8 +117,8 @@ enum Event {
     Referenced(References),
     /// The last of the blob has come from this peer. The pin keeps it until that is recorded.
     Arrived(BlobPin, NodeId),
-    /// The blob is damaged, or a peer has said something about it.
-    Changed(BlobId),
+    /// The blob has failed a check.
+    Damaged(BlobId),
     /// A client used the blob at this time, in microseconds since 1970.
     Used(BlobId, u64),
     /// The rows that the blob came for will not be applied.
@@ -143,7 +141,6 @@ impl Exchange {
             },
             links: BTreeMap::new(),
             wants: BTreeMap::new(),
-            searches: BTreeMap::new(),
             lent: BTreeSet::new(),
             custody: Custody::default(),
             events: VecDeque::new(),
@@ -187,7 +184,7 @@ impl Exchange {
 
     /// Takes in that a blob has failed a check, and has it fetched again if it belongs here.
     pub fn note_damage(&self, id: BlobId) {
-        self.state.lock().note(Event::Changed(id));
+        self.state.lock().note(Event::Damaged(id));
     }
 
     /// Frees blobs that came for rows which will not be applied, unless something else needs them.

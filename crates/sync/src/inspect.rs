@@ -29,3 +29,8 @@ pub fn bulk(body: &[u8]) -> Result<()> {
         crate::proto::chunk::decode(chunk, |_| Ok(()))
     }
 }
+
+/// Decodes a frame about large values. Those have no checksum.
+pub fn blobs(frame: &[u8]) -> Result<()> {
+    crate::blobs::check_frame(frame)
+}

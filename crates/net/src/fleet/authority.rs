@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Credential, Member, Review, Roster};
 use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store};
 use siding_sync::Rights;
@@ -25,6 +25,8 @@ struct Cache {
     /// Of the snapshot at which `members` were last known to be right.
     sequence: u64,
     members: HashMap<NodeId, Arc<Member>>,
+    /// Those that are neither shut out nor replaced, once that has been asked.
+    standing: Option<HashSet<NodeId>>,
 }
 
 impl Authority {
@@ -59,8 +61,8 @@ impl Authority {
         self.cache.lock().members.remove(&node);
     }
 
-    /// A node, this one included. One whose record cannot be read counts as a stranger.
-    pub fn member(&self, node: NodeId) -> Option<Arc<Member>> {
+    /// The cache, without what the returned snapshot may have changed.
+    fn fresh_cache(&self) -> (MutexGuard<'_, Cache>, Snapshot) {
         let mut cache = self.cache.lock();
         let snapshot = self.store.snapshot();
         if cache.sequence != snapshot.sequence() {
@@ -68,9 +70,16 @@ impl Authority {
             if changed.is_none_or(|heads| heads.iter().any(|(scope, _)| *scope == ScopeId::GLOBAL))
             {
                 cache.members.clear();
+                cache.standing = None;
             }
             cache.sequence = snapshot.sequence();
         }
+        (cache, snapshot)
+    }
+
+    /// A node, this one included. One whose record cannot be read counts as a stranger.
+    pub fn member(&self, node: NodeId) -> Option<Arc<Member>> {
+        let (mut cache, snapshot) = self.fresh_cache();
         if let Some(member) = cache.members.get(&node) {
             return Some(member.clone());
         }
@@ -169,6 +178,12 @@ impl siding_sync::Authority for Authority {
             ));
         }
         Ok(())
+    }
+
+    fn is_standing(&self, node: &NodeId) -> bool {
+        let (mut cache, _) = self.fresh_cache();
+        let read = || self.members().iter().map(|(node, _)| *node).collect();
+        cache.standing.get_or_insert_with(read).contains(node)
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {

@@ -168,6 +168,27 @@ fn a_tablet_keeps_its_own_until_two_depots_have_them_and_then_what_it_used_last(
 }
 
 #[test]
+fn one_depot_and_its_backup_let_a_tablet_evict_and_the_backup_brings_the_photographs_back() {
+    let fleet = fleet();
+    let mut depot = depot_with_attachments(&fleet);
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    limit(&mut tablet, "0");
+    let digests = take_photos(&tablet, 3);
+    tablet.eventually(REACHED, &["t"]);
+    tablet.expect(LOCAL_COUNT, &["3"]);
+    let backup = fleet.folder().join("backup");
+    succeeds(siding("backup", depot.data()).arg(&backup));
+    tablet.eventually(LOCAL_COUNT, &["0"]);
+
+    depot.kill();
+    fs::remove_dir_all(depot.data()).unwrap();
+    succeeds(siding("restore", depot.data()).arg(&backup));
+    depot.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    assert_eq!(tablet.rows(DIGESTS), digests);
+}
+
+#[test]
 fn photographs_reach_a_depot_through_a_regional_one_after_their_scope_is_gone() {
     let fleet = fleet();
     let depot = depot_with_attachments(&fleet);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{BLOB_BLOCK_BYTES, BlobId, NodeId, ScopeSet, Snapshot};
+use siding_store::{BLOB_BLOCK_BYTES, BlobId, BlobSlice, NodeId, ScopeSet, Snapshot};
 
 use super::fetch::{Fetch, Priority, Purpose};
 use super::link::{Link, LinkId, Relayed};
@@ -30,6 +30,12 @@ pub struct BlobChannel {
     peer: NodeId,
 }
 
+/// The end of a blob, which has yet to be verified and stored.
+pub struct LastSlice {
+    read: Read,
+    slice: BlobSlice,
+}
+
 impl BlobChannel {
     /// `peer` has proved who it is. `wake` is called when there may be a frame to send.
     pub fn new(exchange: Arc<Exchange>, peer: NodeId, wake: Wake) -> Self {
@@ -53,7 +59,7 @@ impl BlobChannel {
         link.is_silent = true;
         link.offers.clear();
         link.relayed.clear();
-        state.forget_searches_of(self.id);
+        link.searches.clear();
         state.rule_out_everywhere(self.id);
         state.pass_over(self.id, true);
     }
@@ -104,7 +110,7 @@ impl BlobChannel {
             }
             Control::Lacks { blob, search } => {
                 let mut state = self.exchange.state.lock();
-                state.rule_out(search, self.id);
+                state.rule_out(search..=search, self.id);
                 if let Some(want) = state.wants.get(&blob)
                     && want.search == search
                     && want.answers.get(&self.id) == Some(&Answer::Awaited)
@@ -299,13 +305,14 @@ impl BlobChannel {
         Ok(false)
     }
 
-    /// Takes a frame from the peer's data stream. It writes to the disk.
-    pub fn receive_data(&self, frame: &[u8], now: Instant) -> Result<()> {
+    /// Takes a frame from the peer's data stream. It writes to the disk. If the frame ends a blob,
+    /// the caller must [finish](BlobChannel::finish) that, and may go on with later frames meanwhile.
+    pub fn receive_data(&self, frame: &[u8], now: Instant) -> Result<Option<LastSlice>> {
         let (number, reply) = match decode(frame)? {
             Data::Reply { number, reply } => (number, reply),
             Data::News { blob, news } => {
                 self.receive_news(blob, news);
-                return Ok(());
+                return Ok(None);
             }
         };
         let mut state = self.exchange.state.lock();
@@ -322,11 +329,11 @@ impl BlobChannel {
             } => (is_compressed, bytes),
             Reply::Lacks => {
                 state.note_answer(read.blob, self.id, Answer::Lacks);
-                return Ok(());
+                return Ok(None);
             }
             Reply::Fetching => {
                 state.note_answer(read.blob, self.id, Answer::Fetching);
-                return Ok(());
+                return Ok(None);
             }
         };
         link.window.note_arrival(departure, read.length, now);
@@ -338,14 +345,23 @@ impl BlobChannel {
             link.urgent_bytes += read.length;
         }
         if !state.wants.contains_key(&read.blob) {
-            return Ok(());
+            return Ok(None);
         }
         drop(state);
         let slice = read.slice(is_compressed, bytes)?;
-        self.store(&read, &slice, now)
+        if read.offset + read.length == u64::from(read.blob.length) {
+            return Ok(Some(LastSlice { read, slice }));
+        }
+        self.store(&read, &slice, now)?;
+        Ok(None)
     }
 
-    fn store(&self, read: &Read, slice: &siding_store::BlobSlice, now: Instant) -> Result<()> {
+    /// Makes a blob whole and durable. That waits for the disk, so do several side by side.
+    pub fn finish(&self, last: LastSlice, now: Instant) -> Result<()> {
+        self.store(&last.read, &last.slice, now)
+    }
+
+    fn store(&self, read: &Read, slice: &BlobSlice, now: Instant) -> Result<()> {
         let blobs = self.exchange.store.blobs();
         let pin = blobs.pin(read.blob);
         let written = blobs.write_slice(&read.blob, slice);

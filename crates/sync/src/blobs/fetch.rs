@@ -1,6 +1,6 @@
 //! Waiting for blobs: for a batch, a strict transaction, a query or a peer.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -53,7 +53,9 @@ pub struct Fetch {
 #[derive(Default)]
 struct Progress {
     pins: Vec<BlobPin>,
-    missing: BTreeSet<BlobId>,
+    /// With the bytes that are still to come of each, and their sum.
+    missing: BTreeMap<BlobId, u64>,
+    missing_bytes: u64,
     failure: Option<Failure>,
 }
 
@@ -77,10 +79,13 @@ impl Fetch {
         self.progress.lock().failure.clone()
     }
 
-    /// The size of the blobs that are not here.
+    /// How much of the blobs is still to come.
     pub(crate) fn missing_bytes(&self) -> u64 {
-        let progress = self.progress.lock();
-        progress.missing.iter().map(|id| u64::from(id.length)).sum()
+        self.progress.lock().missing_bytes
+    }
+
+    fn missing(&self) -> Vec<BlobId> {
+        self.progress.lock().missing.keys().copied().collect()
     }
 
     pub(super) fn priority(&self) -> Priority {
@@ -94,14 +99,29 @@ impl Fetch {
     /// Keeps a blob, and waits for it if it is missing. False if it is waited for already.
     pub(super) fn add(&self, pin: BlobPin, is_missing: bool) -> bool {
         let mut progress = self.progress.lock();
-        let is_new = is_missing && progress.missing.insert(pin.id());
+        let is_new = is_missing && !progress.missing.contains_key(&pin.id());
+        if is_new {
+            let length = pin.id().length.into();
+            progress.missing.insert(pin.id(), length);
+            progress.missing_bytes += length;
+        }
         progress.pins.push(pin);
         is_new
     }
 
+    /// Takes in that so many of a blob's bytes are here.
+    pub(super) fn note_received(&self, id: BlobId, received: u64) {
+        let progress = &mut *self.progress.lock();
+        if let Some(left) = progress.missing.get_mut(&id) {
+            progress.missing_bytes -= *left;
+            *left = u64::from(id.length) - received;
+            progress.missing_bytes += *left;
+        }
+    }
+
     pub(super) fn note_arrival(&self, id: BlobId) {
         let mut progress = self.progress.lock();
-        progress.missing.remove(&id);
+        progress.missing_bytes -= progress.missing.remove(&id).unwrap_or(0);
         if progress.missing.is_empty() {
             drop(progress);
             (self.wake)();
@@ -183,7 +203,7 @@ impl Exchange {
 
     /// The peers that may yet supply what the fetch lacks, whether or not their links are silent.
     pub fn suppliers(&self, fetch: &Fetch) -> Vec<NodeId> {
-        let missing = fetch.progress.lock().missing.clone();
+        let missing = fetch.missing();
         let state = self.state.lock();
         let mut peers = Vec::new();
         for want in missing.iter().filter_map(|id| state.wants.get(id)) {
@@ -195,7 +215,7 @@ impl Exchange {
     /// A number that changes whenever the fetch gets nearer to its end. Urgent blobs that are ahead
     /// of it on a link count too.
     pub fn progress(&self, fetch: &Fetch) -> u64 {
-        let missing = fetch.progress.lock().missing.clone();
+        let missing = fetch.missing();
         let state = self.state.lock();
         let mut progress = missing.len() as u64;
         for want in missing.iter().filter_map(|id| state.wants.get(id)) {

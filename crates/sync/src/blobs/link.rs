@@ -10,6 +10,7 @@ use super::Wake;
 use super::fetch::{Fetch, Priority};
 use super::message::{Control, News, Offer, Read, Role};
 use super::offers::HeldOffer;
+use super::searches::Search;
 use super::window::{Departure, Window};
 
 /// When a peer has answered no read for this long, another may take its blobs over. Nothing fails
@@ -50,10 +51,14 @@ pub(super) struct Link {
     /// The blobs that are being fetched for the peer, or wait for it to read them.
     pub relayed: BTreeMap<BlobId, Relayed>,
     pub news: VecDeque<(BlobId, News)>,
+    /// Its questions that were passed on, by their ids.
+    pub searches: BTreeMap<u64, Search>,
 
     // Custody.
     /// What the peer has offered.
     pub offers: BTreeMap<BlobId, HeldOffer>,
+    /// Those of them that a keeper has yet to look at.
+    pub new_offers: BTreeSet<BlobId>,
     /// What it has been offered of this node's own.
     pub offered: BTreeMap<BlobId, Offer>,
 }
@@ -86,7 +91,9 @@ impl Link {
             background_requests: VecDeque::new(),
             relayed: BTreeMap::new(),
             news: VecDeque::new(),
+            searches: BTreeMap::new(),
             offers: BTreeMap::new(),
+            new_offers: BTreeSet::new(),
             offered: BTreeMap::new(),
         }
     }

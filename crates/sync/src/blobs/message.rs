@@ -200,6 +200,12 @@ impl Read {
     }
 }
 
+/// Decodes a frame of either stream, without acting on it.
+pub(crate) fn check_frame(frame: &[u8]) -> Result<()> {
+    let as_data = decode::<Data>(frame).map(drop);
+    decode::<Control>(frame).map(drop).or(as_data)
+}
+
 pub(super) fn encode(message: &impl Serialize) -> Bytes {
     let encoded = postcard::to_stdvec(message);
     encoded.expect("the messages about blobs serialise").into()

@@ -16,7 +16,7 @@ use super::message::{Control, Finding, MAX_HOPS, Offer, Receipt};
 use super::records::{self, BACKUP, Record, Stage};
 use super::reference::Reference;
 use super::wants::Answer;
-use super::{Event, Exchange, State};
+use super::{Exchange, State};
 use crate::error::{Error, Result};
 
 /// How many attachments a node offers at a time for a first receipt, and how many for a second.
@@ -100,15 +100,18 @@ impl State {
             is_passed_on: has_come_before,
             keepers: offer.first_keeper.into_iter().collect(),
         };
-        let offers = &mut self.link(from).offers;
-        if offers.len() >= MAX_HELD_OFFERS {
-            offers.pop_first();
+        let link = self.link(from);
+        if link.offers.len() >= MAX_HELD_OFFERS
+            && let Some((dropped, _)) = link.offers.pop_first()
+        {
+            link.new_offers.remove(&dropped);
         }
-        offers.insert(offer.blob, held);
+        link.offers.insert(offer.blob, held);
         let is_here = offer.hops_left == MAX_HOPS;
         self.note_answer(offer.blob, from, Answer::Has { is_here });
         if self.role.is_keeper {
-            self.note(Event::Changed(offer.blob));
+            self.link(from).new_offers.insert(offer.blob);
+            (self.wake_tender)();
         } else {
             self.pass_on(from, offer.blob);
         }
@@ -128,7 +131,9 @@ impl State {
             return;
         };
         for link in self.links.values_mut() {
-            if link.peer != peer && is_for(&next, link) {
+            // A flood from one peer must not pile up in front of another.
+            let has_room = link.unsent.len() < MAX_HELD_OFFERS;
+            if link.peer != peer && has_room && is_for(&next, link) {
                 link.send(Control::Offer(next));
             }
         }
@@ -257,6 +262,12 @@ impl Exchange {
         if self.scopes_of(&receipt.keeper) != ScopeSet::Everything {
             return Ok(());
         }
+        let known = self.state.lock().custody.get(receipt.blob);
+        let mut first_keeper = None;
+        if let Some(Stage::Reached(first)) = known.map(|record| record.stage) {
+            // An emptied depot comes back with a new key, and must not count twice.
+            first_keeper = self.authority.is_standing(&first).then_some(first);
+        }
         let mut state = self.state.lock();
         state.return_receipt(receipt);
         let Some(record) = state.custody.get(receipt.blob) else {
@@ -270,7 +281,7 @@ impl Exchange {
             (Finding::Obsolete(dot), _) if record.dropped_at != Some(dot) => return Ok(()),
             (Finding::Obsolete(_) | Finding::BackedUp, _) => Stage::Released,
             (Finding::Stored, Stage::Reached(first))
-                if first != receipt.keeper && self.authority.is_standing(&first) =>
+                if first != receipt.keeper && first_keeper == Some(first) =>
             {
                 Stage::Released
             }

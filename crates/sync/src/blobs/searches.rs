@@ -4,6 +4,7 @@
 //! for each other. Nothing is fetched until the asker chooses this way and reads.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use siding_store::BlobId;
 
@@ -12,12 +13,11 @@ use super::link::{Link, LinkId};
 use super::message::{Ask, Control};
 use super::reference::Reference;
 
-/// More than the wants that a node has in the background, so that only a hostile peer meets it.
-const MAX_SEARCHES: usize = 1 << 18;
+/// How many of one peer's questions may be under way. A depot that is told no asks again later.
+const MAX_SEARCHES: usize = 4096;
 
 pub(super) struct Search {
     blob: BlobId,
-    asker: LinkId,
     awaited: BTreeSet<LinkId>,
 }
 
@@ -29,8 +29,11 @@ impl State {
         // A keeper tells the other keepers by itself when it gets the blob.
         let is_between_keepers = self.role.is_keeper && self.links[&asker].role.is_keeper;
         let is_pointless = is_own
-            || self.searches.contains_key(&search)
-            || self.searches.len() >= MAX_SEARCHES
+            || self
+                .links
+                .values()
+                .any(|link| link.searches.contains_key(&search))
+            || self.links[&asker].searches.len() >= MAX_SEARCHES
             || ask.hops_left == 0
             || (ask.is_background && is_between_keepers);
         let asker_id = self.links[&asker].peer;
@@ -56,50 +59,38 @@ impl State {
             self.link(asker).send(Control::Lacks { blob, search });
             return;
         }
-        let pending = Search {
-            blob,
-            asker,
-            awaited,
-        };
-        self.searches.insert(search, pending);
+        let pending = Search { blob, awaited };
+        self.link(asker).searches.insert(search, pending);
     }
 
     /// Answers the searches for a blob that the peer on `link` can supply.
     pub(super) fn end_searches(&mut self, blob: BlobId, link: LinkId) {
         let is_answered =
             |_: &u64, search: &mut Search| search.blob == blob && search.awaited.contains(&link);
-        for (_, search) in self.searches.extract_if(.., is_answered) {
-            if let Some(asker) = self.links.get_mut(&search.asker) {
+        for asker in self.links.values_mut() {
+            if asker.searches.extract_if(.., is_answered).count() > 0 {
                 let is_here = false;
                 asker.send(Control::Has { blob, is_here });
             }
         }
     }
 
-    /// Takes in that the peer on `link` cannot help with a search.
-    pub(super) fn rule_out(&mut self, search: u64, link: LinkId) {
-        let Some(pending) = self.searches.get_mut(&search) else {
-            return;
+    /// Takes in that the peer on `link` cannot help with the searches that have these ids.
+    pub(super) fn rule_out(&mut self, ids: RangeInclusive<u64>, link: LinkId) {
+        let is_over = |_: &u64, search: &mut Search| {
+            search.awaited.remove(&link);
+            search.awaited.is_empty()
         };
-        pending.awaited.remove(&link);
-        if pending.awaited.is_empty() {
-            let blob = pending.blob;
-            if let Some(asker) = self.links.get_mut(&pending.asker) {
+        for asker in self.links.values_mut() {
+            let failed = Vec::from_iter(asker.searches.extract_if(ids.clone(), is_over));
+            for (search, Search { blob, .. }) in failed {
                 asker.send(Control::Lacks { blob, search });
             }
-            self.searches.remove(&search);
         }
     }
 
     /// The same for every search, when the link has fallen silent or closed.
     pub(super) fn rule_out_everywhere(&mut self, link: LinkId) {
-        for search in Vec::from_iter(self.searches.keys().copied()) {
-            self.rule_out(search, link);
-        }
-    }
-
-    /// Forgets the questions of a peer that has gone.
-    pub(super) fn forget_searches_of(&mut self, asker: LinkId) {
-        self.searches.retain(|_, search| search.asker != asker);
+        self.rule_out(0..=u64::MAX, link);
     }
 }

@@ -4,6 +4,7 @@
 //! is taken for each blob that a change refers to, and for all of them after a start. So nothing in
 //! memory has to survive a crash.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use siding_store::{BlobId, BlobPin, NodeId, ScopeSet, Snapshot};
@@ -131,6 +132,10 @@ impl Exchange {
             chores.scan = Scan::Due;
         }
         let events = std::mem::take(&mut state.events);
+        let mut offered = BTreeSet::new();
+        for link in state.links.values_mut() {
+            offered.append(&mut link.new_offers);
+        }
         drop(state);
 
         // After an error some events are lost, and a scan makes up for them.
@@ -150,7 +155,7 @@ impl Exchange {
                     self.examine(chores, pin.id(), Cause::Arrived(peer))?;
                     arrivals.push(pin);
                 }
-                Event::Changed(id) => self.examine(chores, id, Cause::Other)?,
+                Event::Damaged(id) => self.examine(chores, id, Cause::Other)?,
                 Event::Used(id, used_at) => {
                     let custody = &mut self.state.lock().custody;
                     if let Some(record) = custody.get(id) {
@@ -170,6 +175,9 @@ impl Exchange {
                     self.store.blobs().evict_if(&id, &is_unused)?;
                 }
             }
+        }
+        for id in offered {
+            self.examine(chores, id, Cause::Other)?;
         }
         let scan = self.scan(chores, scan)?;
         if !has_overflowed {

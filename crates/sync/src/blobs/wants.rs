@@ -151,6 +151,9 @@ impl State {
     pub(super) fn wait_for(&mut self, id: BlobId, reference: Option<&Reference>, waiter: Waiter) {
         let search = self.next_number();
         let want = self.want(id, reference);
+        if let Some(fetch) = waiter.live() {
+            fetch.note_received(id, want.received);
+        }
         want.waiters.push(waiter);
         // What the peers said before may be out of date, or have been said to a lazier question.
         want.search = search;
@@ -468,11 +471,12 @@ impl State {
         }
     }
 
-    /// Tells the peers for which a blob is being fetched how far it has come.
+    /// Tells those who wait for a blob how far it has come.
     pub(super) fn report_progress(&mut self, id: BlobId) {
         let want = &self.wants[&id];
         let bytes = want.received.max(want.received_by_relay);
         for fetch in want.fetches() {
+            fetch.note_received(id, want.received);
             if let Purpose::Relay(asker, Priority::Query) = fetch.purpose
                 && let Some(link) = self.links.get_mut(&asker)
                 && link.news.is_empty()

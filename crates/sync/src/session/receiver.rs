@@ -451,9 +451,9 @@ impl Receiver {
         let resumed = self.resumed.iter().filter(|_| self.unapplied.is_empty());
         let handles = resumed.chain(&self.unapplied);
         let mut transfers = handles.filter_map(|it| inbox.transfers.get(it.id));
-        let transfer = transfers.find(|transfer| transfer.is_on_disk)?;
+        let transfer = transfers.find(|transfer| transfer.is_on_disk || transfer.lacks_blobs())?;
         Some(Progress {
-            done: transfer.positions_done,
+            done: transfer.rows_done(),
             total: transfer.positions,
         })
     }

@@ -345,6 +345,15 @@ impl Transfer {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
     }
 
+    /// About how many of its rows have come, counting large values as parts of their rows.
+    pub fn rows_done(&self) -> u64 {
+        let fetches = self.requirements.blobs.iter();
+        let missing: u64 = fetches.map(|fetch| fetch.missing_bytes()).sum();
+        let share_missing = missing as f64 / self.bytes.max(1) as f64;
+        let rows_missing = (self.positions_done as f64 * share_missing).ceil() as u64;
+        self.positions_done.saturating_sub(rows_missing)
+    }
+
     /// Why one of those values will not come, once that is known.
     pub fn blob_failure(&self) -> Option<Failure> {
         self.requirements.blobs.iter().find_map(|it| it.failure())

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use siding_store::{BlobId, BlobRef, ColumnId, Document, Location, RowKey, Store, TableId};
 use siding_sync::Error;
 use siding_sync::blobs::{BlobConfig, Fetch, note_backed_up};
@@ -136,11 +138,14 @@ fn a_row_is_not_shown_before_its_large_value_and_is_not_called_held_back() {
     let mut fleet = fleet(&["all", "a"]);
     let id = fleet.photograph(1, 'a', &noise(1, 3 * MB), ORDINARY);
     let link = fleet.connect(1, 0);
+    let mut progress = Vec::new();
     while !fleet.shows(0, id) {
+        progress.extend(fleet.status(link, 1).receiving);
         assert!(!fleet.status(link, 1).caught_up && !fleet.status(link, 1).holding_back);
         fleet.insert(1, "a", 1);
         fleet.flight().unwrap();
     }
+    assert!(progress.iter().any(|it| it.done < it.total), "{progress:?}");
     let bytes = fleet.store(0).blobs().read_local(&id).unwrap();
     assert_eq!(bytes, Some(noise(1, 3 * MB)));
 }
@@ -265,6 +270,51 @@ fn a_slice_that_was_changed_on_the_way_ends_the_connection() {
     fleet.links.clear();
     fleet.sync(1, 0);
     assert!(fleet.store(0).blobs().verify(&id).unwrap());
+}
+
+#[test]
+fn garbled_frames_cause_no_panic_and_no_wrong_bytes() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut fleet = fleet(&["all", "all", "a", "a"]);
+    fleet.configure(2, Some(0), true);
+    fleet.configure(3, Some(0), false);
+    let mut ids = Vec::new();
+    for round in 0..300 {
+        let is_attachment = round % 4 != 0;
+        ids.push(fleet.photograph(3, 'a', &noise(round, 40_000), is_attachment));
+        fleet.links.clear();
+        for (dialler, listener) in [(3, 2), (2, 0), (0, 1)] {
+            fleet.connect(dialler, listener);
+        }
+        let _query = fleet.fetch(2, ids[random.random_range(0..ids.len())]);
+        for _ in 0..40 {
+            let now = fleet.now;
+            for link in fleet.links.values_mut() {
+                _ = link.exhaust(&Step::SENDING, now);
+                for end in &mut link.ends {
+                    for frame in end.blob_control.iter_mut().chain(&mut end.blob_data) {
+                        if random.random_bool(0.03) {
+                            let mut bytes = frame.to_vec();
+                            bytes[random.random_range(0..frame.len().min(200))] = random.random();
+                            *frame = bytes.into();
+                        }
+                    }
+                }
+            }
+            if !fleet.flight().unwrap_or(false) {
+                break;
+            }
+        }
+    }
+    fleet.links.clear();
+    for (dialler, listener) in [(3, 2), (2, 0), (0, 1)] {
+        fleet.connect(dialler, listener);
+    }
+    fleet.settle_slowly();
+    assert!(
+        ids.iter()
+            .all(|id| fleet.store(1).blobs().verify(id).unwrap())
+    );
 }
 
 #[test]

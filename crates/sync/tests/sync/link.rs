@@ -205,7 +205,9 @@ impl Link {
                     return Ok(false);
                 };
                 sender.blob_bytes += frame.len();
-                receiver.blobs.receive_data(&frame, now)?;
+                if let Some(last) = receiver.blobs.receive_data(&frame, now)? {
+                    receiver.blobs.finish(last, now)?;
+                }
             }
             Step::Keep => {
                 let requests = std::mem::take(&mut sender.requests);
