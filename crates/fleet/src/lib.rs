@@ -34,7 +34,7 @@ mod small_disk;
 mod virtual_machine;
 
 pub use link::{Direction, Link, Outages, Profile, ShapedCable, Traffic};
-pub use namespace::{Family, Hop, Host, Hotspot, RoutedPath};
+pub use namespace::{Family, Hop, Host, Hotspot, QueueCounts, RoutedPath, TcpFlow};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;
 pub use postgresql::Postgres;

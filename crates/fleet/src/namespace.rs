@@ -4,6 +4,7 @@
 //! them can reach this machine's network, and they vanish with the process that made them. They
 //! need `ip`, `nft` and `socat`.
 
+mod bottleneck;
 mod hotspot;
 mod path;
 
@@ -18,6 +19,7 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
 use crate::process::{Process, output_of, tethered, wait_until};
+pub use bottleneck::{QueueCounts, TcpFlow};
 pub use hotspot::Hotspot;
 pub use path::{Family, Hop, RoutedPath};
 

@@ -58,6 +58,8 @@ enum Command {
     Quiet(Options),
     /// A tablet finds and mends rows that it has lost.
     Repair(Options),
+    /// Tablets and TCP flows share one bottleneck.
+    Fairness(Scenario<bench::FairnessOptions>),
     /// An empty tablet joins.
     Enrol(Options),
     /// One client, and then 32, commit in strict mode.
@@ -185,6 +187,9 @@ fn main() -> Result<()> {
         Command::Quiet(options) => print!("{}", bench::quiet(&options)?),
         Command::Repair(options) => print!("{}", bench::repair(&options)?),
         Command::Strict(options) => print!("{}", bench::strict(&options)?),
+        Command::Fairness(Scenario { options, own }) => {
+            print!("{}", bench::fairness(&options, &own)?)
+        }
         Command::Enrol(options) => print!("{}", bench::enrol(&options)?),
         Command::ShiftEnd(Scenario { options, own }) => {
             print!("{}", bench::shift_end(&options, &own)?)

@@ -10,11 +10,22 @@
 //! `192.0.2.(4n)/30` and `2001:db8:n::/64`, and its ends are the first and second address of each.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use super::Host;
 use crate::{Direction, Profile, ShapedCable};
+
+impl Direction {
+    /// The name of the interfaces that send this way.
+    pub(super) fn interface(self) -> &'static str {
+        match self {
+            Direction::Up => "up",
+            Direction::Down => "down",
+        }
+    }
+}
 
 /// A version of IP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -244,6 +255,25 @@ impl RoutedPath {
         Ok(())
     }
 
+    /// Makes the first router a NAT for both families, which picks its ports at random. A mapping
+    /// for UDP lapses after this long without a packet.
+    pub fn translate(&self, lapse: Duration) -> Result<()> {
+        let seconds = lapse.as_secs();
+        self.hosts[1].run(&format!(
+            "nft 'add table inet nat
+                  add chain inet nat out {{ type nat hook postrouting priority 100; }}
+                  add rule inet nat out oifname up masquerade fully-random'
+             echo {seconds} > /proc/sys/net/netfilter/nf_conntrack_udp_timeout
+             echo {seconds} > /proc/sys/net/netfilter/nf_conntrack_udp_timeout_stream"
+        ))?;
+        Ok(())
+    }
+
+    /// Makes that NAT forget its mappings, as a router that restarts does.
+    pub fn forget_translations(&self) -> Result<()> {
+        self.hosts[1].run("conntrack --flush").map(drop)
+    }
+
     /// The router that sends into the middle hop in this direction.
     pub fn router(&self, direction: Direction) -> &Host {
         match direction {
@@ -255,10 +285,7 @@ impl RoutedPath {
 
 /// The command of nftables that adds a rule for one direction.
 fn adding(direction: Direction, rule: &str) -> String {
-    let interface = match direction {
-        Direction::Up => "up",
-        Direction::Down => "down",
-    };
+    let interface = direction.interface();
     format!("add rule inet path forward oifname {interface} {rule}")
 }
 

@@ -7,6 +7,7 @@ use siding_fleet::{Direction, Node, Outages, Profile, Traffic, Usage};
 
 use super::arrival::{self, Watcher};
 use super::idle_session::IdleSession;
+use super::kernel_path::{KernelPath, PathFault};
 use super::large_writer::BothSides;
 use super::site::{self, CREWS, Site};
 use super::{Options, Report, WEEK, logical_replication, steady_writer};
@@ -38,6 +39,10 @@ pub struct ReturnOptions {
     /// Send the same changes by PostgreSQL's logical replication too.
     #[arg(long)]
     pub postgres: bool,
+    /// Run the nodes in network namespaces, with the kernel's routers at both ends of the link, and
+    /// these faults.
+    #[arg(long, value_name = "FAULTS", value_delimiter = ',')]
+    pub kernel: Vec<PathFault>,
 }
 
 impl ReturnOptions {
@@ -50,6 +55,7 @@ impl ReturnOptions {
             conflicts: false,
             tenfold: false,
             postgres: false,
+            kernel: Vec::new(),
         }
     }
 }
@@ -162,6 +168,10 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
         BothSides::create_tables(&site.tablets[0].node, &site.depot)?;
     }
     site.go_offline()?;
+    let kernel = match &variant.kernel[..] {
+        [] => None,
+        faults => Some(KernelPath::enter(&mut site, options, variant.link, faults)?),
+    };
     let (dataset, depot, tablet) = (&site.dataset, &site.depot, &site.tablets[0]);
     let (nodes, region) = ([&tablet.node, depot], tablet.region);
     let [owed_rows, brought_rows] = turns(options);
@@ -216,12 +226,20 @@ pub(super) fn run_on(mut site: Site, options: &Options, variant: &ReturnOptions)
     let resync = || {
         let before = [nodes[0].usage()?, depot.usage()?];
         let control_before = control_bytes(nodes);
-        tablet.link.reset_traffic();
-        tablet.link.heal();
         let link_up = Instant::now();
-        let times = arrival::wait_for_all(&mut watchers, link_up)?;
-        let traffic =
-            [Direction::Up, Direction::Down].map(|direction| tablet.link.traffic(direction));
+        let mut wait = || arrival::wait_for_all(&mut watchers, link_up);
+        let (times, traffic) = if let Some(kernel) = &kernel {
+            kernel.carry(brought_rows, wait)?
+        } else {
+            tablet.link.reset_traffic();
+            tablet.link.heal();
+            let times = wait()?;
+            let directions = [Direction::Up, Direction::Down];
+            (
+                times,
+                directions.map(|direction| tablet.link.traffic(direction)),
+            )
+        };
         let control_bytes = control_bytes(nodes)
             .zip(control_before)
             .map(|(after, before)| after - before);

@@ -2,8 +2,8 @@
 
 use siding_fleet::{Port, Profile};
 use siding_lab::bench::{
-    self, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options, Report,
-    ReturnOptions,
+    self, FailoverOptions, FleetOptions, GroupOptions, HostOptions, LocalOptions, Options,
+    PathFault, Report, ReturnOptions,
 };
 use siding_lab::plots::{self, Plot, SweepOptions};
 
@@ -67,6 +67,66 @@ fn a_return_over_a_flapping_link_is_right_while_both_sides_write() {
         ..ReturnOptions::plain(Profile::FLAPPING)
     };
     bench::tablet_return(&options(0.005, 0.0005), &variant).unwrap();
+}
+
+/// A return of 6,000 rows through the kernel's routers, with these faults.
+fn return_through_the_kernel(faults: &[PathFault]) {
+    let variant = ReturnOptions {
+        kernel: faults.to_vec(),
+        ..ReturnOptions::plain(Profile::POOR)
+    };
+    bench::tablet_return(&options(0.015, 0.0005), &variant).unwrap();
+}
+
+#[test]
+fn a_return_is_right_over_a_lossy_ipv6_path_that_narrows_without_a_word() {
+    use PathFault::*;
+    return_through_the_kernel(&[Ipv6, Mtu1420, NoIcmp, Narrowing, Loss]);
+}
+
+#[test]
+fn a_return_is_right_through_a_policer_and_a_nat_that_is_flushed() {
+    use PathFault::*;
+    return_through_the_kernel(&[Mtu1280, LimitedUdp, NatFlush]);
+}
+
+#[test]
+fn a_return_is_right_when_its_own_firewall_stops_it_until_the_nat_has_lapsed() {
+    use PathFault::*;
+    return_through_the_kernel(&[Ipv6, OwnFirewall, NatLapse]);
+}
+
+#[test]
+fn a_return_is_right_after_a_firewall_has_rejected_everything() {
+    use PathFault::*;
+    return_through_the_kernel(&[Rejection]);
+}
+
+#[test]
+fn a_return_is_right_by_tcp_when_udp_is_rejected_and_the_address_changes() {
+    use PathFault::*;
+    return_through_the_kernel(&[RejectedUdp, NewAddress]);
+}
+
+#[test]
+fn a_return_is_right_when_the_interface_comes_back_with_another_address() {
+    use PathFault::*;
+    return_through_the_kernel(&[NewAddress]);
+}
+
+#[test]
+fn tablets_that_share_a_bottleneck_with_tcp_deliver_everything() {
+    let variant = bench::FairnessOptions {
+        kbit: 5000,
+        round_trip_ms: 50,
+        queue_ms: 25,
+        loss: 0.0,
+        tablets: 2,
+        tcp: vec!["reno".into()],
+        stagger_ms: 500,
+        tablets_first: false,
+    };
+    bench::fairness(&options(0.1, 0.0), &variant).unwrap();
 }
 
 #[test]
