@@ -6,17 +6,27 @@
 //! It keeps two fifths more than that in flight, so the bottleneck always has a short queue to send from, and it paces a
 //! little above the rate, so the model grows when the path does.
 //!
-//! Unlike BBR it never drains the queue to measure the round trip: a connection is idle between transfers, and
-//! measures it then. Loss matters only when it is too heavy to be the radio's.
+//! That alone would be unfair to others at the same bottleneck, so there are two things more.
+//!
+//! - When the bottleneck's queue [overflows](overflow), the window gets a [ceiling] that falls and
+//!   rises as TCP's window does. A radio's losses set none.
+//! - Now and then it [drains](Drain) its queue and measures the round trip afresh. Otherwise a
+//!   latecomer would take the others' queue for part of the path, and keep more in flight than they,
+//!   and an early comer would be squeezed out by a queue that TCP builds.
 //!
 //! Inside a WebSocket the kernel's TCP controls congestion. Two controllers that each wait for the
 //! other to go faster can settle at a fraction of the link, so this one then does not pace, and its
 //! window only bounds what queues up in proxies.
 
+mod ceiling;
+mod overflow;
+#[cfg(test)]
+mod simulation;
+
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use s2n_quic::provider::congestion_controller::{
     CongestionController, Endpoint, PathInfo, Publisher, RandomGenerator, RttEstimator, Timestamp,
@@ -26,6 +36,8 @@ use super::black_hole::BlackHole;
 use super::link::Transport;
 use super::route::Route;
 use super::router::Router;
+use ceiling::Ceiling;
+use overflow::OverflowDetector;
 
 const PACKET: f64 = 1472.0;
 /// Fits the queue of a 1 Mbit/s link with a 600 ms round trip, and fills a 5 Mbit/s link in two rounds.
@@ -36,19 +48,35 @@ const SLOW_HANDSHAKE: Duration = Duration::from_millis(700);
 const SLOW_FIRST_WINDOW: f64 = 6.0 * PACKET;
 /// A receiver acknowledges every tenth packet at once. A smaller window would wait for its timer.
 const LEAST_WINDOW: f64 = 12.0 * PACKET;
+const ACK_DELAY: Duration = Duration::from_millis(25);
 /// That wait is nothing to a link which needs longer than this for so many packets.
 const LEAST_WINDOW_TIME: Duration = Duration::from_millis(250);
 const SLOW_LEAST_WINDOW: f64 = 4.0 * PACKET;
 const GREATEST_WINDOW: f64 = 8e6;
 /// Added to the round trip, for delayed acknowledgements and threads that wake late.
 const SLACK: Duration = Duration::from_millis(3);
+/// The usual window, as a multiple of what the path holds.
+const CRUISING_GAIN: f64 = 1.4;
 /// How many rounds a rate is remembered for.
 const REMEMBERED_ROUNDS: usize = 8;
 /// Rounds between probes, which doubles each time that one finds nothing.
 const LEAST_REST: u8 = 3;
 const LONGEST_REST: u8 = 16;
-/// The share of a round's bytes that must be lost before we take the blame.
+/// The share of a round's bytes that no radio loses. It ends a start or a probe at once.
 const HEAVY_LOSS: f64 = 0.12;
+/// An overflow leaves at least this share of what the path holds. Less would only idle the link.
+const LEAST_CEILING: f64 = 0.8;
+/// The share of what the path holds that stays in flight during a drain.
+const DRAIN_GAIN: f64 = 0.75;
+/// Drains may begin this far apart, or at the first doubling of it that spans so many round trips.
+const DRAIN_PERIOD: Duration = Duration::from_secs(8);
+const DRAIN_PERIOD_ROUNDS: u32 = 8;
+/// With no sign of other senders, only one in so many does.
+const LONELY_PERIODS: u128 = 16;
+/// A latecomer has no such sign, so it drains once anyway, too late to slow a short transfer.
+const FIRST_DRAIN_PERIODS: u32 = 4;
+/// A round trip this many times the model's is more than any queue that we mean to keep.
+const SLOW_TRIP: f64 = 2.5;
 
 /// Makes a [`Controller`] for each connection.
 pub struct Controllers(pub Arc<Router>);
@@ -63,28 +91,10 @@ impl Endpoint for Controllers {
     type CongestionController = Controller;
 
     fn new_congestion_controller(&mut self, path: PathInfo) -> Controller {
-        let phase = match self.0.transport {
-            Transport::Udp => Phase::Starting { flat_rounds: 0 },
-            Transport::Tcp => Phase::Tunnelled,
-        };
-        Controller {
-            route: self.0.route_of(SocketAddr::from(&path.remote_address)),
-            black_hole: BlackHole::default(),
-            phase,
-            window: FIRST_WINDOW,
-            first_window: FIRST_WINDOW,
-            in_flight: 0,
-            written_off: 0,
-            resumptions: 0,
-            rates: [0.0; REMEMBERED_ROUNDS],
-            round_trip: None,
-            rest_rounds: LEAST_REST,
-            slow_rounds: 0,
-            round: Round::starting_at(0, 0.0),
-            progress: None,
-            idle_until: 0,
-            next_departure: None,
-        }
+        let route = self.0.route_of(SocketAddr::from(&path.remote_address));
+        Controller::new(route, self.0.transport, |_| {
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+        })
     }
 }
 
@@ -108,7 +118,7 @@ impl Phase {
     fn gains(self) -> (f64, f64) {
         match self {
             Phase::Starting { .. } => (2.1, 2.1),
-            Phase::Cruising { .. } => (1.4, 1.2),
+            Phase::Cruising { .. } => (CRUISING_GAIN, 1.2),
             Phase::Probing { .. } => (1.75, 1.3),
             Phase::Yielding => (1.2, 1.05),
             Phase::Tunnelled => (3.0, f64::INFINITY),
@@ -135,6 +145,9 @@ struct Round {
     lost: u64,
     best_rate: f64,
     shortest_trip: Duration,
+    /// The sum and the count of its round trips.
+    total_trip: Duration,
+    trips: u32,
     /// Whether there was always more to send. If not, the round says little about the path.
     busy: bool,
 }
@@ -147,9 +160,27 @@ impl Round {
             lost: 0,
             best_rate: 0.0,
             shortest_trip: Duration::MAX,
+            total_trip: Duration::ZERO,
+            trips: 0,
             busy: false,
         }
     }
+}
+
+/// A round or two with too little in flight to keep a queue, whose shortest round trip replaces the
+/// model's. It is BBR's ProbeRTT, but shallower, and costs a quarter of a round.
+///
+/// The queue empties only if all who share it drain together. So drains begin at multiples of their
+/// period by the wall clock. A node whose clock is wrong takes more than its share, until the queue
+/// overflows and the ceiling holds it.
+#[derive(Clone, Copy, Debug)]
+struct Drain {
+    window: f64,
+    /// When what is in flight had come down to that.
+    emptied_at: Option<Timestamp>,
+    /// The model's round trip when it began.
+    trip_before: Duration,
+    shortest_trip: Duration,
 }
 
 /// The model of one path, and the window and pace that follow from it.
@@ -158,6 +189,8 @@ pub struct Controller {
     /// `None` only for a connection that is about to be closed.
     route: Option<Arc<Route>>,
     black_hole: BlackHole,
+    /// The time since 1970, at what QUIC says is now.
+    wall_clock: fn(Timestamp) -> Duration,
     phase: Phase,
     window: f64,
     first_window: f64,
@@ -170,6 +203,12 @@ pub struct Controller {
     /// The best rate of each recent busy round in bytes a second, newest first.
     rates: [f64; REMEMBERED_ROUNDS],
     round_trip: Option<Duration>,
+    /// Unlike that, it rises only after an outage or a change of address.
+    shortest_ever: Duration,
+    /// Whether the latest round trip was a [slow](SLOW_TRIP) one.
+    is_queue_long: bool,
+    /// The best rate so far. It fades with each drain, since the link itself may have slowed.
+    best_rate: f64,
     rest_rounds: u8,
     /// Rounds in a row that took far longer than any queue of ours explains.
     slow_rounds: u8,
@@ -178,9 +217,59 @@ pub struct Controller {
     /// Until this much is delivered, rates reflect a sender that had run out of data.
     idle_until: u64,
     next_departure: Option<Timestamp>,
+    overflow: OverflowDetector,
+    ceiling: Option<Ceiling>,
+    /// Losses before this much is delivered are of a window that has been reduced since.
+    excused_until: u64,
+    drain: Option<Drain>,
+    /// Whether the last drain found another round trip than the model had.
+    has_trip_changed: bool,
+    /// How many of the times for a drain have found it sending.
+    busy_periods: u32,
+    next_drain: Option<Timestamp>,
 }
 
 impl Controller {
+    fn new(
+        route: Option<Arc<Route>>,
+        transport: Transport,
+        wall_clock: fn(Timestamp) -> Duration,
+    ) -> Controller {
+        let phase = match transport {
+            Transport::Udp => Phase::Starting { flat_rounds: 0 },
+            Transport::Tcp => Phase::Tunnelled,
+        };
+        Controller {
+            route,
+            black_hole: BlackHole::default(),
+            wall_clock,
+            phase,
+            window: FIRST_WINDOW,
+            first_window: FIRST_WINDOW,
+            in_flight: 0,
+            written_off: 0,
+            resumptions: 0,
+            rates: [0.0; REMEMBERED_ROUNDS],
+            round_trip: None,
+            shortest_ever: Duration::MAX,
+            is_queue_long: false,
+            best_rate: 0.0,
+            rest_rounds: LEAST_REST,
+            slow_rounds: 0,
+            round: Round::starting_at(0, 0.0),
+            progress: None,
+            idle_until: 0,
+            next_departure: None,
+            overflow: OverflowDetector::new(),
+            ceiling: None,
+            excused_until: 0,
+            drain: None,
+            has_trip_changed: false,
+            busy_periods: 0,
+            next_drain: None,
+        }
+    }
+
     fn rate(&self) -> f64 {
         self.rates
             .iter()
@@ -207,11 +296,11 @@ impl Controller {
         self.phase.gains().1 * self.rate().max(least / round_trip)
     }
 
-    fn resize_window(&mut self, acknowledged: usize) {
+    fn resize_window(&mut self, acknowledged: usize, now: Timestamp) {
         let target = self.phase.gains().0 * self.rate() * self.padded_round_trip().as_secs_f64()
             + 2.0 * PACKET;
-        let window = match self.phase {
-            Phase::Starting { .. } => {
+        let mut window = match self.phase {
+            Phase::Starting { .. } if !self.is_queue_long => {
                 (self.window + acknowledged as f64).min(target.max(1.5 * self.first_window))
             }
             // TCP is looking for the rate in the first rounds, and would take a plateau for it.
@@ -219,15 +308,30 @@ impl Controller {
             Phase::Tunnelled => target.max(self.first_window / 2.0),
             _ => target,
         };
-        self.window = window.clamp(self.least_window(), GREATEST_WINDOW);
+        if let Some(ceiling) = &mut self.ceiling {
+            window = window.min(ceiling.on_ack(acknowledged, now));
+        }
+        self.window = match self.drain {
+            Some(drain) => window.min(drain.window).max(SLOW_LEAST_WINDOW),
+            None => window.clamp(self.least_window(), GREATEST_WINDOW),
+        };
     }
 
-    fn end_round(&mut self, delivered: u64) {
+    fn end_round(&mut self, delivered: u64, now: Timestamp, random: &mut dyn RandomGenerator) {
         let round = self.round;
         if round.busy {
+            let was_starting = matches!(self.phase, Phase::Starting { .. });
             self.rates.rotate_right(1);
             self.rates[0] = round.best_rate;
-            self.phase = self.next_phase(&round, delivered);
+            self.best_rate = self.best_rate.max(round.best_rate);
+            self.phase = self.next_phase(&round, delivered, random);
+            if was_starting {
+                // A start overshoots on purpose, and its end reduces the window anyway.
+                self.excuse_flight(delivered);
+            }
+            if self.phase != Phase::Tunnelled {
+                self.notice_overflow(&round, delivered, now);
+            }
         } else {
             self.rates[0] = self.rates[0].max(round.best_rate);
         }
@@ -235,7 +339,12 @@ impl Controller {
         self.round = Round::starting_at(delivered, self.rate());
     }
 
-    fn next_phase(&mut self, round: &Round, delivered: u64) -> Phase {
+    fn next_phase(
+        &mut self,
+        round: &Round,
+        delivered: u64,
+        random: &mut dyn RandomGenerator,
+    ) -> Phase {
         let sent = (delivered - round.delivered_before + round.lost) as f64;
         let is_loss_heavy = round.lost as f64 > (HEAVY_LOSS * sent).max(4.0 * PACKET);
         if is_loss_heavy && self.phase != Phase::Tunnelled {
@@ -261,27 +370,169 @@ impl Controller {
             Phase::Probing { flat_rounds: 0 } => Phase::Probing { flat_rounds: 1 },
             Phase::Starting { .. } | Phase::Probing { .. } | Phase::Yielding => {
                 // Two sides that probed in step would cancel each other out.
-                let rounds_left = rand::random_range(self.rest_rounds / 4..=self.rest_rounds);
+                let mut draw = [0];
+                random.public_random_fill(&mut draw);
+                let least = self.rest_rounds / 4;
+                let rounds_left = least + draw[0] % (self.rest_rounds - least + 1);
                 self.rest_rounds = (self.rest_rounds * 2).min(LONGEST_REST);
                 Phase::Cruising { rounds_left }
             }
         }
     }
 
-    /// A tablet that leaves the yard's Wi-Fi keeps its connection but not its path: start the model again.
+    fn excuse_flight(&mut self, delivered: u64) {
+        self.excused_until = delivered + u64::from(self.in_flight - self.written_off);
+    }
+
+    /// Lowers the ceiling if the round's losses were those of a full queue.
+    fn notice_overflow(&mut self, round: &Round, delivered: u64, now: Timestamp) {
+        let Some(mean_trip) = round.total_trip.checked_div(round.trips) else {
+            return;
+        };
+        let shortest_trip = self.round_trip.unwrap_or_default();
+        let is_longest = self.overflow.is_longest_queue(shortest_trip, mean_trip);
+        if round.delivered_before < self.excused_until {
+            return;
+        }
+        // A policer has no queue, and a shallow one is lost in the noise of the round trip. Either
+        // shows itself in that more than the path holds yields neither a queue nor a higher rate.
+        let held = self.rate() * self.padded_round_trip().as_secs_f64();
+        let is_queue_missing = self.window > 1.2 * held
+            && round.shortest_trip < shortest_trip.mul_f64(1.2)
+            && round.best_rate < 1.04 * round.rate_before;
+        let losses = round.lost as f64 / PACKET;
+        let packets = (delivered - round.delivered_before) as f64 / PACKET + losses;
+        if !self
+            .overflow
+            .on_round(is_longest || is_queue_missing, packets, losses)
+        {
+            return;
+        }
+
+        // The pace can keep what is in flight well below the window.
+        let peak = self.window.min(1.25 * packets * PACKET);
+        let usual = CRUISING_GAIN * held;
+        let least = if peak > 1.1 * usual || self.ceiling.is_none() {
+            // This shows only that a probe went too far. A first overflow may be the tail of a start.
+            usual
+        } else {
+            LEAST_CEILING * round.best_rate * shortest_trip.as_secs_f64()
+        };
+        let window = (ceiling::DECREASE * peak).max(least).min(peak);
+        self.ceiling = Some(Ceiling::new(peak, window.max(SLOW_LEAST_WINDOW), now));
+        self.excuse_flight(delivered);
+    }
+
+    /// Rounds far longer than our own queue explains mean another path, or another sender's queue.
     fn notice_longer_path(&mut self, shortest_trip: Duration) {
         // A TCP connection keeps its path, and its queue is meant to be this long.
         if self.phase == Phase::Tunnelled {
             return;
         }
-        let slow =
-            shortest_trip != Duration::MAX && shortest_trip > self.padded_round_trip().mul_f64(2.5);
+        let slow = shortest_trip != Duration::MAX
+            && shortest_trip > self.padded_round_trip().mul_f64(SLOW_TRIP);
         self.slow_rounds = if slow { self.slow_rounds + 1 } else { 0 };
         if self.slow_rounds == 3 {
             self.slow_rounds = 0;
+            self.begin_drain();
+        }
+    }
+
+    /// Begins, continues or ends a drain, at the acknowledgement of a packet from `sent_at`.
+    fn step_drain(&mut self, sent_at: Timestamp, now: Timestamp) {
+        if self.next_drain.is_none_or(|due| due <= now) {
+            self.pass_drain_time(sent_at, now);
+        }
+        let Some(drain) = &mut self.drain else {
+            return;
+        };
+        if f64::from(self.in_flight - self.written_off) <= drain.window {
+            drain.emptied_at.get_or_insert(now);
+        }
+        if drain
+            .emptied_at
+            .is_none_or(|emptied_at| sent_at < emptied_at)
+        {
+            return;
+        }
+        let Drain {
+            shortest_trip,
+            trip_before,
+            ..
+        } = *drain;
+        self.drain = None;
+        if shortest_trip == Duration::MAX {
+            return;
+        }
+        self.round_trip = Some(shortest_trip);
+        self.best_rate *= 0.9;
+        let change = self.padded_round_trip().div_duration_f64(trip_before);
+        self.has_trip_changed = !(0.9..1.1).contains(&change);
+        if change > SLOW_TRIP {
+            // A tablet that leaves the yard's Wi-Fi keeps its connection but not its path.
             self.rates = [0.0; REMEMBERED_ROUNDS];
             self.start_with(shortest_trip);
+            // A first window would be seconds of queue on a link that was never fast.
+            let carried = self.best_rate * shortest_trip.as_secs_f64() / 4.0;
+            self.first_window = self.first_window.min(carried.max(self.window));
+        } else if change < 0.9 {
+            // The old measurement included a queue, and so may this one.
+            self.begin_drain();
         }
+    }
+
+    /// Begins a drain if one is called for, and works out when the next may begin.
+    fn pass_drain_time(&mut self, sent_at: Timestamp, now: Timestamp) {
+        // A queue counts for half, so that senders who have met different ones mostly agree.
+        let modelled = self.padded_round_trip();
+        let round_trip = (modelled + self.shortest_ever.min(modelled)) / 2;
+        let mut period = DRAIN_PERIOD;
+        while period < DRAIN_PERIOD_ROUNDS * round_trip {
+            period *= 2;
+        }
+        let time = (self.wall_clock)(now).as_micros();
+        let passed = Duration::from_micros((time % period.as_micros()) as u64);
+        let due = self.next_drain.replace(now + (period - passed));
+
+        let was_sending = due.is_some_and(|due| sent_at <= due) && self.round.busy;
+        let is_everyones = (time / period.as_micros()).is_multiple_of(LONELY_PERIODS);
+        let is_starting = matches!(self.phase, Phase::Starting { .. });
+        self.busy_periods = self.busy_periods.saturating_add(u32::from(was_sending));
+        let is_first = self.busy_periods == FIRST_DRAIN_PERIODS;
+        if was_sending && !is_starting && (is_everyones || is_first || self.has_company()) {
+            self.begin_drain();
+        }
+    }
+
+    /// Whether others seem to share the bottleneck: the model's round trip is known to include a
+    /// queue, or keeps changing, or our rate has fallen.
+    fn has_company(&self) -> bool {
+        let clean_trip = self.shortest_ever.saturating_add(SLACK).as_secs_f64();
+        let has_queue = self.padded_round_trip().as_secs_f64() > 1.15 * clean_trip;
+        has_queue || self.has_trip_changed || self.recent_rate() < 0.7 * self.best_rate
+    }
+
+    /// Senders who share a link have their best rounds in turn, so the rates of their models add up
+    /// to more than it carries. These do not.
+    fn recent_rate(&self) -> f64 {
+        self.rates[0].max(self.rates[1]).max(self.round.best_rate)
+    }
+
+    fn begin_drain(&mut self) {
+        let trip_before = self.padded_round_trip();
+        let held = (self.recent_rate() * trip_before.as_secs_f64()).min(self.window);
+        // The receiver's timer would be most of a short round trip.
+        let least = if trip_before < ACK_DELAY {
+            self.least_window()
+        } else {
+            SLOW_LEAST_WINDOW
+        };
+        self.drain.get_or_insert(Drain {
+            window: (DRAIN_GAIN * held).max(least),
+            emptied_at: None,
+            trip_before,
+            shortest_trip: Duration::MAX,
+        });
     }
 
     /// Begins to search for the rate of a path with this round trip.
@@ -293,6 +544,8 @@ impl Controller {
         if self.phase != Phase::Tunnelled {
             self.phase = Phase::Starting { flat_rounds: 0 };
         }
+        self.overflow = OverflowDetector::new();
+        (self.ceiling, self.drain) = (None, None);
     }
 
     fn route_resumptions(&self) -> u32 {
@@ -305,6 +558,8 @@ impl Controller {
         let resumptions = self.route_resumptions();
         if resumptions != self.resumptions {
             (self.resumptions, self.written_off) = (resumptions, self.in_flight);
+            // The path may be another one now.
+            (self.drain, self.shortest_ever) = (None, Duration::MAX);
         }
     }
 
@@ -392,12 +647,19 @@ impl CongestionController for Controller {
     ) {
         let trip = estimator.latest_rtt();
         self.round.shortest_trip = self.round.shortest_trip.min(trip);
+        self.round.total_trip += trip;
+        self.round.trips += 1;
+        self.shortest_ever = self.shortest_ever.min(trip);
+        if let Some(drain) = &mut self.drain {
+            drain.shortest_trip = drain.shortest_trip.min(trip);
+        }
         match self.round_trip {
             // The tablet is back on the yard's Wi-Fi, say, which is likely to be far faster too.
             Some(shortest) if 2 * (trip + SLACK) < shortest => self.start_with(trip),
             Some(shortest) => self.round_trip = Some(shortest.min(trip)),
             None => self.start_with(trip),
         }
+        self.is_queue_long = trip > self.padded_round_trip().mul_f64(SLOW_TRIP);
         if let Some(route) = &self.route {
             route.with(|state| state.liveness.measure(trip));
         }
@@ -409,7 +671,7 @@ impl CongestionController for Controller {
         bytes: usize,
         then: Progress,
         _: &RttEstimator,
-        _: &mut dyn RandomGenerator,
+        random: &mut dyn RandomGenerator,
         now: Timestamp,
         _: &mut P,
     ) {
@@ -441,9 +703,12 @@ impl CongestionController for Controller {
         self.round.best_rate = self.round.best_rate.max(rate);
         self.round.busy |= then.delivered > self.idle_until;
         if then.delivered >= self.round.delivered_before {
-            self.end_round(delivered);
+            self.end_round(delivered, now, random);
         }
-        self.resize_window(bytes);
+        if self.phase != Phase::Tunnelled {
+            self.step_drain(sent_at, now);
+        }
+        self.resize_window(bytes, now);
     }
 
     fn on_packet_lost<P: Publisher>(
