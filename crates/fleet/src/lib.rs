@@ -33,7 +33,7 @@ mod proxy;
 mod small_disk;
 mod virtual_machine;
 
-pub use link::{Direction, Link, Outages, Profile, ShapedCable, Traffic};
+pub use link::{Direction, Link, Outages, Profile, ShapedCable, TcpRelay, Traffic};
 pub use namespace::{Family, Hop, Host, Hotspot, QueueCounts, RoutedPath, TcpFlow};
 pub use node::{Fleet, Node, NodeBuilder, PASSWORD};
 pub use port::Port;

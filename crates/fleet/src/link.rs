@@ -7,6 +7,7 @@
 mod cable;
 mod model;
 mod profile;
+mod tcp;
 
 use std::collections::HashMap;
 use std::io;
@@ -22,9 +23,10 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 
 pub use cable::ShapedCable;
-use model::Model;
 pub use model::{Direction, Traffic};
+use model::{Model, SOURCE_ADDRESSES};
 pub use profile::{Outages, Profile};
+pub use tcp::TcpRelay;
 
 /// A dialler's socket is closed once it has been silent for this long and another dialler turns up.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
@@ -47,6 +49,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 /// An emulated link to one address. It closes when dropped.
 pub struct Link {
     address: SocketAddr,
+    target: SocketAddr,
     shared: Arc<Shared>,
     relay: AbortHandle,
 }
@@ -77,6 +80,7 @@ impl Link {
             .abort_handle();
         Ok(Self {
             address,
+            target,
             shared,
             relay,
         })
@@ -107,6 +111,21 @@ impl Link {
     /// target sends to the old one is lost.
     pub fn rebind(&self) {
         self.shared.model.lock().rebind();
+    }
+
+    /// The same with a new port at the same address.
+    pub fn rebind_port(&self) {
+        self.shared.model.lock().rebind_port();
+    }
+
+    /// Drops all UDP from now on, or stops doing so. Healing does not change this.
+    pub fn block_udp(&self, is_blocked: bool) {
+        self.shared.model.lock().blocks_udp = is_blocked;
+    }
+
+    /// Passes TCP too, while the relay lasts. This fails if the link's port is taken for TCP.
+    pub fn relay_tcp(&self) -> io::Result<TcpRelay> {
+        TcpRelay::start(self.address, self.target, self.shared.clone())
     }
 
     /// Changes how the link treats packets from now on.
@@ -267,7 +286,7 @@ async fn relay_up(shared: Arc<Shared>, front: Arc<UdpSocket>, target: SocketAddr
 /// All of 127.0.0.0/8 is loopback, so there a rebinding changes the address as well as the port.
 fn source_address(target: SocketAddr, rebindings: u32) -> Ipv4Addr {
     if target.ip().is_loopback() {
-        Ipv4Addr::new(127, 0, 0, 1 + (rebindings % 250) as u8)
+        Ipv4Addr::new(127, 0, 0, 1 + (rebindings % SOURCE_ADDRESSES) as u8)
     } else {
         Ipv4Addr::UNSPECIFIED
     }

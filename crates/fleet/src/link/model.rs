@@ -16,6 +16,9 @@ const DEFAULT_MTU: u16 = 1500;
 /// What IPv4 and UDP add to a payload.
 pub(super) const HEADER_BYTES: usize = 28;
 
+/// How many addresses the diallers are given in turn.
+pub(super) const SOURCE_ADDRESSES: u32 = 250;
+
 /// One of a link's two ways.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -62,6 +65,8 @@ pub(super) struct Model {
     outages: StdRng,
     /// How often the diallers' source addresses have changed.
     rebindings: u32,
+    /// A firewall drops UDP, which is apart from any cut.
+    pub(super) blocks_udp: bool,
 }
 
 impl Model {
@@ -80,6 +85,7 @@ impl Model {
             outage: Range::default(),
             outages: seeds,
             rebindings: 0,
+            blocks_udp: false,
         };
         model.plan_outage(Duration::ZERO);
         model
@@ -124,6 +130,11 @@ impl Model {
         self.rebindings += 1;
     }
 
+    /// The count picks the address, and this many more pick the same one.
+    pub(super) fn rebind_port(&mut self) {
+        self.rebindings += SOURCE_ADDRESSES;
+    }
+
     pub(super) fn rebindings(&mut self, now: Duration) -> u32 {
         self.pass_outages(now);
         self.rebindings
@@ -145,7 +156,7 @@ impl Model {
         direction: Direction,
         size: usize,
     ) -> Option<Duration> {
-        let up = self.is_up(now, direction);
+        let up = self.is_up(now, direction) && !self.blocks_udp;
         let lane = &mut self.lanes[direction as usize];
         let start = lane.busy_until.max(now);
         let queue = self.profile.queue.unwrap_or(self.profile.round_trip);

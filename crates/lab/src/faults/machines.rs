@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -64,9 +65,38 @@ pub struct Route {
     pub link: Link,
     /// While there are any the link stays cut, whatever faults end at its other side.
     bars: Mutex<u32>,
+    quality: Mutex<Quality>,
+    /// Whoever holds this is blocking the link's UDP, or slowing it.
+    pub detour: Mutex<()>,
+}
+
+/// What two kinds of fault have done to a link. Neither's end is the other's.
+struct Quality {
+    profile: Profile,
+    /// A lower rate, with a queue of so long.
+    throttle: Option<(u64, Duration)>,
 }
 
 impl Route {
+    pub fn set_profile(&self, profile: Profile) {
+        self.change_quality(|quality| quality.profile = profile);
+    }
+
+    /// Limits the link to so many bits a second with a queue of so long, whatever its profile.
+    pub fn set_throttle(&self, throttle: Option<(u64, Duration)>) {
+        self.change_quality(|quality| quality.throttle = throttle);
+    }
+
+    fn change_quality(&self, change: impl FnOnce(&mut Quality)) {
+        let mut quality = self.quality.lock();
+        change(&mut quality);
+        let mut profile = quality.profile;
+        if let Some((rate, queue)) = quality.throttle {
+            (profile.bits_per_second, profile.queue) = (Some(rate), Some(queue));
+        }
+        self.link.set_profile(profile);
+    }
+
     pub fn heal(&self) {
         let bars = self.bars.lock();
         if *bars == 0 {
@@ -145,6 +175,11 @@ impl Machines {
                     to,
                     link,
                     bars: 0.into(),
+                    quality: Mutex::new(Quality {
+                        profile: Profile::PERFECT,
+                        throttle: None,
+                    }),
+                    detour: Mutex::new(()),
                 });
             }
             if index >= STRICT && (is_clone || !has_mate(index)) {

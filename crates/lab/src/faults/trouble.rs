@@ -5,6 +5,7 @@ mod folders;
 mod forgery;
 mod links;
 mod members;
+mod network;
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -89,10 +90,39 @@ pub enum Fault {
     LostHalf,
     /// A tablet returns with a backlog and a full disk, perhaps started on it. It must deliver, and say why it takes nothing.
     FullWithBacklog,
+    /// A node's links get new source addresses or ports, several times over.
+    NewAddress,
+    /// A node's links block UDP and pass TCP, and then pass both.
+    BlockedUdp,
+    /// The same for the strict node, whose commits are under way at each change.
+    StrictBlockedUdp,
+    /// While UDP is blocked, TCP connections hang or are reset.
+    BrokenTcp,
+    /// A node's links carry 16 to 250 kbit/s, with a queue of 5 to 10 s.
+    SlowLinks,
+    /// A node's sync is paused for a while, and it may be killed meanwhile.
+    PausedSync,
 }
 
 /// Makes the clone, and hurts the fleet for `duration`.
 pub fn cause(
+    fleet: &Machines,
+    clients: &Clients,
+    faults: &[Fault],
+    seed: u64,
+    duration: Duration,
+) -> Result<()> {
+    let (of_network, of_nodes): (Vec<_>, Vec<_>) = faults
+        .iter()
+        .partition(|fault| network::FAULTS.contains(fault));
+    thread::scope(|scope| {
+        let network = scope.spawn(|| network::cause(fleet, clients, &of_network, seed, duration));
+        let outcome = hurt_nodes(fleet, clients, &of_nodes, seed, duration);
+        outcome.and(network.join().expect("a fault of the network panicked"))
+    })
+}
+
+fn hurt_nodes(
     fleet: &Machines,
     clients: &Clients,
     faults: &[Fault],
@@ -160,6 +190,12 @@ pub fn supervise(fleet: &Machines, clients: &Clients) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn record_fault(clients: &Clients, node: usize, at: Micros, fault: Fault) {
+    let value = fault.to_possible_value().expect("every fault has a name");
+    let name = value.get_name().into();
+    clients.recorder.add(&Event::Fault { node, at, name });
 }
 
 fn record_exit(clients: &Clients, node: usize, machine: &mut Machine) -> Result<bool> {
@@ -256,13 +292,15 @@ impl Victim<'_> {
             Fault::CrewReturns => self.return_with_crew()?,
             Fault::LostHalf => self.lose_half()?,
             Fault::FullWithBacklog => self.return_with_full_disk()?,
+            Fault::PausedSync => self.pause_sync()?,
+            Fault::NewAddress
+            | Fault::BlockedUdp
+            | Fault::StrictBlockedUdp
+            | Fault::BrokenTcp
+            | Fault::SlowLinks => unreachable!("these need no node to themselves"),
         };
-        if let Some(name) = fault.to_possible_value().filter(|_| has_happened) {
-            self.record(Event::Fault {
-                node: self.node,
-                at,
-                name: name.get_name().into(),
-            });
+        if has_happened {
+            record_fault(self.clients, self.node, at, fault);
         }
         Ok(())
     }

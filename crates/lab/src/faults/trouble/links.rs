@@ -33,13 +33,13 @@ impl Victim<'_> {
                 } else {
                     Direction::Down
                 }),
-                _ => route.link.set_profile(profile),
+                _ => route.set_profile(profile),
             }
         }
         self.wait(1.0, 8.0);
         for route in &routes {
             route.heal();
-            route.link.set_profile(Profile::PERFECT);
+            route.set_profile(Profile::PERFECT);
         }
         !routes.is_empty()
     }
