@@ -49,6 +49,8 @@ const SLOW_FRAME: Duration = Duration::from_secs(2);
 /// Links that share a radio come back together, give or take this much, and should not challenge
 /// each other meanwhile.
 const REGAINING: Duration = Duration::from_secs(1);
+/// The same in round trips, if that is longer. One of them may lose its first probes.
+const REGAINING_ROUND_TRIPS: u32 = 5;
 
 /// Which end of its connection a session is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -713,9 +715,10 @@ impl SessionState {
             .filter(|_| !self.is_silent)?
             .receiver
             .challenge_due(self.round_trip)?;
+        let regaining = REGAINING.max(REGAINING_ROUND_TRIPS * self.round_trip);
         Some(
             self.heard_again_at
-                .map_or(due, |heard| due.max(heard + REGAINING)),
+                .map_or(due, |heard| due.max(heard + regaining)),
         )
     }
 
