@@ -44,6 +44,7 @@ it, but chunks could then not be made in parallel, cached for a crew, or kept fr
 Large chunks compress better, but one that is cut off is lost, and on a link that stays up for two seconds a large one would never arrive.
 So a transfer's chunks grow: 2,048, 6,144, 24,576, then 32,768. At first that was all, and an end-to-end test that breaks a transfer of 60,000
 rows failed now and then under load, probably because one chunk was two fifths of it. No chunk is now more than a quarter of its batch.
+Since then a chunk that is cut off is [kept](resuming.md), unless another peer finishes the transfer.
 
 Later we encoded another week's 336,000 items again, to see what was left to gain:
 

@@ -24,7 +24,7 @@
 //! ends the session: close the connection, show the error and dial again. A full disk is no error:
 //! see `staging/shortage.rs`.
 
-#![warn(missing_docs)]
+#![warn(missing_docs, unreachable_pub)]
 
 mod apply;
 mod authority;

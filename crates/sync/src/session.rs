@@ -135,22 +135,21 @@ struct ArrivingFrame {
 impl Session {
     /// `peer` has proved who it is.
     pub fn new(replica: Arc<Replica>, peer: NodeId, role: Role) -> Session {
-        let (round, unsent, asked, answered, rows_sent, status) = Default::default();
         let state = SessionState {
             replica: replica.clone(),
             peer,
             role,
-            round,
-            unsent,
+            round: None,
+            unsent: VecDeque::new(),
             follows: true,
             round_trip: Duration::ZERO,
             arriving: None,
             is_silent: false,
             heard_again_at: None,
-            asked,
-            answered,
-            rows_sent,
-            status,
+            asked: (Ticket::default(), 0),
+            answered: Ticket::default(),
+            rows_sent: Arc::default(),
+            status: Status::default(),
         };
         Session {
             replica,
@@ -472,11 +471,11 @@ impl Session {
     /// waiting for a time-out.
     pub fn set_silent(&self, is_silent: bool, now: Instant) {
         let mut state = self.state.lock();
-        (state.is_silent, state.heard_again_at) = (is_silent, Some(now));
-        state
-            .round
-            .iter()
-            .for_each(|round| round.receiver.set_silent(is_silent));
+        state.is_silent = is_silent;
+        state.heard_again_at = Some(now);
+        if let Some(round) = &state.round {
+            round.receiver.set_silent(is_silent);
+        }
     }
 
     /// Asks that both sides come to apply all that either has now.
@@ -669,11 +668,11 @@ impl SessionState {
         };
         // Also here, since a relay is on offer only until its transfer is applied, and the link may
         // be busy until then.
-        round
-            .sender
-            .iter_mut()
-            .filter(|_| round.receiver.has_begun())
-            .for_each(Sender::collect_relays);
+        if let Some(sender) = &mut round.sender
+            && round.receiver.has_begun()
+        {
+            sender.collect_relays();
+        }
         let mut bodies = Vec::from_iter(std::iter::from_fn(|| round.next_acknowledgement()));
         bodies.extend(round.next_request(now)?);
         bodies.extend(round.next_audit(now)?);
@@ -704,7 +703,9 @@ impl SessionState {
                 .answered
                 .max(round.questions.take_answered(sender).unwrap_or_default());
         }
-        bodies.into_iter().for_each(|body| self.send(Some(body)));
+        for body in bodies {
+            self.send(Some(body));
+        }
         Ok(())
     }
 

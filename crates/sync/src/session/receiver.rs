@@ -79,28 +79,26 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     pub fn new(replica: Arc<Replica>, peer: NodeId, scopes: ScopeSet, epoch: u64) -> Self {
-        let (current, unapplied, repair, counted_on, peer_has, setbacks) = Default::default();
-        let (applied, is_offered, has_gap) = (0, false, false);
         Self {
             replica,
             peer,
             scopes,
             epoch,
-            current,
-            unapplied,
-            applied,
-            repair,
+            current: None,
+            unapplied: VecDeque::new(),
+            applied: 0,
+            repair: None,
             expects_answer: false,
             answer: None,
             answers_applied: 0,
             has_more_to_ask_for: false,
             is_amid_backlog: false,
-            counted_on,
+            counted_on: Vec::new(),
             resumed: None,
-            peer_has,
-            setbacks,
-            is_offered,
-            has_gap,
+            peer_has: PeerHas::default(),
+            setbacks: Setbacks::default(),
+            is_offered: false,
+            has_gap: false,
         }
     }
 
