@@ -22,21 +22,21 @@ pub(crate) struct Quotas {
 }
 
 impl Quotas {
-    pub fn new(daily_bytes_per_scope: u64) -> Self {
+    pub(crate) fn new(daily_bytes_per_scope: u64) -> Self {
         Self {
             daily_bytes_per_scope,
             used: Mutex::default(),
         }
     }
 
-    pub fn charge(&self, peer: NodeId, bytes: u64, now: Instant) {
+    pub(crate) fn charge(&self, peer: NodeId, bytes: u64, now: Instant) {
         let mut used = self.used.lock();
         let (total, _) = used.entry(peer).or_insert((0, now));
         *total = total.saturating_add(bytes);
     }
 
     /// Fails if `peer`, which holds `scopes`, may not begin another batch yet.
-    pub fn check(&self, peer: NodeId, scopes: &ScopeSet, now: Instant) -> Result<()> {
+    pub(crate) fn check(&self, peer: NodeId, scopes: &ScopeSet, now: Instant) -> Result<()> {
         let ScopeSet::Only(scopes) = scopes else {
             return Ok(());
         };

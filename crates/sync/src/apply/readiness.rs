@@ -42,7 +42,7 @@ pub(crate) struct Group<'a> {
 }
 
 impl Group<'_> {
-    pub fn contains(&self, id: TransferId) -> bool {
+    pub(crate) fn contains(&self, id: TransferId) -> bool {
         contains(&self.transfers, id)
     }
 }
@@ -56,7 +56,7 @@ pub(crate) struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(view: &'a InboxView, authority: &'a dyn Authority) -> Self {
+    pub(crate) fn new(view: &'a InboxView, authority: &'a dyn Authority) -> Self {
         Self {
             view,
             authority,
@@ -65,12 +65,12 @@ impl<'a> Judge<'a> {
     }
 
     /// The scopes that the node holds now.
-    pub fn held_scopes(&self) -> &'a ScopeSet {
+    pub(crate) fn held_scopes(&self) -> &'a ScopeSet {
         self.view.snapshot.holdings()
     }
 
     /// The transfers whose batches have nothing that is not applied already.
-    pub fn redundant(&self) -> Result<Vec<TransferId>> {
+    pub(crate) fn redundant(&self) -> Result<Vec<TransferId>> {
         let mut redundant = Vec::new();
         for transfer in self.view.transfers.iter() {
             let is_next = transfer.after.is_none_or(|earlier| {
@@ -96,14 +96,14 @@ impl<'a> Judge<'a> {
     }
 
     /// The largest part of `candidates` that can be applied in the scopes that the node holds.
-    pub fn largest_group(&self, candidates: Vec<&'a Transfer>) -> Result<Group<'a>> {
+    pub(crate) fn largest_group(&self, candidates: Vec<&'a Transfer>) -> Result<Group<'a>> {
         self.shrink(candidates, |_| self.held_scopes().clone())
     }
 
     /// The same for all transfers, but with new scopes if that is safe: all that are on offer, or
     /// else those of one offer. More scopes make more dependencies count, so one peer's stale offer
     /// must not be allowed to block another's.
-    pub fn largest_gaining_group(&self) -> Result<Group<'a>> {
+    pub(crate) fn largest_gaining_group(&self) -> Result<Group<'a>> {
         let held = self.held_scopes();
         let all = Vec::from_iter(self.view.transfers.iter());
         let mut offers = Vec::new();
@@ -134,7 +134,7 @@ impl<'a> Judge<'a> {
 
     /// The dependencies that no transfer meets, among those of the transfers of `peer` and of the
     /// transfers that they count on.
-    pub fn awaited(&self, peer: NodeId) -> Result<Vec<Dependency>> {
+    pub(crate) fn awaited(&self, peer: NodeId) -> Result<Vec<Dependency>> {
         // An interrupted transfer that nothing completes will never meet a dependency.
         let lenient = Self {
             heeds_dependencies: false,

@@ -36,12 +36,12 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         !self.is_small_running && !self.is_large_running
     }
 
     /// Notes that a task starts, or that it has ended.
-    pub fn set_running(&mut self, turn: ApplyTurn, is_running: bool) {
+    pub(crate) fn set_running(&mut self, turn: ApplyTurn, is_running: bool) {
         if turn != ApplyTurn::Large {
             assert_ne!(self.is_small_running, is_running);
             self.is_small_running = is_running;
@@ -54,7 +54,7 @@ impl Scheduler {
 
     /// The part of `ready` to apply now. `ready` counts on the transfers that are applying. A small
     /// group has at most `small_rows` rows.
-    pub fn choose<'a>(
+    pub(crate) fn choose<'a>(
         &mut self,
         judge: &Judge<'a>,
         ready: Group<'a>,

@@ -47,7 +47,7 @@ struct Contents {
 const SLOT_BYTES: usize = 256;
 
 impl ChunkCache {
-    pub fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize) -> Self {
         Self {
             capacity,
             contents: Mutex::default(),
@@ -55,7 +55,7 @@ impl ChunkCache {
     }
 
     /// The chunk of `span` for the snapshot numbered `sequence`.
-    pub fn get(
+    pub(crate) fn get(
         &self,
         span: Span,
         sequence: u64,
@@ -89,7 +89,7 @@ impl ChunkCache {
 
     /// For when the snapshot numbered `sequence` does not follow from earlier ones: rows were
     /// repaired, or scopes dropped.
-    pub fn clear(&self, sequence: u64) {
+    pub(crate) fn clear(&self, sequence: u64) {
         *self.contents.lock() = Contents {
             oldest_sequence: sequence,
             ..Contents::default()

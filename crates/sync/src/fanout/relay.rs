@@ -61,7 +61,7 @@ pub(crate) struct Relays {
 impl Relays {
     /// Brings the relays up to date with the transfers, whose files are in `directory`. Says
     /// whether a session may have something new to send.
-    pub fn review(
+    pub(crate) fn review(
         &mut self,
         view: &InboxView,
         authority: &dyn Authority,
@@ -101,7 +101,7 @@ impl Relays {
     }
 
     /// Those after the one numbered `seen` that are for `peer`, which is sent `scopes`.
-    pub fn after(
+    pub(crate) fn after(
         &self,
         seen: u64,
         peer: NodeId,
@@ -154,7 +154,7 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn new(relay: Arc<Relay>, rows_sent: Arc<AtomicU64>) -> Self {
+    pub(crate) fn new(relay: Arc<Relay>, rows_sent: Arc<AtomicU64>) -> Self {
         Self {
             offset: relay.file.first_frame,
             relay,
@@ -163,7 +163,7 @@ impl Replay {
     }
 
     /// The next frame, and the rest if there are more.
-    pub fn next(mut self) -> Result<(Bytes, Option<Self>)> {
+    pub(crate) fn next(mut self) -> Result<(Bytes, Option<Self>)> {
         let damaged = || StoreError::Damaged("a staging file has changed".into());
         let bytes = self.relay.file.read_frame(&mut self.offset)?;
         let frame = Frame::decode(&bytes).map_err(|_| damaged())?;

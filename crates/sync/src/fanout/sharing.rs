@@ -52,12 +52,12 @@ pub(crate) struct Setbacks {
 }
 
 impl Setbacks {
-    pub fn may_give_way(&self) -> bool {
+    pub(crate) fn may_give_way(&self) -> bool {
         self.races_lost < MOST_RACES_LOST
     }
 
     /// The winner is to count as a source again.
-    pub fn note_lost_race(&mut self) {
+    pub(crate) fn note_lost_race(&mut self) {
         self.races_lost += 1;
         self.doubted.clear();
     }
@@ -76,7 +76,7 @@ pub(crate) struct Trimmer<'a> {
 
 impl<'a> Trimmer<'a> {
     /// Trims `manifest`, which is from `peer`, of all that `view` has. This reads the store.
-    pub fn new(
+    pub(crate) fn new(
         manifest: &Manifest,
         view: &InboxView,
         peer: NodeId,
@@ -101,7 +101,11 @@ impl<'a> Trimmer<'a> {
 
     /// Trims it of the transfers that have begun since, and returns its sources. Call it under the
     /// inbox's lock, so that of two offers of the same rows one sees the other.
-    pub fn finish(mut self, manifest: &mut Manifest, transfers: &Transfers) -> Vec<TransferHandle> {
+    pub(crate) fn finish(
+        mut self,
+        manifest: &mut Manifest,
+        transfers: &Transfers,
+    ) -> Vec<TransferHandle> {
         if transfers
             .iter()
             .next_back()

@@ -92,7 +92,7 @@ impl Epochs {
 }
 
 impl Collector {
-    pub fn open(
+    pub(crate) fn open(
         store: Arc<Store>,
         authority: Arc<dyn Authority>,
         wake: Arc<dyn Fn() + Send + Sync>,
@@ -107,7 +107,7 @@ impl Collector {
 
     /// Does what is due, and says how many tombstones it collected. `history_changed` is called
     /// as soon as any are gone.
-    pub fn collect(&self, interval: Duration, history_changed: impl Fn()) -> Result<u64> {
+    pub(crate) fn collect(&self, interval: Duration, history_changed: impl Fn()) -> Result<u64> {
         let edition = self.epochs.lock().edition;
         self.start_epochs(interval);
         let count = self.collect_due(history_changed)?;
@@ -121,14 +121,14 @@ impl Collector {
     }
 
     /// Whether [`Collector::collect`] may find something to do merely because time has passed.
-    pub fn has_timed_work(&self) -> bool {
+    pub(crate) fn has_timed_work(&self) -> bool {
         let leads_epochs = *self.store.snapshot().holdings() == ScopeSet::Everything;
         let epochs = self.epochs.lock();
         leads_epochs && epochs.scopes.values().any(GcEpoch::is_wanted)
     }
 
     /// The scopes that have tombstones here, or whose GC epoch others wait for.
-    pub fn collections(&self) -> Result<Vec<Collection>> {
+    pub(crate) fn collections(&self) -> Result<Vec<Collection>> {
         let (snapshot, mut collections) = (self.store.snapshot(), Vec::new());
         let members = if self.is_depot(&self.store.node()) {
             self.authority.members()
@@ -285,7 +285,7 @@ impl Collector {
     }
 
     /// `scopes` are those that the peer may speak of.
-    pub fn hear_epochs(
+    pub(crate) fn hear_epochs(
         &self,
         peer: &NodeId,
         scopes: &ScopeSet,
@@ -327,7 +327,7 @@ pub(crate) struct EpochAnnouncer {
 impl EpochAnnouncer {
     /// What to tell `peer`, which has applied this store up to the sequence `peer_applied`. News is
     /// gathered only while it is sent each change of some scopes, which are `live_scopes`.
-    pub fn next_message(
+    pub(crate) fn next_message(
         &mut self,
         collector: &Collector,
         peer: &NodeId,

@@ -53,39 +53,39 @@ pub(crate) struct GcEpoch {
 }
 
 impl GcEpoch {
-    pub fn is_wanted(&self) -> bool {
+    pub(crate) fn is_wanted(&self) -> bool {
         self.number < self.wanted
     }
 
-    pub fn is_waiting(&self) -> bool {
+    pub(crate) fn is_waiting(&self) -> bool {
         self.due.is_some()
     }
 
-    pub fn has_answered(&self, node: &NodeId) -> bool {
+    pub(crate) fn has_answered(&self, node: &NodeId) -> bool {
         self.answers.contains_key(&initials(node))
     }
 
     /// Starts to wait until every node has the tombstones that `cutoff` marks off.
-    pub fn wait_for(&mut self, cutoff: Cutoff, edition: u64, clock: u64) {
+    pub(crate) fn wait_for(&mut self, cutoff: Cutoff, edition: u64, clock: u64) {
         let due = self.number + EPOCHS_TO_WAIT + u64::from(!self.is_certain);
         self.due = Some((due, cutoff));
         self.want(due, edition, clock);
     }
 
     /// The tombstones whose wait is over.
-    pub fn take_due(&mut self, edition: u64) -> Option<Cutoff> {
+    pub(crate) fn take_due(&mut self, edition: u64) -> Option<Cutoff> {
         let (_, cutoff) = self.due.take_if(|(due, _)| *due <= self.number)?;
         self.changed_in = edition;
         Some(cutoff)
     }
 
     /// For a depot, once all have answered.
-    pub fn start_next(&mut self, edition: u64, clock: u64) {
+    pub(crate) fn start_next(&mut self, edition: u64, clock: u64) {
         self.move_to(self.number + 1, edition, clock);
     }
 
     /// `may_lead` is whether the peer is believed that the next epoch has begun.
-    pub fn hear(&mut self, news: EpochNews, may_lead: bool, edition: u64, clock: u64) {
+    pub(crate) fn hear(&mut self, news: EpochNews, may_lead: bool, edition: u64, clock: u64) {
         // No scope has had an epoch for each microsecond, so a liar cannot use the numbers up.
         if news.number > clock {
             return;
@@ -118,7 +118,12 @@ impl GcEpoch {
 
     /// What has changed since the edition `told`. `own` is this node, if the peer is to hear of
     /// answers.
-    pub fn news(&self, scope: ScopeId, told: u64, own: Option<Initials>) -> Option<EpochNews> {
+    pub(crate) fn news(
+        &self,
+        scope: ScopeId,
+        told: u64,
+        own: Option<Initials>,
+    ) -> Option<EpochNews> {
         let (is_renumbered, own) = (
             self.numbered_in > told,
             own.filter(|_| self.is_wanted() && self.changed_in > told),

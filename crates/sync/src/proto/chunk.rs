@@ -119,10 +119,10 @@ impl Form {
 
 /// How a version follows from the one before it. Each but the first has a number to go with it.
 mod step {
-    pub const SAME: u64 = 0;
+    pub(crate) const SAME: u64 = 0;
     /// Whole milliseconds on, as the clock gives them.
-    pub const MILLISECONDS: u64 = 1;
-    pub const MICROSECONDS: u64 = 2;
+    pub(crate) const MILLISECONDS: u64 = 1;
+    pub(crate) const MICROSECONDS: u64 = 2;
     /// Added to either: the author or the floors differ too.
-    pub const STRANGER: u64 = 2;
+    pub(crate) const STRANGER: u64 = 2;
 }

@@ -44,7 +44,7 @@ pub(crate) struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
-    pub fn encode(
+    pub(crate) fn encode(
         beginning: Option<(u64, &Manifest)>,
         live_sets: &[LiveSet],
         reach: Option<Cursor>,
@@ -74,25 +74,25 @@ impl<'a> Frame<'a> {
         seal(bytes)
     }
 
-    pub fn heading(round: u64, manifest: &Manifest) -> Bytes {
+    pub(crate) fn heading(round: u64, manifest: &Manifest) -> Bytes {
         let start = Some(Cursor::default());
         Self::encode(Some((round, manifest)), &[], start, &[], &[])
     }
 
     /// Whether the frame that starts with `prefix` belongs to the batch of the frame before it.
-    pub fn follows(prefix: &[u8]) -> bool {
+    pub(crate) fn follows(prefix: &[u8]) -> bool {
         let flags = prefix.first();
         flags.is_some_and(|flags| flags & !(ENDS | HAS_LIVE_SETS) == 0)
     }
 
-    pub fn offer(round: u64, manifest: &Manifest) -> Bytes {
+    pub(crate) fn offer(round: u64, manifest: &Manifest) -> Bytes {
         let mut bytes = vec![OFFERS];
         bytes.put_varint(round);
         manifest.encode(&mut bytes, true);
         seal(bytes)
     }
 
-    pub fn decode(frame: &'a [u8]) -> Result<Self> {
+    pub(crate) fn decode(frame: &'a [u8]) -> Result<Self> {
         let mut reader = ByteReader::new(unseal(frame)?);
         let flags = reader.byte()?;
         if flags == OFFERS {
@@ -130,7 +130,7 @@ impl<'a> Frame<'a> {
     }
 
     /// Whether it has nothing but the manifest.
-    pub fn is_heading(&self) -> bool {
+    pub(crate) fn is_heading(&self) -> bool {
         self.reach == Some(Cursor::default())
             && self.live_sets.is_empty()
             && self.heads.is_empty()
@@ -169,7 +169,7 @@ pub(crate) struct Continuation<'a> {
 }
 
 impl<'a> Continuation<'a> {
-    pub fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         let mut bytes = vec![CONTINUES];
         bytes.put_varint(self.round);
         bytes.extend_from_slice(&self.token);
@@ -180,7 +180,7 @@ impl<'a> Continuation<'a> {
     }
 
     /// `None` if `frame` is of another kind.
-    pub fn decode(frame: &'a [u8]) -> Result<Option<Self>> {
+    pub(crate) fn decode(frame: &'a [u8]) -> Result<Option<Self>> {
         if frame.first() != Some(&CONTINUES) {
             return Ok(None);
         }
@@ -193,7 +193,7 @@ impl<'a> Continuation<'a> {
     }
 
     /// As much of one as has arrived. `None` if that is too little, or of another kind.
-    pub fn decode_prefix(prefix: &'a [u8]) -> Option<Self> {
+    pub(crate) fn decode_prefix(prefix: &'a [u8]) -> Option<Self> {
         let mut reader = ByteReader::new(prefix.strip_prefix(&[CONTINUES])?);
         let round = reader.varint().ok()?;
         let token = reader.array().ok()?;

@@ -25,12 +25,12 @@ pub(crate) struct Span {
 }
 
 impl Span {
-    pub fn len(&self) -> u64 {
+    pub(crate) fn len(&self) -> u64 {
         self.to - self.from
     }
 
     /// That the lane be covered to the end of this span.
-    pub fn dependency(&self) -> Dependency {
+    pub(crate) fn dependency(&self) -> Dependency {
         Dependency {
             scope: self.lane.0,
             writer: self.lane.1,
@@ -47,12 +47,12 @@ pub(crate) struct Cursor {
 }
 
 impl Cursor {
-    pub fn encode(&self, bytes: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, bytes: &mut Vec<u8>) {
         bytes.put_varint(self.span as u64);
         bytes.put_varint(self.positions);
     }
 
-    pub fn decode(reader: &mut ByteReader) -> Result<Self> {
+    pub(crate) fn decode(reader: &mut ByteReader) -> Result<Self> {
         Ok(Self {
             span: reader.narrow()?,
             positions: reader.varint()?,
@@ -106,7 +106,7 @@ pub(crate) struct Early {
 impl Early {
     /// Other peers will be told that these dots are here, so `node` may name only its own, in
     /// the `scopes` where it may write.
-    pub fn may_come_from(&self, node: NodeId, scopes: &ScopeSet) -> bool {
+    pub(crate) fn may_come_from(&self, node: NodeId, scopes: &ScopeSet) -> bool {
         let writer = |&nonce| Origin { node, nonce }.writer();
         let writers = BTreeSet::from_iter(self.nonces.iter().map(writer));
         let mut ranges = self.dots.ranges();
@@ -127,38 +127,38 @@ pub struct Progress {
 const MAX_POSITION: Seq = 1 << 56;
 
 impl Manifest {
-    pub fn is_repair(&self) -> bool {
+    pub(crate) fn is_repair(&self) -> bool {
         self.repairs.is_some()
     }
 
     /// Whether it is one of the batches that follow each other, and that the receiver counts.
-    pub fn is_numbered(&self) -> bool {
+    pub(crate) fn is_numbered(&self) -> bool {
         !self.is_repair() && !self.overtakes
     }
 
     /// Two batches with the same token have the same rows. It is taken after trimming.
-    pub fn token(&self) -> Token {
+    pub(crate) fn token(&self) -> Token {
         let mut bytes = Vec::new();
         bytes.put_u64(self.snapshot_id.unwrap_or(0));
         self.encode_spans(&mut bytes);
         short_hash(&bytes)
     }
 
-    pub fn end(&self) -> Cursor {
+    pub(crate) fn end(&self) -> Cursor {
         Cursor {
             span: self.spans.len(),
             positions: 0,
         }
     }
 
-    pub fn find(&self, lane: Lane) -> Option<usize> {
+    pub(crate) fn find(&self, lane: Lane) -> Option<usize> {
         self.spans
             .binary_search_by_key(&lane, |span| span.lane)
             .ok()
     }
 
     /// The part of a span that lies before `cursor`.
-    pub fn part_before(&self, index: usize, cursor: Cursor) -> Span {
+    pub(crate) fn part_before(&self, index: usize, cursor: Cursor) -> Span {
         let span = self.spans[index];
         let done = match index.cmp(&cursor.span) {
             std::cmp::Ordering::Less => span.len(),
@@ -172,7 +172,7 @@ impl Manifest {
     }
 
     /// The cursor just after `position` of the span numbered `index`.
-    pub fn cursor_at(&self, index: usize, position: Seq) -> Cursor {
+    pub(crate) fn cursor_at(&self, index: usize, position: Seq) -> Cursor {
         match self.spans[index] {
             span if position == span.to => Cursor {
                 span: index + 1,
@@ -185,7 +185,7 @@ impl Manifest {
         }
     }
 
-    pub fn is_valid(&self, cursor: Cursor) -> bool {
+    pub(crate) fn is_valid(&self, cursor: Cursor) -> bool {
         cursor == self.end()
             || self
                 .spans
@@ -194,7 +194,11 @@ impl Manifest {
     }
 
     /// The non-empty parts of spans between two cursors, each with the number of its span.
-    pub fn between(&self, start: Cursor, end: Cursor) -> impl Iterator<Item = (usize, Span)> {
+    pub(crate) fn between(
+        &self,
+        start: Cursor,
+        end: Cursor,
+    ) -> impl Iterator<Item = (usize, Span)> {
         let part = move |index| Span {
             from: self.part_before(index, start).to,
             ..self.part_before(index, end)
@@ -205,14 +209,14 @@ impl Manifest {
     }
 
     /// The spans whose first position lies between two cursors.
-    pub fn begun_between(&self, start: Cursor, end: Cursor) -> impl Iterator<Item = Span> {
+    pub(crate) fn begun_between(&self, start: Cursor, end: Cursor) -> impl Iterator<Item = Span> {
         let begun = self
             .between(start, end)
             .filter(|(index, part)| part.from == self.spans[*index].from);
         begun.map(|(index, _)| self.spans[index])
     }
 
-    pub fn positions(&self) -> u64 {
+    pub(crate) fn positions(&self) -> u64 {
         self.spans
             .iter()
             .fold(0, |sum, span| sum.saturating_add(span.len()))
@@ -225,7 +229,7 @@ impl Manifest {
     /// ```
     ///
     /// A batch that fits in one small frame is never resumed, and goes without its id.
-    pub fn encode(&self, bytes: &mut Vec<u8>, with_id: bool) {
+    pub(crate) fn encode(&self, bytes: &mut Vec<u8>, with_id: bool) {
         let snapshot_id = self.snapshot_id.filter(|_| with_id);
         let flags = [
             self.whole_in.is_some(),
@@ -268,7 +272,7 @@ impl Manifest {
         }
     }
 
-    pub fn decode(reader: &mut ByteReader) -> Result<Self> {
+    pub(crate) fn decode(reader: &mut ByteReader) -> Result<Self> {
         const BAD: Error = Error::Malformed("its manifest makes no sense");
         let flags = reader.byte()?;
         let mut scopes = |flag: u8| {

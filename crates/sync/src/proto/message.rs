@@ -165,11 +165,11 @@ pub(crate) struct EpochNews {
 }
 
 impl ControlMessage {
-    pub fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         seal(postcard::to_stdvec(self).expect("messages serialise"))
     }
 
-    pub fn decode(frame: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(frame: &[u8]) -> Result<Self> {
         match postcard::take_from_bytes(unseal(frame)?) {
             Ok((message, [])) => Ok(message),
             _ => Err(Error::Malformed("it is no message of the protocol")),

@@ -57,23 +57,23 @@ pub(crate) struct Audit {
 }
 
 impl Audit {
-    pub fn is_repairing(&self) -> bool {
+    pub(crate) fn is_repairing(&self) -> bool {
         self.reconciler.is_some()
             || self.repairs_applied.min(self.repairs_acknowledged) < self.repairs
     }
 
     /// While a repair runs, the sequence of the snapshot whose heads the peer has too.
-    pub fn compared(&self) -> Option<u64> {
+    pub(crate) fn compared(&self) -> Option<u64> {
         self.is_repairing().then_some(self.compared)
     }
 
-    pub fn postpone(&mut self, now: Instant) {
+    pub(crate) fn postpone(&mut self, now: Instant) {
         self.due = Some(now + PERIOD);
         self.last_at = Some(now);
     }
 
     /// Brings the next audit, or the next look at the peer's, forward if this node has changed.
-    pub fn notice_changes(&mut self, sequence: u64) {
+    pub(crate) fn notice_changes(&mut self, sequence: u64) {
         if self.covered == Some((sequence, self.repairs)) {
             return;
         }
@@ -87,7 +87,7 @@ impl Audit {
     }
 
     /// Whether it is time to look at the peer's last audit again.
-    pub fn take_review(&mut self, now: Instant) -> bool {
+    pub(crate) fn take_review(&mut self, now: Instant) -> bool {
         let is_due = self.review_due.take_if(|due| *due <= now).is_some();
         if is_due {
             self.last_at = Some(now);
@@ -96,14 +96,14 @@ impl Audit {
     }
 
     /// Takes in the peer's audit, which [`Audit::examine`] then looks at.
-    pub fn hear(&mut self, statement: Statement, now: Instant) {
+    pub(crate) fn hear(&mut self, statement: Statement, now: Instant) {
         self.last_at = Some(now);
         self.heard = Some(statement);
         (self.review_due, self.covered) = (None, None);
     }
 
     /// `scopes`, here and below, are those that both nodes read.
-    pub fn start(
+    pub(crate) fn start(
         &mut self,
         snapshot: Snapshot,
         scopes: ScopeSet,
@@ -132,7 +132,11 @@ impl Audit {
     }
 
     /// Compares the peer's fingerprints with ours, and starts a repair if they call for one.
-    pub fn examine(&mut self, snapshot: Snapshot, scopes: &ScopeSet) -> Result<Option<Body>> {
+    pub(crate) fn examine(
+        &mut self,
+        snapshot: Snapshot,
+        scopes: &ScopeSet,
+    ) -> Result<Option<Body>> {
         let Some((audited, whole, each)) = self.heard.clone().filter(|_| !self.is_repairing())
         else {
             return Ok(None);
@@ -175,7 +179,7 @@ impl Audit {
 
     /// Joins the repair that the peer has started. If the heads have moved since, it finds nothing,
     /// and a later one will.
-    pub fn join(
+    pub(crate) fn join(
         &mut self,
         snapshot: Snapshot,
         scopes: &ScopeSet,
@@ -197,7 +201,7 @@ impl Audit {
 
     /// Takes the peer's turn. Returns the reply, if it calls for one, and what to send if it was
     /// the last.
-    pub fn take_turn(&mut self, turn: Turn) -> Result<(Option<Turn>, Option<Repair>)> {
+    pub(crate) fn take_turn(&mut self, turn: Turn) -> Result<(Option<Turn>, Option<Repair>)> {
         let reconciler = self
             .reconciler
             .as_mut()

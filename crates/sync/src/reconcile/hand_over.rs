@@ -83,7 +83,7 @@ pub(crate) struct HandOver {
 impl HandOver {
     /// What a node that is to hold only `reads` can give to `peer`, once that has applied all of
     /// `snapshot` in the scopes `sent`.
-    pub fn plan(
+    pub(crate) fn plan(
         snapshot: &Snapshot,
         sent: &ScopeSet,
         reads: &ScopeSet,
@@ -129,12 +129,12 @@ impl HandOver {
         Ok(Some(hand_over))
     }
 
-    pub fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         self.lanes.is_empty()
     }
 
     /// The next blocks, unless an answer is awaited or none is left.
-    pub fn next_inventory(&mut self) -> Result<Option<Body>> {
+    pub(crate) fn next_inventory(&mut self) -> Result<Option<Body>> {
         if self.is_complete() || !matches!(self.step, Step::Ready) {
             return Ok(None);
         }
@@ -157,7 +157,7 @@ impl HandOver {
 
     /// The repair for the first of the blocks that the peer names, if it names any. The others are
     /// listed again afterwards.
-    pub fn receive_differing(&mut self, indices: &[u16]) -> Result<Option<Repair>> {
+    pub(crate) fn receive_differing(&mut self, indices: &[u16]) -> Result<Option<Repair>> {
         let Step::Listed(blocks, end) = std::mem::replace(&mut self.step, Step::Ready) else {
             return Err(UNASKED);
         };
@@ -193,7 +193,7 @@ impl HandOver {
         }))
     }
 
-    pub fn receive_repaired(&mut self) -> Result<()> {
+    pub(crate) fn receive_repaired(&mut self) -> Result<()> {
         let Step::Repairing(end) = std::mem::replace(&mut self.step, Step::Ready) else {
             return Err(UNASKED);
         };

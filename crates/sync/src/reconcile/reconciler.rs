@@ -35,7 +35,7 @@ pub(crate) struct Point {
 
 impl Point {
     /// No member stands at the very last point, so this range has them all.
-    pub const ALL: Range<Point> = Point {
+    pub(crate) const ALL: Range<Point> = Point {
         scope: ScopeId(0),
         place: Dot::MIN,
     }..Point {
@@ -99,7 +99,7 @@ pub(crate) struct Reconciler<S> {
 }
 
 impl<S: Set> Reconciler<S> {
-    pub fn new(set: S, salt: u64) -> Self {
+    pub(crate) fn new(set: S, salt: u64) -> Self {
         Self {
             set,
             salt,
@@ -111,7 +111,7 @@ impl<S: Set> Reconciler<S> {
     }
 
     /// The first turn.
-    pub fn open(&mut self, guesses: Vec<Point>) -> Result<Turn> {
+    pub(crate) fn open(&mut self, guesses: Vec<Point>) -> Result<Turn> {
         let mut turn = Turn::default();
         if self.set.fingerprint(&Point::ALL)?.count <= S::LIST_LIMIT {
             turn.claims
@@ -128,7 +128,7 @@ impl<S: Set> Reconciler<S> {
 
     /// Takes the peer's turn and returns ours, if it calls for one. `guesses` are for the reply to
     /// the first turn.
-    pub fn receive(
+    pub(crate) fn receive(
         &mut self,
         turn: Turn,
         guesses: impl FnOnce() -> Vec<Point>,
@@ -177,16 +177,16 @@ impl<S: Set> Reconciler<S> {
         Ok(calls_for_reply.then_some(reply))
     }
 
-    pub fn set(&self) -> &S {
+    pub(crate) fn set(&self) -> &S {
         &self.set
     }
 
-    pub fn is_finished(&self) -> bool {
+    pub(crate) fn is_finished(&self) -> bool {
         self.finished
     }
 
     /// Our set, and the peer's values where we owe it something.
-    pub fn into_result(self) -> (S, BTreeMap<Point, u64>) {
+    pub(crate) fn into_result(self) -> (S, BTreeMap<Point, u64>) {
         (self.set, self.owed)
     }
 
@@ -309,7 +309,7 @@ impl Turn {
         !self.guesses.is_empty() || !self.claims.is_empty()
     }
 
-    pub fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         put_members(&mut bytes, Point::ALL.start, &self.guesses);
         bytes.put_varint(self.claims.len() as u64);
@@ -333,7 +333,7 @@ impl Turn {
     }
 
     /// Ranges must ascend, so that no turn can make the other side read anything twice.
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut reader = ByteReader::new(bytes);
         let guesses = read_members(&mut reader, &Point::ALL)?;
         let mut last = Point::ALL.start;

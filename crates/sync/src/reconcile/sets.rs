@@ -31,7 +31,7 @@ pub(crate) struct SharedSnapshot {
 }
 
 impl SharedSnapshot {
-    pub fn new(snapshot: Snapshot, scopes: &ScopeSet) -> Result<Self> {
+    pub(crate) fn new(snapshot: Snapshot, scopes: &ScopeSet) -> Result<Self> {
         let scopes = Vec::from_iter(
             snapshot
                 .scopes()?
@@ -141,7 +141,7 @@ impl HeadSet {
     const FAN_OUT: usize = 32;
 
     /// The heads of `shared`, as they would be with a batch of the spans `pending` applied.
-    pub fn new(shared: SharedSnapshot, pending: &[Span]) -> Result<Self> {
+    pub(crate) fn new(shared: SharedSnapshot, pending: &[Span]) -> Result<Self> {
         let mut set = Self {
             shared,
             raised: BTreeMap::new(),

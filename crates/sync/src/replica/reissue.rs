@@ -52,7 +52,7 @@ pub(crate) struct Reissuer {
 
 impl Reissuers {
     /// A writer of which `peer` has all, as far as `basis` tells.
-    pub fn take(
+    pub(crate) fn take(
         self: &Arc<Self>,
         store: &Store,
         basis: &Snapshot,
@@ -121,7 +121,12 @@ impl Drop for Reissuer {
 impl Reissuer {
     /// Gives new dots to the items that `snapshot` has at `dots`, and stores the new heads.
     /// They are reissued as one transaction.
-    pub fn reissue(&self, store: &Store, snapshot: &Snapshot, dots: &DotSet) -> Result<Reissue> {
+    pub(crate) fn reissue(
+        &self,
+        store: &Store,
+        snapshot: &Snapshot,
+        dots: &DotSet,
+    ) -> Result<Reissue> {
         let mut originals = BTreeMap::<ScopeId, Vec<Dot>>::new();
         for ((scope, writer), from, to) in dots.ranges() {
             let of_scope = originals.entry(scope).or_default();
@@ -179,7 +184,7 @@ struct ReissuedLane {
 }
 
 impl Reissue {
-    pub fn spans(&self) -> Vec<Span> {
+    pub(crate) fn spans(&self) -> Vec<Span> {
         let span = |(scope, lane): (&ScopeId, &ReissuedLane)| Span {
             lane: (*scope, self.writer),
             from: lane.from,
@@ -188,12 +193,12 @@ impl Reissue {
         self.lanes.iter().map(span).collect()
     }
 
-    pub fn head(&self, scope: ScopeId) -> Option<Head> {
+    pub(crate) fn head(&self, scope: ScopeId) -> Option<Head> {
         Some(self.lanes.get(&scope)?.head.clone())
     }
 
     /// The items of a `part` of one of the spans. `snapshot` is the one that they were found in.
-    pub fn items(
+    pub(crate) fn items(
         &self,
         snapshot: &Snapshot,
         part: Span,

@@ -61,11 +61,11 @@ pub(crate) struct Requester {
 }
 
 impl Requester {
-    pub fn deadline(&self) -> Option<Instant> {
+    pub(crate) fn deadline(&self) -> Option<Instant> {
         self.not_before.filter(|_| self.is_due)
     }
 
-    pub fn next_request(
+    pub(crate) fn next_request(
         &mut self,
         replica: &Replica,
         peer: NodeId,
@@ -225,7 +225,7 @@ pub(crate) enum Answer {
 }
 
 impl Responder {
-    pub fn receive(&mut self, request: Request) -> Result<()> {
+    pub(crate) fn receive(&mut self, request: Request) -> Result<()> {
         if self.asked.is_some() || Arc::strong_count(&self.search) > 1 {
             return Err(Error::Malformed("it asks again before it is answered"));
         }
@@ -243,13 +243,13 @@ impl Responder {
         Ok(())
     }
 
-    pub fn is_asked(&self) -> bool {
+    pub(crate) fn is_asked(&self) -> bool {
         self.asked.is_some()
     }
 
     /// The batches so far bring all of `snapshot` in `scopes`. `behind` has the lanes of those that
     /// are not applied, each with a position that the peer is sure to cover.
-    pub fn answer(
+    pub(crate) fn answer(
         &mut self,
         snapshot: &Snapshot,
         scopes: &ScopeSet,
@@ -351,7 +351,7 @@ pub(crate) struct Search {
 
 impl Search {
     /// Returns the batch of `source`'s snapshot that answers the request. It may be empty.
-    pub fn run(self, mut source: Source) -> Result<Cut> {
+    pub(crate) fn run(self, mut source: Source) -> Result<Cut> {
         let snapshot = &source.snapshot;
         let state = &mut *self.state.lock();
         let peer = PeerView {

@@ -38,7 +38,7 @@ struct Wait {
 
 impl Questions {
     /// Asks, once the batches have been started that bring all that there was at `sequence`.
-    pub fn ask(&mut self, ticket: Ticket, sequence: u64, sender: &Sender) -> Option<Body> {
+    pub(crate) fn ask(&mut self, ticket: Ticket, sequence: u64, sender: &Sender) -> Option<Body> {
         (self.asked < ticket && sender.has_started_through(sequence)).then(|| {
             self.asked = ticket;
             Body::Ask {
@@ -48,7 +48,7 @@ impl Questions {
         })
     }
 
-    pub fn receive_question(&mut self, ticket: u64, batches: u64) {
+    pub(crate) fn receive_question(&mut self, ticket: u64, batches: u64) {
         self.theirs.truncate(MAX_OPEN);
         self.theirs.push_back(Wait {
             ticket,
@@ -57,7 +57,7 @@ impl Questions {
         });
     }
 
-    pub fn receive_answer(&mut self, ticket: u64, batches: u64) {
+    pub(crate) fn receive_answer(&mut self, ticket: u64, batches: u64) {
         self.ours.truncate(MAX_OPEN);
         self.ours.push_back(Wait {
             ticket: ticket.min(self.asked.0),
@@ -67,7 +67,7 @@ impl Questions {
     }
 
     /// `sequence` is the store's, taken after `receiver` last counted its batches.
-    pub fn note(&mut self, receiver: &Receiver, sequence: u64) {
+    pub(crate) fn note(&mut self, receiver: &Receiver, sequence: u64) {
         for wait in self
             .ours
             .iter_mut()
@@ -78,7 +78,7 @@ impl Questions {
         }
     }
 
-    pub fn next_answer(&mut self, sender: &Sender) -> Option<Body> {
+    pub(crate) fn next_answer(&mut self, sender: &Sender) -> Option<Body> {
         let is_ready = |wait: &mut Wait| {
             wait.sequence
                 .is_some_and(|sequence| sender.has_started_through(sequence))
@@ -91,7 +91,7 @@ impl Questions {
     }
 
     /// The newest of our tickets that has been answered since the last call.
-    pub fn take_answered(&mut self, sender: &Sender) -> Option<Ticket> {
+    pub(crate) fn take_answered(&mut self, sender: &Sender) -> Option<Ticket> {
         let is_done = |wait: &mut Wait| {
             wait.sequence
                 .is_some_and(|sequence| sender.is_applied_through(sequence))

@@ -78,7 +78,7 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(replica: Arc<Replica>, peer: NodeId, scopes: ScopeSet, epoch: u64) -> Self {
+    pub(crate) fn new(replica: Arc<Replica>, peer: NodeId, scopes: ScopeSet, epoch: u64) -> Self {
         Self {
             replica,
             peer,
@@ -102,7 +102,12 @@ impl Receiver {
         }
     }
 
-    pub fn begin(&mut self, mut manifest: Manifest, is_offer: bool, now: Instant) -> Result<()> {
+    pub(crate) fn begin(
+        &mut self,
+        mut manifest: Manifest,
+        is_offer: bool,
+        now: Instant,
+    ) -> Result<()> {
         // The sender may not have kept all of the resumed batch. What follows brings the rest.
         if let Some(resumed) = &self.resumed {
             self.current.take_if(|current| current.id == resumed.id);
@@ -158,7 +163,7 @@ impl Receiver {
     }
 
     /// Has the frames from now on go to the resumed transfer, which `token` must name.
-    pub fn continue_resumed(&mut self, token: Token) -> Result<Option<TransferHandle>> {
+    pub(crate) fn continue_resumed(&mut self, token: Token) -> Result<Option<TransferHandle>> {
         const STRAY: Error = Error::Malformed("it continues no frame");
         let resumed = self.resumed.as_ref().ok_or(STRAY)?;
         if self.current.as_ref().is_some_and(|it| it.id == resumed.id) {
@@ -180,7 +185,7 @@ impl Receiver {
     }
 
     /// Has a new round follow, in which the resumed transfer is listed like any that is staged.
-    pub fn give_up_resuming(&mut self) {
+    pub(crate) fn give_up_resuming(&mut self) {
         let mut inbox = self.replica.inbox.lock();
         if let Some(resumed) = &self.resumed
             && let Some(transfer) = inbox.transfers.get_mut(resumed.id)
@@ -255,21 +260,21 @@ impl Receiver {
     }
 
     /// The scopes that this node wants and the peer may write.
-    pub fn scopes(&self) -> &ScopeSet {
+    pub(crate) fn scopes(&self) -> &ScopeSet {
         &self.scopes
     }
 
     /// How many of the peer's numbered batches have begun.
-    pub fn begun(&self) -> u64 {
+    pub(crate) fn begun(&self) -> u64 {
         self.applied + self.unapplied.len() as u64
     }
 
     /// The transfers of those that are not applied.
-    pub fn unapplied(&self) -> impl Iterator<Item = &TransferHandle> {
+    pub(crate) fn unapplied(&self) -> impl Iterator<Item = &TransferHandle> {
         self.unapplied.iter()
     }
 
-    pub fn unapplied_lanes(&self) -> BTreeSet<Lane> {
+    pub(crate) fn unapplied_lanes(&self) -> BTreeSet<Lane> {
         let spans = self
             .unapplied()
             .flat_map(|transfer| &transfer.manifest.spans);
@@ -278,7 +283,7 @@ impl Receiver {
 
     /// Gives up the batch that is arriving if another peer is bringing the same sooner. A new round
     /// follows.
-    pub fn give_way(&mut self, now: Instant) {
+    pub(crate) fn give_way(&mut self, now: Instant) {
         let Some(current) = &self.current else {
             return;
         };
@@ -298,7 +303,7 @@ impl Receiver {
 
     /// Lets the sessions that wait for the running transfer know at once that it has stopped, or
     /// goes on.
-    pub fn set_silent(&self, is_silent: bool) {
+    pub(crate) fn set_silent(&self, is_silent: bool) {
         let Some(current) = &self.current else {
             return;
         };
@@ -311,7 +316,7 @@ impl Receiver {
     }
 
     /// Lets those sessions know how long the running transfer can be expected to pause.
-    pub fn set_round_trip(&self, round_trip: Duration) {
+    pub(crate) fn set_round_trip(&self, round_trip: Duration) {
         if let Some(running) = self.current.as_ref().or(self.resumed.as_ref())
             && let Some(transfer) = self.replica.inbox.lock().transfers.get_mut(running.id)
             && transfer.is_received_by(running)
@@ -321,7 +326,7 @@ impl Receiver {
     }
 
     /// When another peer's transfer, which the oldest batch waits for, will have had its time.
-    pub fn challenge_due(&self, round_trip: Duration) -> Option<Instant> {
+    pub(crate) fn challenge_due(&self, round_trip: Duration) -> Option<Instant> {
         let oldest = self.unapplied.front()?;
         let inbox = self.replica.inbox.lock();
         let (due, _) = sharing::next_challenge(&inbox.transfers, oldest.id, round_trip)?;
@@ -329,7 +334,7 @@ impl Receiver {
     }
 
     /// Has the next round race that transfer, if the time has come, and says whether it has.
-    pub fn challenge(&mut self, round_trip: Duration, now: Instant) -> bool {
+    pub(crate) fn challenge(&mut self, round_trip: Duration, now: Instant) -> bool {
         let transfers = &mut self.replica.inbox.lock().transfers;
         if let Some(oldest) = self.unapplied.front()
             && let Some((due, rival)) = sharing::next_challenge(transfers, oldest.id, round_trip)
@@ -345,7 +350,7 @@ impl Receiver {
 
     /// Counts the batches that have been applied since the last call. False if one was lost, which
     /// takes a new round.
-    pub fn collect(&mut self) -> Result<bool> {
+    pub(crate) fn collect(&mut self) -> Result<bool> {
         while self
             .unapplied
             .pop_front_if(|transfer| transfer.is_applied())
@@ -401,11 +406,11 @@ impl Receiver {
     }
 
     /// Whether the first batch has begun, which tells all that the peer was ahead in.
-    pub fn has_begun(&self) -> bool {
+    pub(crate) fn has_begun(&self) -> bool {
         self.applied > 0 || !self.unapplied.is_empty()
     }
 
-    pub fn is_holding_back(&self) -> bool {
+    pub(crate) fn is_holding_back(&self) -> bool {
         let Some(oldest) = self.unapplied.front() else {
             return false;
         };
@@ -417,7 +422,7 @@ impl Receiver {
     }
 
     /// Whether the first batch is applied or held back.
-    pub fn has_caught_up(&self) -> bool {
+    pub(crate) fn has_caught_up(&self) -> bool {
         self.applied > 0
             || self.is_holding_back()
             || self
@@ -427,13 +432,13 @@ impl Receiver {
     }
 
     /// Whether all that the peer has sent is applied.
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         let is_all_applied = self.unapplied.iter().all(|transfer| transfer.is_applied());
         self.has_caught_up() && is_all_applied && !self.has_gap
     }
 
     /// Whether a new round would lose nothing that is on its way.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.current
             .as_ref()
             .is_none_or(|transfer| transfer.is_applied())
@@ -441,7 +446,7 @@ impl Receiver {
     }
 
     /// Of the oldest batch that is not applied, if it is large.
-    pub fn progress(&self) -> Option<Progress> {
+    pub(crate) fn progress(&self) -> Option<Progress> {
         if self.unapplied.is_empty() && self.resumed.is_none() {
             return None;
         }

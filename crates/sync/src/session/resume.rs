@@ -116,7 +116,7 @@ pub(crate) struct Resumption {
 impl Resumption {
     /// `None` if `batch` has rows outside `scopes`, which the peer may be sent now, or `snapshot`
     /// does not cover it.
-    pub fn plan(
+    pub(crate) fn plan(
         mut batch: RetainedBatch,
         point: &ResumePoint,
         round: u64,
@@ -161,7 +161,11 @@ impl Resumption {
 
     /// Corrects `owed`, the result of a comparison with `snapshot` in which the peer took the batch
     /// to be applied.
-    pub fn correct(&self, owed: &mut BTreeMap<Lane, Seq>, snapshot: &Snapshot) -> Result<()> {
+    pub(crate) fn correct(
+        &self,
+        owed: &mut BTreeMap<Lane, Seq>,
+        snapshot: &Snapshot,
+    ) -> Result<()> {
         for span in &self.spans {
             let claimed = match owed.get(&span.lane) {
                 Some(theirs) => *theirs,

@@ -47,7 +47,7 @@ pub(crate) struct Permissions {
 }
 
 impl Permissions {
-    pub fn new(store: &Store, authority: &dyn Authority, peer: &NodeId) -> Result<Self> {
+    pub(crate) fn new(store: &Store, authority: &dyn Authority, peer: &NodeId) -> Result<Self> {
         let rights = |node, who| {
             authority
                 .rights(node)
@@ -115,7 +115,7 @@ pub(crate) struct Round {
 }
 
 impl Round {
-    pub fn new(
+    pub(crate) fn new(
         number: u64,
         setting: RoundSetting,
         scopes: ScopeSet,
@@ -200,7 +200,7 @@ impl Round {
         })
     }
 
-    pub fn open(&mut self) -> Result<Body> {
+    pub(crate) fn open(&mut self) -> Result<Body> {
         let guesses = guesses(&self.setting.replica.store, &self.scopes);
         let turn = self
             .comparison
@@ -224,7 +224,7 @@ impl Round {
     }
 
     /// Returns the reply, if there is one.
-    pub fn receive(&mut self, body: Body, now: Instant) -> Result<Option<Body>> {
+    pub(crate) fn receive(&mut self, body: Body, now: Instant) -> Result<Option<Body>> {
         if self.is_void {
             return Ok(None);
         }
@@ -430,7 +430,7 @@ impl Round {
 
     /// Besides the regular ones there is an audit when the round first settles, since then the
     /// heads are sure to agree.
-    pub fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
+    pub(crate) fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
         let snapshot = self.setting.replica.store.snapshot();
         self.audit.notice_changes(snapshot.sequence());
         if self.audit.take_review(now) && self.may_examine_audit() {
@@ -456,7 +456,7 @@ impl Round {
     }
 
     /// Asks for what can pass the batches that are held back. A depot's are held only for a moment.
-    pub fn next_request(&mut self, now: Instant) -> Result<Option<Body>> {
+    pub(crate) fn next_request(&mut self, now: Instant) -> Result<Option<Body>> {
         let RoundSetting {
             replica,
             peer,
@@ -473,7 +473,7 @@ impl Round {
         Ok(request.map(Body::Overtake))
     }
 
-    pub fn next_epochs(&mut self) -> Option<Body> {
+    pub(crate) fn next_epochs(&mut self) -> Option<Body> {
         let RoundSetting { replica, peer, .. } = &self.setting;
         let sender = self.sender.as_ref()?;
         let live_scopes = sender.is_live().then_some(&sender.scopes);
@@ -486,7 +486,7 @@ impl Round {
     }
 
     /// What the peer has yet to hear of its batches.
-    pub fn next_acknowledgement(&mut self) -> Option<Body> {
+    pub(crate) fn next_acknowledgement(&mut self) -> Option<Body> {
         if self
             .receiver
             .repair
@@ -505,7 +505,7 @@ impl Round {
 
     /// Goes on with handing over the scopes that this node is no longer to hold, and has the
     /// replica give them up once this peer has all of them.
-    pub fn hand_over(&mut self) -> Result<Option<Body>> {
+    pub(crate) fn hand_over(&mut self) -> Result<Option<Body>> {
         let is_applied = self
             .sender
             .as_ref()
@@ -530,30 +530,30 @@ impl Round {
     }
 
     /// It stays so until dropping the scopes ends the round.
-    pub fn is_handing_over(&self) -> bool {
+    pub(crate) fn is_handing_over(&self) -> bool {
         self.hand_over.is_some() || self.has_handed_over
     }
 
     /// Whether the peer has asked to be sent nothing, because of its disk.
-    pub fn is_peer_out_of_room(&self) -> bool {
+    pub(crate) fn is_peer_out_of_room(&self) -> bool {
         self.sender
             .as_ref()
             .is_some_and(|sender| !sender.has_peer_room)
     }
 
     /// Whether both sides send each change as it happens.
-    pub fn is_live(&self) -> bool {
+    pub(crate) fn is_live(&self) -> bool {
         self.setting.follows && self.sender.as_ref().is_none_or(Sender::is_live)
     }
 
     /// Whether a new round would lose nothing that is on its way.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         (self.receiver.is_idle() || !self.setting.has_room)
             && self.sender.as_ref().is_some_and(Sender::is_idle)
             && !self.audit.is_repairing()
     }
 
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         let is_busy = self.audit.is_repairing() || self.is_handing_over();
         self.receiver.is_settled()
             && self.sender.as_ref().is_some_and(Sender::is_settled)

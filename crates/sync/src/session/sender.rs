@@ -118,7 +118,7 @@ pub(crate) struct Opening {
 }
 
 impl Sender {
-    pub fn new(
+    pub(crate) fn new(
         replica: Arc<Replica>,
         peer: NodeId,
         retained: Arc<Retained>,
@@ -168,7 +168,7 @@ impl Sender {
         }
     }
 
-    pub fn next_job(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<Option<Job>> {
+    pub(crate) fn next_job(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<Option<Job>> {
         if self.is_between_batches() {
             self.upload = self.repair.take();
         }
@@ -213,7 +213,7 @@ impl Sender {
     }
 
     /// Notes the batches that are to be passed on to this peer.
-    pub fn collect_relays(&mut self) {
+    pub(crate) fn collect_relays(&mut self) {
         let relays = self.replica.relays.lock();
         let room = if self.is_live() {
             MAX_RELAYS - self.relays.len()
@@ -272,7 +272,7 @@ impl Sender {
     }
 
     /// When a batch that is being kept back may go.
-    pub fn deadline(&self) -> Option<Instant> {
+    pub(crate) fn deadline(&self) -> Option<Instant> {
         let wait = self
             .wait()
             .filter(|wait| !wait.is_zero() && self.is_between_batches() && self.has_more())?;
@@ -402,7 +402,7 @@ impl Sender {
     }
 
     /// Goes on with the batch that was offered.
-    pub fn receive_take(&mut self, lengths: &[u64]) -> Result<()> {
+    pub(crate) fn receive_take(&mut self, lengths: &[u64]) -> Result<()> {
         const NOT_OFFERED: Error = Error::Malformed("it takes what was not offered");
         let (snapshot, mut manifest) = match self
             .offer
@@ -539,7 +539,7 @@ impl Sender {
 
     /// Sends all that the scope has of each row with an item at one of `points`. Part of a row
     /// would not tell the peer whether it is deleted, or one that it has collected.
-    pub fn send_repair(&mut self, Repair { snapshot, points }: Repair) -> Result<()> {
+    pub(crate) fn send_repair(&mut self, Repair { snapshot, points }: Repair) -> Result<()> {
         let mut whole = BTreeSet::new();
         for point @ Point { scope, place } in points
             .into_iter()
@@ -573,7 +573,7 @@ impl Sender {
         Ok(())
     }
 
-    pub fn acknowledge(&mut self, batches: u64, holds_back: bool) -> Result<()> {
+    pub(crate) fn acknowledge(&mut self, batches: u64, holds_back: bool) -> Result<()> {
         let still_unapplied = self
             .started
             .checked_sub(batches)
@@ -594,52 +594,52 @@ impl Sender {
     }
 
     /// Whether changes from now on will be sent in this round.
-    pub fn is_live(&self) -> bool {
+    pub(crate) fn is_live(&self) -> bool {
         self.basis.is_some() && self.is_followed
     }
 
-    pub fn batches_started(&self) -> u64 {
+    pub(crate) fn batches_started(&self) -> u64 {
         self.started
     }
 
     /// Whether the batches so far bring all that there was at `sequence`, or all that this round
     /// will bring.
-    pub fn has_started_through(&self, sequence: u64) -> bool {
+    pub(crate) fn has_started_through(&self, sequence: u64) -> bool {
         let last = self.unapplied.back().map(|batch| batch.sequence);
         let latest = last.or(self.applied_sequence);
         latest.is_some_and(|latest| latest >= sequence || !self.is_followed)
     }
 
     /// The same for the batches that the peer has applied.
-    pub fn is_applied_through(&self, sequence: u64) -> bool {
+    pub(crate) fn is_applied_through(&self, sequence: u64) -> bool {
         self.applied_sequence
             .is_some_and(|applied| applied >= sequence || !self.is_followed)
     }
 
     /// Whether the peer has applied all that this round has to send.
-    pub fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.started > 0 && self.unapplied.is_empty() && !self.has_more() && !self.has_lost_track
     }
 
     /// Whether a new round would lose nothing that is on its way.
-    pub fn is_idle(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.is_between_batches()
             && (self.applied_sequence.is_some() || self.is_held_back || !self.has_peer_room)
     }
 
     /// Whether many rows are on their way, so that attachments should leave the link to them.
-    pub fn is_sending_rows(&self) -> bool {
+    pub(crate) fn is_sending_rows(&self) -> bool {
         let is_any_large = self.unapplied.iter().any(|batch| batch.is_large);
         self.upload.is_some() || (is_any_large && !self.is_held_back)
     }
 
     /// The snapshots of the batches that the peer has yet to apply.
-    pub fn unacknowledged_snapshots(&self) -> Vec<Snapshot> {
+    pub(crate) fn unacknowledged_snapshots(&self) -> Vec<Snapshot> {
         let batches = self.unapplied.iter();
         batches.filter_map(|batch| batch.snapshot.clone()).collect()
     }
 
-    pub fn progress(&self) -> Option<Progress> {
+    pub(crate) fn progress(&self) -> Option<Progress> {
         self.upload.as_ref().map(Upload::progress)
     }
 }

@@ -66,7 +66,7 @@ pub(crate) struct Upload {
 }
 
 impl Upload {
-    pub fn new(source: Source, points: VecDeque<Point>) -> Self {
+    pub(crate) fn new(source: Source, points: VecDeque<Point>) -> Self {
         let progress = Progress {
             done: 0,
             total: source.manifest.positions() + points.len() as u64,
@@ -82,27 +82,27 @@ impl Upload {
     }
 
     /// A batch whose manifest has gone ahead as an offer.
-    pub fn taken(source: Source) -> Self {
+    pub(crate) fn taken(source: Source) -> Self {
         Self {
             has_begun: true,
             ..Self::new(source, VecDeque::new())
         }
     }
 
-    pub fn progress(&self) -> Progress {
+    pub(crate) fn progress(&self) -> Progress {
         self.progress
     }
 
     /// Whether it is one of the batches that the peer counts as it applies them.
-    pub fn is_numbered(&self) -> bool {
+    pub(crate) fn is_numbered(&self) -> bool {
         self.source.manifest.is_numbered()
     }
 
-    pub fn is_finished(&self) -> bool {
+    pub(crate) fn is_finished(&self) -> bool {
         self.has_begun && self.points.is_empty() && self.cursor == self.source.manifest.end()
     }
 
-    pub fn next_cut(&mut self) -> Cut {
+    pub(crate) fn next_cut(&mut self) -> Cut {
         let config = self.source.replica.config();
         // Chunks grow, so that a link that stays up only for moments still gets somewhere; but a
         // break loses the chunk that is on its way, so none is more than a quarter of the batch.
@@ -172,7 +172,7 @@ pub(crate) struct Cut {
 
 impl Cut {
     /// All of a batch.
-    pub fn whole(source: Source) -> Self {
+    pub(crate) fn whole(source: Source) -> Self {
         Self {
             end: source.manifest.end(),
             source: Arc::new(source),
@@ -184,7 +184,7 @@ impl Cut {
         }
     }
 
-    pub fn is_small(&self) -> bool {
+    pub(crate) fn is_small(&self) -> bool {
         let manifest = &self.source.manifest;
         manifest.repairs.is_none()
             && manifest.collected_in.is_empty()
@@ -193,7 +193,7 @@ impl Cut {
 
     /// Returns the frame, perhaps after a heading. Where rows are long it also returns the rest,
     /// whose frame is the next to send.
-    pub fn encode(mut self) -> Result<(VecDeque<Bytes>, Option<Cut>)> {
+    pub(crate) fn encode(mut self) -> Result<(VecDeque<Bytes>, Option<Cut>)> {
         let source = self.source.clone();
         let Source {
             replica,

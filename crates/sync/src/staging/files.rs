@@ -99,7 +99,7 @@ impl StagingFile {
         }
     }
 
-    pub fn create(
+    pub(crate) fn create(
         directory: &Path,
         transfer: &TransferHandle,
         conditions: &[Dependency],
@@ -118,7 +118,7 @@ impl StagingFile {
     }
 
     /// The files in `directory`, oldest first.
-    pub fn list(directory: &Path) -> Result<Vec<(TransferId, Self)>> {
+    pub(crate) fn list(directory: &Path) -> Result<Vec<(TransferId, Self)>> {
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {
             let name = entry?.file_name();
@@ -141,7 +141,7 @@ impl StagingFile {
     }
 
     /// Writes a frame that has not been checked yet.
-    pub fn append(&mut self, frame: &[u8]) -> Result<()> {
+    pub(crate) fn append(&mut self, frame: &[u8]) -> Result<()> {
         check_scratch_room(&self.path, self.length, frame.len())?;
         let mut file = self.open_at(self.length)?;
         file.write_all(&record_prefix(frame.len()))?;
@@ -153,7 +153,7 @@ impl StagingFile {
     }
 
     /// Writes more of the next frame. What does not join on to the part that is here is ignored.
-    pub fn append_partial(&mut self, part: &FramePart) -> Result<()> {
+    pub(crate) fn append_partial(&mut self, part: &FramePart) -> Result<()> {
         let FramePart { offset, bytes, .. } = *part;
         if offset > self.partial_bytes {
             return Ok(());
@@ -171,12 +171,12 @@ impl StagingFile {
         Ok(())
     }
 
-    pub fn partial_bytes(&self) -> usize {
+    pub(crate) fn partial_bytes(&self) -> usize {
         self.partial_bytes
     }
 
     /// What has arrived of the next frame. It has not been checked in any way.
-    pub fn read_partial(&self) -> Result<Vec<u8>> {
+    pub(crate) fn read_partial(&self) -> Result<Vec<u8>> {
         let mut partial = vec![0; self.partial_bytes];
         let mut file = self.open_at(self.length + PREFIX_BYTES)?;
         file.read_exact(&mut partial)?;
@@ -184,7 +184,7 @@ impl StagingFile {
     }
 
     /// Takes whatever follows the records that were passed for a part of the next frame.
-    pub fn find_partial(&mut self) -> Result<()> {
+    pub(crate) fn find_partial(&mut self) -> Result<()> {
         let file = self.open_at(0)?;
         let rest = file
             .metadata()?
@@ -199,7 +199,7 @@ impl StagingFile {
     }
 
     /// Records that `frame`, which was the last to be appended, has passed its checks.
-    pub fn approve(&mut self, frame: &[u8], finding: Finding) -> Result<()> {
+    pub(crate) fn approve(&mut self, frame: &[u8], finding: Finding) -> Result<()> {
         let flag_offset = self.length + PREFIX_BYTES - 1;
         self.open_at(flag_offset)?.write_all(&[finding as u8])?;
         self.pass(frame);
@@ -207,12 +207,12 @@ impl StagingFile {
     }
 
     /// Moves past the record of `frame`, which is in the file.
-    pub fn pass(&mut self, frame: &[u8]) {
+    pub(crate) fn pass(&mut self, frame: &[u8]) {
         self.length += PREFIX_BYTES + frame.len() as u64;
     }
 
     /// Has the caller flush the file, if it is time to.
-    pub fn take_due_flush(&mut self, now: Instant) -> Option<UnflushedFile> {
+    pub(crate) fn take_due_flush(&mut self, now: Instant) -> Option<UnflushedFile> {
         let flushed_at = self.flushed_at.get_or_insert(now);
         if now < *flushed_at + FLUSH_INTERVAL {
             return None;
@@ -222,7 +222,7 @@ impl StagingFile {
     }
 
     /// The header, and the records for as far as they are whole. `None` if not even the header is.
-    pub fn read(&self) -> Option<(FileHeader, Records)> {
+    pub(crate) fn read(&self) -> Option<(FileHeader, Records)> {
         let mut file = BufReader::new(self.open_at(0).ok()?);
         let first = read_record(&mut file).ok()?.frame;
         let ((peer, conditions), rest) = postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
@@ -236,19 +236,19 @@ impl StagingFile {
     }
 
     /// Goes back to where `records` begin, to pass over them again.
-    pub fn rewind(&mut self, records: &Records) {
+    pub(crate) fn rewind(&mut self, records: &Records) {
         self.length = records.start;
     }
 
     /// A file that stays by mistake is found again at the next start, and removed then.
-    pub fn remove(&self) {
+    pub(crate) fn remove(&self) {
         if let Err(error) = remove_if_present(&self.path) {
             tracing::warn!(path = %self.path.display(), %error, hint = "delete it while the node is stopped", "could not remove a staging file");
         }
     }
 
     /// Removes every file in `directory` for certain, power cuts included.
-    pub fn remove_all(directory: &Path) -> Result<()> {
+    pub(crate) fn remove_all(directory: &Path) -> Result<()> {
         for (_, file) in Self::list(directory)? {
             remove_if_present(&file.path)?;
         }
@@ -261,7 +261,7 @@ pub(crate) struct UnflushedFile(PathBuf);
 
 impl UnflushedFile {
     /// The file may be gone by now. Any other failure is found when it is read.
-    pub fn flush(&self) {
+    pub(crate) fn flush(&self) {
         assert_unlocked();
         let directory = self.0.parent().expect("it is in a directory");
         let opened = File::options().write(true).open(&self.0);
@@ -280,7 +280,7 @@ pub(crate) struct Records {
 
 impl Records {
     /// `None` at the end of the file, or where it is cut short.
-    pub fn next_record(&mut self) -> Option<Record> {
+    pub(crate) fn next_record(&mut self) -> Option<Record> {
         read_record(&mut self.file).ok()
     }
 }
@@ -292,7 +292,7 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn open(directory: &Path, id: TransferId) -> Result<Self> {
+    pub(crate) fn open(directory: &Path, id: TransferId) -> Result<Self> {
         let mut file = StagingFile::at(directory, id).open_at(0)?;
         read_record(&mut file)?;
         Ok(Self {
@@ -302,7 +302,7 @@ impl OpenFile {
     }
 
     /// Reads the frame of the record at `offset`, and moves that past it.
-    pub fn read_frame(&self, offset: &mut u64) -> Result<Vec<u8>> {
+    pub(crate) fn read_frame(&self, offset: &mut u64) -> Result<Vec<u8>> {
         let mut file = self.file.lock();
         file.seek(SeekFrom::Start(*offset))?;
         let frame = read_record(&mut *file)?.frame;

@@ -49,7 +49,7 @@ pub(crate) struct SharedInbox {
 }
 
 impl SharedInbox {
-    pub fn lock(&self) -> InboxGuard<'_> {
+    pub(crate) fn lock(&self) -> InboxGuard<'_> {
         assert_unlocked();
         let guard = self.inbox.lock();
         HOLDS_INBOX_LOCK.set(true);
@@ -57,7 +57,10 @@ impl SharedInbox {
     }
 
     /// Takes the lock once no payload is lent for which `matters` is true.
-    pub fn lock_after_loans(&self, matters: impl Fn(TransferId, NodeId) -> bool) -> InboxGuard<'_> {
+    pub(crate) fn lock_after_loans(
+        &self,
+        matters: impl Fn(TransferId, NodeId) -> bool,
+    ) -> InboxGuard<'_> {
         let mut guard = self.lock();
         let inner = guard.0.as_mut().expect("it is held until it is dropped");
         while inner.loans.iter().any(|(id, peer)| matters(*id, *peer)) {
@@ -68,7 +71,7 @@ impl SharedInbox {
 
     /// Lends the payload of a transfer, to add to it. `None` if the transfer takes no more frames.
     /// With `to_disk` the transfer is from now on one that must survive a restart.
-    pub fn lend(&self, handle: &TransferHandle, to_disk: bool) -> Option<PayloadLoan<'_>> {
+    pub(crate) fn lend(&self, handle: &TransferHandle, to_disk: bool) -> Option<PayloadLoan<'_>> {
         let id = handle.id;
         let mut inbox = self.lock_after_loans(|lent, _| lent == id);
         let transfer = inbox.transfers.get(id)?;
@@ -133,12 +136,12 @@ pub(crate) struct PayloadLoan<'a> {
 }
 
 impl PayloadLoan<'_> {
-    pub fn payload(&mut self) -> &mut Payload {
+    pub(crate) fn payload(&mut self) -> &mut Payload {
         self.payload.as_mut().expect("it was in the inbox")
     }
 
     /// Gives the payload a file in `directory`, if its transfer is to be on disk and it has none.
-    pub fn make_file(&mut self, directory: &Path, transfer: &TransferHandle) -> Result<()> {
+    pub(crate) fn make_file(&mut self, directory: &Path, transfer: &TransferHandle) -> Result<()> {
         let Some(conditions) = self.conditions.take() else {
             return Ok(());
         };
@@ -150,13 +153,13 @@ impl PayloadLoan<'_> {
     }
 
     /// Gives the payload back with what a frame has added.
-    pub fn finish(mut self, addition: Addition, now: Instant) {
+    pub(crate) fn finish(mut self, addition: Addition, now: Instant) {
         self.addition = Some((addition, now));
     }
 
     /// Deletes a payload that may hold part of a frame. Its transfer stays lent, and so is never
     /// applied. The caller must end it.
-    pub fn delete_payload(mut self) {
+    pub(crate) fn delete_payload(mut self) {
         if let Some(payload) = self.payload.take() {
             payload.delete();
         }
@@ -215,7 +218,7 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     /// The transfers and the store as they are now.
-    pub fn view(&mut self, store: &Store) -> InboxView {
+    pub(crate) fn view(&mut self, store: &Store) -> InboxView {
         let snapshot = store.snapshot();
         if self.positions.0 != snapshot.sequence() {
             self.positions = (snapshot.sequence(), PositionCache::default());
@@ -229,17 +232,17 @@ impl Inbox {
     }
 
     /// Has the transfers judged again.
-    pub fn mark_changed(&mut self) {
+    pub(crate) fn mark_changed(&mut self) {
         self.has_changed = true;
     }
 
     /// Whether there has been a reason to judge them again since the last call.
-    pub fn take_changed(&mut self) -> bool {
+    pub(crate) fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
     }
 
     /// Adds a transfer that an earlier run left on disk.
-    pub fn restore(&mut self, transfer: Transfer, payload: Payload) {
+    pub(crate) fn restore(&mut self, transfer: Transfer, payload: Payload) {
         assert!(transfer.id >= self.next_id && transfer.is_on_disk);
         self.next_id = transfer.id + 1;
         self.payloads.insert(transfer.id, payload);
@@ -248,7 +251,12 @@ impl Inbox {
     }
 
     /// Starts a transfer. `after` is that of the batch before it, unless that one is applied.
-    pub fn begin(&mut self, new: NewTransfer, payload: Payload, now: Instant) -> TransferHandle {
+    pub(crate) fn begin(
+        &mut self,
+        new: NewTransfer,
+        payload: Payload,
+        now: Instant,
+    ) -> TransferHandle {
         let id = self.next_id;
         self.next_id += 1;
         let mut transfer = Transfer::new(id, new.peer, new.manifest, now);
@@ -297,7 +305,7 @@ impl Inbox {
     }
 
     /// No more frames will come from its session. It stays if another could go on from it.
-    pub fn interrupt(&mut self, handle: &TransferHandle) {
+    pub(crate) fn interrupt(&mut self, handle: &TransferHandle) {
         let id = handle.id;
         let Some(transfer) = self
             .transfers
@@ -318,7 +326,7 @@ impl Inbox {
 
     /// Gives a transfer to a new session, and takes it from the one that has it, if any. `None` if
     /// it is no longer as it was `seen`.
-    pub fn resume(&mut self, seen: &Transfer, now: Instant) -> Option<TransferHandle> {
+    pub(crate) fn resume(&mut self, seen: &Transfer, now: Instant) -> Option<TransferHandle> {
         let transfer = self.transfers.get_mut(seen.id)?;
         let is_same = transfer.cursor == seen.cursor && transfer.attempt == seen.attempt;
         let is_unfinished = transfer.is_interrupted() || transfer.is_receiving();
@@ -336,7 +344,7 @@ impl Inbox {
     }
 
     /// Ends a transfer, unless it is applying. If it is lost, so are those that must follow it.
-    pub fn finish(&mut self, id: TransferId, state: TransferState) {
+    pub(crate) fn finish(&mut self, id: TransferId, state: TransferState) {
         assert!(state.is_final());
         if self.transfers.get(id).is_none_or(Transfer::is_applying) {
             return;
@@ -372,7 +380,7 @@ impl Inbox {
     }
 
     /// Discards the transfers that pass `test`, but for those that are applying.
-    pub fn discard_where(&mut self, test: impl Fn(&Transfer) -> bool) {
+    pub(crate) fn discard_where(&mut self, test: impl Fn(&Transfer) -> bool) {
         for id in self.transfers.select(test) {
             self.finish(id, TransferState::Discarded);
         }
@@ -380,7 +388,7 @@ impl Inbox {
 
     /// Records which of the complete transfers of `view` cannot be applied, and why. Says whether
     /// that changes which are held back or wait for large values.
-    pub fn mark_blocked(
+    pub(crate) fn mark_blocked(
         &mut self,
         view: &InboxView,
         blockers: &BTreeMap<TransferId, Blocker>,
@@ -433,7 +441,10 @@ impl Inbox {
 
     /// Makes `Applying` a group that was judged on a view, and hands out its payloads. `None` if
     /// one of them has changed since, so that it must be judged again.
-    pub fn start_applying(&mut self, group: &[&Transfer]) -> Option<Vec<(Transfer, Payload)>> {
+    pub(crate) fn start_applying(
+        &mut self,
+        group: &[&Transfer],
+    ) -> Option<Vec<(Transfer, Payload)>> {
         for judged in group {
             let transfer = self.transfers.get(judged.id)?;
             let is_same = transfer.cursor == judged.cursor && transfer.bytes == judged.bytes;
@@ -453,7 +464,7 @@ impl Inbox {
 
     /// Takes back what [`Inbox::start_applying`] handed out. `outcome` gives the final state of
     /// each transfer, or `None` for one that was left as it was.
-    pub fn stop_applying(
+    pub(crate) fn stop_applying(
         &mut self,
         claimed: Vec<(Transfer, Payload)>,
         outcome: impl Fn(TransferId) -> Option<TransferState>,
@@ -487,7 +498,7 @@ impl Inbox {
     /// Discards the transfer `failed`, which the disk did not take, and all that `peer` has sent
     /// since or left unfinished. Its earlier whole batches stay, since they may be held back. Says
     /// how many bytes went.
-    pub fn discard_unfitting(&mut self, peer: NodeId, failed: Option<TransferId>) -> u64 {
+    pub(crate) fn discard_unfitting(&mut self, peer: NodeId, failed: Option<TransferId>) -> u64 {
         let is_in_vain = |transfer: &Transfer| {
             let is_later = failed.is_some_and(|first| first <= transfer.id);
             is_waiting_of(peer, transfer) && (is_later || !transfer.has_last_frame)
@@ -499,7 +510,7 @@ impl Inbox {
     }
 
     /// Makes room for one more transfer of `peer`. What goes will come again as one batch.
-    pub fn limit_count(&mut self, peer: NodeId) {
+    pub(crate) fn limit_count(&mut self, peer: NodeId) {
         let in_memory = self
             .transfers
             .select(|transfer| is_waiting_of(peer, transfer) && !transfer.is_on_disk);
@@ -511,7 +522,7 @@ impl Inbox {
     }
 
     /// Keeps `peer` within `limit`, if giving up its interrupted transfers will do that.
-    pub fn limit_bytes(&mut self, peer: NodeId, limit: u64) -> Result<()> {
+    pub(crate) fn limit_bytes(&mut self, peer: NodeId, limit: u64) -> Result<()> {
         if self.check_bytes(peer, limit).is_ok() {
             return Ok(());
         }
@@ -535,7 +546,7 @@ impl Inbox {
     }
 
     /// Frees the memory of transfers that have waited long, and gives up those that are abandoned.
-    pub fn tidy(&mut self, now: Instant) {
+    pub(crate) fn tidy(&mut self, now: Instant) {
         if self.transfers.is_empty() {
             self.early = DotSet::default();
         }

@@ -21,7 +21,7 @@ impl Signers {
     const ENTRY_BYTES: usize = 64;
 
     /// Adds the signers of the links in `item`.
-    pub fn add(&mut self, item: &Item) {
+    pub(crate) fn add(&mut self, item: &Item) {
         for step in item.cells.iter().filter_map(Link::of).flat_map(Link::moves) {
             self.0.insert((step.signer, step.from));
             self.0.insert((step.signer, step.to));
@@ -29,18 +29,18 @@ impl Signers {
     }
 
     /// Adds `others`, and says about how much more memory that takes.
-    pub fn merge(&mut self, others: Self) -> usize {
+    pub(crate) fn merge(&mut self, others: Self) -> usize {
         let count_before = self.0.len();
         self.0.extend(others.0);
         (self.0.len() - count_before) * Self::ENTRY_BYTES
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// Fails unless each signer is, or was, a member that may write in its scopes.
-    pub fn check(&self, review: &dyn Review) -> Result<(), String> {
+    pub(crate) fn check(&self, review: &dyn Review) -> Result<(), String> {
         for (signer, scope) in &self.0 {
             review
                 .check_writer(*signer, *scope)

@@ -38,7 +38,7 @@ pub(crate) struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(
+    pub(crate) fn new(
         store: &'a Store,
         authority: &'a dyn Authority,
         transfer: &'a TransferHandle,
@@ -80,26 +80,31 @@ pub(crate) struct Payload {
 }
 
 impl Payload {
-    pub fn new(store: &Store) -> Self {
+    pub(crate) fn new(store: &Store) -> Self {
         Self {
             items: Some(store.batch()),
             ..Self::default()
         }
     }
 
-    pub fn has_file(&self) -> bool {
+    pub(crate) fn has_file(&self) -> bool {
         self.file.is_some()
     }
 
     /// `file` must have every frame with rows that this has had.
-    pub fn set_file(&mut self, file: StagingFile) {
+    pub(crate) fn set_file(&mut self, file: StagingFile) {
         assert!(self.file.is_none());
         self.file = Some(file);
     }
 
     /// Checks a frame, whose encoding is `bytes`, and stages it. After an error the payload may
     /// hold part of the frame, and must be thrown away.
-    pub fn receive(&mut self, checker: &Checker, frame: Frame, bytes: &[u8]) -> Result<Addition> {
+    pub(crate) fn receive(
+        &mut self,
+        checker: &Checker,
+        frame: Frame,
+        bytes: &[u8],
+    ) -> Result<Addition> {
         assert_unlocked();
         // The file's header has the manifest, as it is after trimming.
         let is_written = !frame.is_heading();
@@ -122,7 +127,7 @@ impl Payload {
     }
 
     /// Keeps a part of the next frame, if there is a file to keep it in.
-    pub fn receive_partial(&mut self, part: &FramePart) -> Result<()> {
+    pub(crate) fn receive_partial(&mut self, part: &FramePart) -> Result<()> {
         if let Some(file) = &mut self.file {
             file.append_partial(part)?;
         }
@@ -130,16 +135,16 @@ impl Payload {
     }
 
     /// Its file, if it is time to flush that.
-    pub fn take_due_flush(&mut self, now: Instant) -> Option<UnflushedFile> {
+    pub(crate) fn take_due_flush(&mut self, now: Instant) -> Option<UnflushedFile> {
         self.file.as_mut()?.take_due_flush(now)
     }
 
     /// How much of the next frame is kept.
-    pub fn partial_bytes(&self) -> usize {
+    pub(crate) fn partial_bytes(&self) -> usize {
         self.file.as_ref().map_or(0, StagingFile::partial_bytes)
     }
 
-    pub fn read_partial(&self) -> Result<Vec<u8>> {
+    pub(crate) fn read_partial(&self) -> Result<Vec<u8>> {
         match &self.file {
             Some(file) => file.read_partial(),
             None => Ok(Vec::new()),
@@ -148,7 +153,7 @@ impl Payload {
 
     /// Takes in a frame from a staging file at the start. Its rows are left there, and are read
     /// only if they have requirements or were never checked.
-    pub fn recover(
+    pub(crate) fn recover(
         &mut self,
         checker: &Checker,
         mut frame: Frame,
@@ -166,17 +171,17 @@ impl Payload {
     }
 
     /// Gives up the items, with their memory and scratch space, if the file has them too.
-    pub fn shelve(&mut self) -> Option<Batch> {
+    pub(crate) fn shelve(&mut self) -> Option<Batch> {
         self.items.take_if(|_| self.file.is_some())
     }
 
     /// False once its rows have been taken.
-    pub fn is_intact(&self) -> bool {
+    pub(crate) fn is_intact(&self) -> bool {
         !self.is_taken
     }
 
     /// All that has arrived, from the file if need be.
-    pub fn take_rows(&mut self, store: &Store, manifest: &Manifest) -> Result<StagedRows> {
+    pub(crate) fn take_rows(&mut self, store: &Store, manifest: &Manifest) -> Result<StagedRows> {
         assert_unlocked();
         assert!(self.is_intact());
         self.is_taken = true;
@@ -212,7 +217,7 @@ impl Payload {
     }
 
     /// Frees all that it holds, its file included.
-    pub fn delete(self) {
+    pub(crate) fn delete(self) {
         if let Some(file) = self.file {
             file.remove();
         }

@@ -23,7 +23,7 @@ pub(crate) struct Refusal {
 impl Refusal {
     /// Takes in that `transfer` is thrown away for lack of `blob`. Tells whether the peer is at
     /// fault.
-    pub fn note(&mut self, blob: BlobId, transfer: TransferId, present: &Transfers) -> bool {
+    pub(crate) fn note(&mut self, blob: BlobId, transfer: TransferId, present: &Transfers) -> bool {
         if self.blob.replace(blob) != Some(blob) {
             self.count = 1;
         } else if transfer > self.newest {

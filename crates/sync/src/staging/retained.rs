@@ -62,7 +62,7 @@ struct Peers {
 
 impl Retention {
     /// Finds the files that the last run left in `directory`.
-    pub fn open(directory: &Path, now: Instant) -> Result<Self> {
+    pub(crate) fn open(directory: &Path, now: Instant) -> Result<Self> {
         let mut retained = HashMap::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
@@ -81,7 +81,7 @@ impl Retention {
         })
     }
 
-    pub fn for_peer(&self, peer: NodeId, now: Instant) -> Arc<Retained> {
+    pub(crate) fn for_peer(&self, peer: NodeId, now: Instant) -> Arc<Retained> {
         let name = blake3::Hash::from_bytes(peer.0).to_hex();
         let path = self.directory.join(name.as_str()).with_extension(EXTENSION);
         let mut peers = self.peers.lock();
@@ -92,7 +92,7 @@ impl Retention {
     }
 
     /// Frees what is kept for peers that have been away for long.
-    pub fn tidy(&self, now: Instant) {
+    pub(crate) fn tidy(&self, now: Instant) {
         let mut peers = self.peers.lock();
         if now < peers.tidied_at + TIDY_INTERVAL {
             return;
@@ -115,7 +115,7 @@ impl Retention {
     }
 
     /// Forgets every frame, since some may have rows that this node is no longer to hold.
-    pub fn clear(&self) {
+    pub(crate) fn clear(&self) {
         for (retained, _) in self.peers.lock().retained.values() {
             retained.forget_all();
         }
@@ -162,14 +162,14 @@ impl Retained {
         }
     }
 
-    pub fn next_serial(&self) -> Serial {
+    pub(crate) fn next_serial(&self) -> Serial {
         let mut state = self.state.lock();
         state.last_serial += 1;
         state.last_serial
     }
 
     /// Keeps the frame that starts at `start` in the batch of `manifest`.
-    pub fn keep(&self, serial: Serial, manifest: &Manifest, start: Cursor, frame: Bytes) {
+    pub(crate) fn keep(&self, serial: Serial, manifest: &Manifest, start: Cursor, frame: Bytes) {
         let mut state = self.state.lock();
         let frames = state.batches.values().flat_map(|it| it.frames.values());
         let bytes: usize = frames.map(Bytes::len).sum();
@@ -189,7 +189,7 @@ impl Retained {
 
     /// Takes in that the peer has the batch `token` up to `cursor`, and all batches before it. If
     /// the next frame `is_slow`, it and those after it are to be saved.
-    pub fn confirm(&self, token: Token, cursor: Cursor, is_slow: bool) {
+    pub(crate) fn confirm(&self, token: Token, cursor: Cursor, is_slow: bool) {
         let mut state = self.state.lock();
         let Some(serial) = state.find(token) else {
             return;
@@ -215,18 +215,18 @@ impl Retained {
     }
 
     /// Forgets the batches up to `serial`, which the peer has applied.
-    pub fn forget_through(&self, serial: Serial) {
+    pub(crate) fn forget_through(&self, serial: Serial) {
         let mut state = self.state.lock();
         state.is_link_slow = false;
         self.forget(&mut state, serial);
     }
 
-    pub fn forget_all(&self) {
+    pub(crate) fn forget_all(&self) {
         self.keep_only(None);
     }
 
     /// Forgets all batches but `token`, and returns that one if it is in memory or in the file.
-    pub fn keep_only(&self, token: Option<Token>) -> Option<RetainedBatch> {
+    pub(crate) fn keep_only(&self, token: Option<Token>) -> Option<RetainedBatch> {
         let mut state = self.state.lock();
         if token.is_some()
             && state.file == FileState::Unread
@@ -274,13 +274,13 @@ impl Retained {
         }
     }
 
-    pub fn is_save_due(&self) -> bool {
+    pub(crate) fn is_save_due(&self) -> bool {
         self.state.lock().unsaved.is_some()
     }
 
     /// Writes the batch that is slow to the file, if there is one. Frames can be kept meanwhile.
     /// A failure costs only what is sent again after a crash, so it is no error.
-    pub fn save(&self) {
+    pub(crate) fn save(&self) {
         let _saving = self.saving.lock();
         let mut state = self.state.lock();
         let serial = state.unsaved.take().unwrap_or(0);

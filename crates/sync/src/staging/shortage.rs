@@ -117,13 +117,13 @@ pub(crate) struct Unfitting {
 
 impl Shortages {
     /// Why nothing is being taken from `peer`, if that is because of this node's disk.
-    pub fn error(&self, peer: &NodeId) -> Option<siding_store::Error> {
+    pub(crate) fn error(&self, peer: &NodeId) -> Option<siding_store::Error> {
         let shortages = self.0.lock();
         Some(shortages.get(peer)?.wait.as_ref()?.error.clone())
     }
 
     /// Throws `batches` away, and takes nothing more from their peers until there is room.
-    pub fn wait_for_room(
+    pub(crate) fn wait_for_room(
         &self,
         inbox: &SharedInbox,
         store: &Store,
@@ -136,7 +136,7 @@ impl Shortages {
     }
 
     /// The same for a group of transfers that could not be merged.
-    pub fn abandon_merge(
+    pub(crate) fn abandon_merge(
         &self,
         inbox: &SharedInbox,
         store: &Store,
@@ -158,7 +158,7 @@ impl Shortages {
     }
 
     /// Whether `peer` may send batches.
-    pub fn has_room_for(&self, peer: &NodeId, store: &Store, now: Instant) -> bool {
+    pub(crate) fn has_room_for(&self, peer: &NodeId, store: &Store, now: Instant) -> bool {
         let mut shortages = self.0.lock();
         shortages
             .get_mut(peer)
@@ -166,14 +166,14 @@ impl Shortages {
     }
 
     /// When the answer of [`Shortages::has_room_for`] may next change from no to yes.
-    pub fn next_look_for_room(&self, peer: &NodeId) -> Option<Instant> {
+    pub(crate) fn next_look_for_room(&self, peer: &NodeId) -> Option<Instant> {
         let shortages = self.0.lock();
         let (_, next_look) = shortages.get(peer)?.wait.as_ref()?.looks?;
         Some(next_look)
     }
 
     /// Forgets the failures of `peers`, since batches of theirs have been applied.
-    pub fn note_fitted(&self, peers: impl Iterator<Item = NodeId>) {
+    pub(crate) fn note_fitted(&self, peers: impl Iterator<Item = NodeId>) {
         let mut shortages = self.0.lock();
         for peer in peers {
             if shortages.get(&peer).is_some_and(|it| it.wait.is_none()) {

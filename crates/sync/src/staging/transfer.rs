@@ -52,7 +52,7 @@ pub(crate) enum TransferState {
 
 impl TransferState {
     /// Whether a transfer in this state has left the inbox.
-    pub fn is_final(&self) -> bool {
+    pub(crate) fn is_final(&self) -> bool {
         matches!(self, Self::Applied | Self::Discarded | Self::Failed(_))
     }
 }
@@ -108,7 +108,7 @@ pub(crate) struct Addition {
 
 impl Addition {
     /// Starts to fetch the frame's large values from `peer`, and counts them as part of the frame.
-    pub fn fetch_blobs(&mut self, exchange: &Exchange, peer: NodeId) -> Result<()> {
+    pub(crate) fn fetch_blobs(&mut self, exchange: &Exchange, peer: NodeId) -> Result<()> {
         if !self.blob_ids.is_empty() {
             let fetch = exchange.fetch_for_rows(peer, &std::mem::take(&mut self.blob_ids))?;
             self.bytes += fetch.missing_bytes();
@@ -138,7 +138,7 @@ pub(crate) struct Timing {
 }
 
 impl Timing {
-    pub fn new(now: Instant) -> Self {
+    pub(crate) fn new(now: Instant) -> Self {
         Self {
             began: now,
             positions_before: 0,
@@ -151,7 +151,7 @@ impl Timing {
         }
     }
 
-    pub fn note_arrival(&mut self, now: Instant) {
+    pub(crate) fn note_arrival(&mut self, now: Instant) {
         self.interval = now.saturating_duration_since(self.last_arrival);
         self.last_arrival = now;
     }
@@ -173,16 +173,16 @@ pub(crate) struct TransferHandle {
 
 impl TransferHandle {
     /// `None` while the transfer is in the inbox.
-    pub fn final_state(&self) -> Option<&TransferState> {
+    pub(crate) fn final_state(&self) -> Option<&TransferState> {
         self.ending.get().map(|(state, _)| state)
     }
 
-    pub fn is_applied(&self) -> bool {
+    pub(crate) fn is_applied(&self) -> bool {
         matches!(self.final_state(), Some(TransferState::Applied))
     }
 
     /// Why it failed, unless another session had taken it over by then.
-    pub fn failure(&self) -> Option<&Error> {
+    pub(crate) fn failure(&self) -> Option<&Error> {
         match self.ending.get() {
             Some((TransferState::Failed(error), attempt)) if *attempt == self.attempt => {
                 Some(error)
@@ -192,7 +192,7 @@ impl TransferHandle {
     }
 
     /// Whether it was discarded or has failed.
-    pub fn is_lost(&self) -> bool {
+    pub(crate) fn is_lost(&self) -> bool {
         matches!(
             self.final_state(),
             Some(TransferState::Discarded | TransferState::Failed(_))
@@ -249,7 +249,7 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     /// A transfer in memory that is receiving, and has no frame yet.
-    pub fn new(id: TransferId, peer: NodeId, manifest: Manifest, now: Instant) -> Self {
+    pub(crate) fn new(id: TransferId, peer: NodeId, manifest: Manifest, now: Instant) -> Self {
         let mut scopes = ScopeSet::only(manifest.spans.iter().map(|span| span.lane.0));
         if let Some(offered) = &manifest.whole_in {
             scopes = scopes.union(offered);
@@ -284,7 +284,7 @@ impl Transfer {
         }
     }
 
-    pub fn handle(&self) -> TransferHandle {
+    pub(crate) fn handle(&self) -> TransferHandle {
         TransferHandle {
             id: self.id,
             peer: self.peer,
@@ -294,12 +294,12 @@ impl Transfer {
         }
     }
 
-    pub fn state(&self) -> &TransferState {
+    pub(crate) fn state(&self) -> &TransferState {
         &self.state
     }
 
     /// Makes one of the moves that are drawn at the top of this file.
-    pub fn set_state(&mut self, next: TransferState) {
+    pub(crate) fn set_state(&mut self, next: TransferState) {
         use TransferState::*;
         let is_allowed = match (&self.state, &next) {
             (Applied | Discarded | Failed(_), _) => false,
@@ -317,21 +317,21 @@ impl Transfer {
         self.state = next;
     }
 
-    pub fn is_receiving(&self) -> bool {
+    pub(crate) fn is_receiving(&self) -> bool {
         matches!(self.state, TransferState::Receiving)
     }
 
-    pub fn is_interrupted(&self) -> bool {
+    pub(crate) fn is_interrupted(&self) -> bool {
         matches!(self.state, TransferState::Interrupted)
     }
 
-    pub fn is_applying(&self) -> bool {
+    pub(crate) fn is_applying(&self) -> bool {
         matches!(self.state, TransferState::Applying)
     }
 
     /// Whether it is blocked by something that is not on its way. `siding.peers` shows that, and
     /// the sender's other work may overtake it.
-    pub fn is_held_back(&self) -> bool {
+    pub(crate) fn is_held_back(&self) -> bool {
         match self.state {
             TransferState::Blocked(Blocker::Source(_) | Blocker::Blobs) => false,
             TransferState::Blocked(_) => true,
@@ -341,12 +341,12 @@ impl Transfer {
 
     /// Whether it refers to ordinary large values that are not here. No other peer's batch counts
     /// on it then, since its sender may never supply them.
-    pub fn lacks_blobs(&self) -> bool {
+    pub(crate) fn lacks_blobs(&self) -> bool {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
     }
 
     /// About how many of its rows have come, counting large values as parts of their rows.
-    pub fn rows_done(&self) -> u64 {
+    pub(crate) fn rows_done(&self) -> u64 {
         let fetches = self.requirements.blobs.iter();
         let missing: u64 = fetches.map(|fetch| fetch.missing_bytes()).sum();
         let share_missing = missing as f64 / self.bytes.max(1) as f64;
@@ -355,12 +355,12 @@ impl Transfer {
     }
 
     /// Why one of those values will not come, once that is known.
-    pub fn blob_failure(&self) -> Option<Failure> {
+    pub(crate) fn blob_failure(&self) -> Option<Failure> {
         self.requirements.blobs.iter().find_map(|it| it.failure())
     }
 
     /// Takes in a frame that its payload has accepted. The session may have ended meanwhile.
-    pub fn add(&mut self, addition: Addition, now: Instant) {
+    pub(crate) fn add(&mut self, addition: Addition, now: Instant) {
         assert!(self.is_receiving() || self.is_interrupted());
         assert!(self.cursor <= addition.cursor && !self.has_last_frame);
         self.cursor = addition.cursor;
@@ -388,25 +388,25 @@ impl Transfer {
     }
 
     /// Whether the session that has `handle` may add to it.
-    pub fn is_received_by(&self, handle: &TransferHandle) -> bool {
+    pub(crate) fn is_received_by(&self, handle: &TransferHandle) -> bool {
         self.is_receiving() && self.attempt == handle.attempt
     }
 
     /// The heads that must be covered for it to be applied. Those that an interrupted transfer
     /// lacks come first.
-    pub fn basis(&self) -> impl Iterator<Item = Dependency> {
+    pub(crate) fn basis(&self) -> impl Iterator<Item = Dependency> {
         let own = self.manifest.spans.iter().rev().map(Span::dependency);
         own.chain(self.conditions.iter().copied())
     }
 
     /// What has arrived of a lane.
-    pub fn received(&self, lane: Lane) -> Option<Span> {
+    pub(crate) fn received(&self, lane: Lane) -> Option<Span> {
         let index = self.manifest.find(lane)?;
         Some(self.manifest.part_before(index, self.cursor))
     }
 
     /// Whether it is a whole batch of nothing but ordinary rows.
-    pub fn is_plain(&self) -> bool {
+    pub(crate) fn is_plain(&self) -> bool {
         self.has_last_frame
             && self.requirements.catalog.is_empty()
             && self.requirements.blobs.is_empty()
@@ -415,7 +415,7 @@ impl Transfer {
     }
 
     /// About how many rows or heads applying it writes.
-    pub fn size(&self) -> u64 {
+    pub(crate) fn size(&self) -> u64 {
         let size = self.positions.max(self.manifest.spans.len() as u64);
         if self.has_live_set {
             size.max(LIVE_SET_ROWS)
@@ -431,39 +431,39 @@ pub(crate) struct Transfers(BTreeMap<TransferId, Arc<Transfer>>);
 
 impl Transfers {
     /// In the order of their arrival.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer> {
+    pub(crate) fn iter(&self) -> impl DoubleEndedIterator<Item = &Transfer> {
         self.0.values().map(Arc::as_ref)
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn get(&self, id: TransferId) -> Option<&Transfer> {
+    pub(crate) fn get(&self, id: TransferId) -> Option<&Transfer> {
         self.0.get(&id).map(Arc::as_ref)
     }
 
-    pub fn get_mut(&mut self, id: TransferId) -> Option<&mut Transfer> {
+    pub(crate) fn get_mut(&mut self, id: TransferId) -> Option<&mut Transfer> {
         self.0.get_mut(&id).map(Arc::make_mut)
     }
 
-    pub fn insert(&mut self, transfer: Transfer) {
+    pub(crate) fn insert(&mut self, transfer: Transfer) {
         let replaced = self.0.insert(transfer.id, Arc::new(transfer));
         assert!(replaced.is_none(), "two transfers have one id");
     }
 
-    pub fn remove(&mut self, id: TransferId) -> Option<Transfer> {
+    pub(crate) fn remove(&mut self, id: TransferId) -> Option<Transfer> {
         self.0.remove(&id).map(Arc::unwrap_or_clone)
     }
 
     /// The ids of those that pass `test`.
-    pub fn select(&self, test: impl Fn(&Transfer) -> bool) -> Vec<TransferId> {
+    pub(crate) fn select(&self, test: impl Fn(&Transfer) -> bool) -> Vec<TransferId> {
         let selected = self.iter().filter(|transfer| test(transfer));
         selected.map(|transfer| transfer.id).collect()
     }
 
     /// Whether a transfer will not be applied as things stand.
-    pub fn is_stuck(&self, handle: &TransferHandle) -> bool {
+    pub(crate) fn is_stuck(&self, handle: &TransferHandle) -> bool {
         match self.get(handle.id) {
             Some(transfer) => transfer.is_interrupted() || transfer.is_held_back(),
             None => !handle.is_applied(),
@@ -471,7 +471,7 @@ impl Transfers {
     }
 
     /// The sources of `transfer` that will not bring their part, which must be asked for again.
-    pub fn stuck_sources<'a>(
+    pub(crate) fn stuck_sources<'a>(
         &'a self,
         transfer: &'a Transfer,
     ) -> impl Iterator<Item = &'a TransferHandle> {
@@ -480,7 +480,7 @@ impl Transfers {
     }
 
     /// The sources of `transfer` that wait for large values.
-    pub fn sources_lacking_blobs<'a>(
+    pub(crate) fn sources_lacking_blobs<'a>(
         &'a self,
         transfer: &'a Transfer,
     ) -> impl Iterator<Item = &'a Transfer> {
@@ -490,7 +490,7 @@ impl Transfers {
     }
 
     /// The sources of `transfer` that are still receiving.
-    pub fn running_sources<'a>(
+    pub(crate) fn running_sources<'a>(
         &'a self,
         transfer: &'a Transfer,
     ) -> impl Iterator<Item = &'a Transfer> {

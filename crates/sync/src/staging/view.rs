@@ -34,7 +34,7 @@ pub(crate) struct InboxView {
 
 impl InboxView {
     /// How far the snapshot covers a lane.
-    pub fn applied(&self, lane: Lane) -> Result<Seq> {
+    pub(crate) fn applied(&self, lane: Lane) -> Result<Seq> {
         let mut cache = self.positions.lock();
         if let Some(known) = cache.get(&lane) {
             return Ok(*known);
@@ -48,7 +48,7 @@ impl InboxView {
     }
 
     /// Whether `transfer` is interrupted, and has rows, and all of them have been applied.
-    pub fn is_overtaken(&self, transfer: &Transfer) -> Result<bool> {
+    pub(crate) fn is_overtaken(&self, transfer: &Transfer) -> Result<bool> {
         if !transfer.is_interrupted() || transfer.positions_done == 0 {
             return Ok(false);
         }
@@ -65,7 +65,11 @@ impl InboxView {
 
     /// What to tell a peer that shares `scopes`, so that it need not send again what `transfer`
     /// has. `None` if that peer could not go on from it.
-    pub fn describe(&self, transfer: &Transfer, scopes: &ScopeSet) -> Result<Option<Staged>> {
+    pub(crate) fn describe(
+        &self,
+        transfer: &Transfer,
+        scopes: &ScopeSet,
+    ) -> Result<Option<Staged>> {
         if !transfer.is_on_disk || transfer.positions_done == 0 {
             return Ok(None);
         }

@@ -132,20 +132,20 @@ impl Channel {
 pub(super) struct Channels(Vec<Weak<Channel>>);
 
 impl Channels {
-    pub fn contains(&self, channel: &Arc<Channel>) -> bool {
+    pub(crate) fn contains(&self, channel: &Arc<Channel>) -> bool {
         self.0
             .iter()
             .any(|known| known.as_ptr() == Arc::as_ptr(channel))
     }
 
     /// Tells whether it is new.
-    pub fn insert(&mut self, channel: &Arc<Channel>) -> bool {
+    pub(crate) fn insert(&mut self, channel: &Arc<Channel>) -> bool {
         let is_new = !self.contains(channel);
         self.0.extend(is_new.then(|| Arc::downgrade(channel)));
         is_new
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Arc<Channel>> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Arc<Channel>> {
         self.0.iter().filter_map(Weak::upgrade)
     }
 }

@@ -54,7 +54,7 @@ pub(super) struct PreparedKey {
 
 impl PreparedKey {
     /// Also the prefix of the keys of its parts.
-    pub fn header(self) -> Vec<u8> {
+    pub(crate) fn header(self) -> Vec<u8> {
         let Version { time, author } = self.id;
         [
             DOUBT,
@@ -65,7 +65,7 @@ impl PreparedKey {
         .concat()
     }
 
-    pub fn part(self, number: u32) -> Vec<u8> {
+    pub(crate) fn part(self, number: u32) -> Vec<u8> {
         [&self.header()[..], &number.to_be_bytes()].concat()
     }
 

@@ -54,12 +54,12 @@ fn group_key(item: &Item) -> (TableId, Kind) {
 }
 
 impl Builder {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.gaps.len()
     }
 
     /// Whether `item` fits. The first always does.
-    pub fn has_room_for(&self, item: &Item) -> bool {
+    pub(crate) fn has_room_for(&self, item: &Item) -> bool {
         // At worst each cell starts a column in a group of all items so far, and the item lengthens
         // all other columns.
         let most_growth =
@@ -89,7 +89,7 @@ impl Builder {
         (group.rows.counters.len() + 1).max(COLUMN_SLOTS) * columns - group.slots()
     }
 
-    pub fn push(&mut self, item: &Item) {
+    pub(crate) fn push(&mut self, item: &Item) {
         let lane = (item.scope, item.place.writer);
         match self.lanes.last_mut() {
             Some((last, count)) if *last == lane => *count += 1,
@@ -140,7 +140,7 @@ impl Builder {
         }
     }
 
-    pub fn finish(self) -> Result<Vec<u8>> {
+    pub(crate) fn finish(self) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         bytes.put_varint(self.lanes.len() as u64);
         let mut last_scope = None;

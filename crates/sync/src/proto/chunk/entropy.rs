@@ -60,7 +60,7 @@ pub(super) struct Model {
 
 impl Model {
     /// A model for numbers of at most `longest` bits.
-    pub fn new(longest: u32) -> Self {
+    pub(crate) fn new(longest: u32) -> Self {
         let depth = bit_length(longest.min(64).into());
         Self {
             depth,
@@ -131,7 +131,7 @@ pub(super) struct Encoder {
 }
 
 impl Encoder {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             interval: Interval::WHOLE,
             decisions: Vec::new(),
@@ -141,7 +141,7 @@ impl Encoder {
     }
 
     #[inline]
-    pub fn put(&mut self, model: &mut Model, number: u64) {
+    pub(crate) fn put(&mut self, model: &mut Model, number: u64) {
         let length = bit_length(number);
         self.put_tree(&mut model.lengths, model.depth, length.into());
         if length > 1 {
@@ -180,7 +180,7 @@ impl Encoder {
     }
 
     /// `| decisions: sized | noise: sized |`
-    pub fn finish(mut self, bytes: &mut Vec<u8>) {
+    pub(crate) fn finish(mut self, bytes: &mut Vec<u8>) {
         // The decoder reads zeros past the end, so one byte names a code inside the interval.
         self.decisions.push((self.interval.high >> 24) as u8);
         self.put_noise(0, 7);
@@ -199,7 +199,7 @@ pub(super) struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub fn new(reader: &mut ByteReader<'a>) -> Result<Self> {
+    pub(crate) fn new(reader: &mut ByteReader<'a>) -> Result<Self> {
         let (mut decisions, noise) = (reader.bytes()?, reader.bytes()?);
         let code = u32::from_be_bytes(std::array::from_fn(|_| next_byte(&mut decisions)));
         Ok(Self {
@@ -212,7 +212,7 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline]
-    pub fn get(&mut self, model: &mut Model) -> u64 {
+    pub(crate) fn get(&mut self, model: &mut Model) -> u64 {
         let length =
             (self.get_tree(&mut model.lengths, model.depth) as u32 - (1 << model.depth)).min(64);
         if length <= 1 {

@@ -34,7 +34,7 @@ pub(super) struct NumberWriter {
 }
 
 impl NumberWriter {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             encoder: Encoder::new(),
             loose: Model::new(64),
@@ -42,13 +42,13 @@ impl NumberWriter {
         }
     }
 
-    pub fn put(&mut self, number: u64) {
+    pub(crate) fn put(&mut self, number: u64) {
         self.encoder.put(&mut self.loose, number);
     }
 
     /// Writes a column whose length the reader knows, perhaps as its difference from one of
     /// `references`.
-    pub fn put_related(&mut self, column: &[i64], references: &[&[i64]]) {
+    pub(crate) fn put_related(&mut self, column: &[i64], references: &[&[i64]]) {
         let references = usable(references, column.len());
         if references.is_empty() {
             return self.put_column(column);
@@ -80,7 +80,7 @@ impl NumberWriter {
     }
 
     /// Writes a column whose length the reader knows.
-    pub fn put_column(&mut self, column: &[i64]) {
+    pub(crate) fn put_column(&mut self, column: &[i64]) {
         self.put_as_best(column, true);
     }
 
@@ -119,7 +119,7 @@ impl NumberWriter {
     }
 
     /// Writes numbers as they are, under a model of their own.
-    pub fn put_symbols(&mut self, symbols: &[u64]) {
+    pub(crate) fn put_symbols(&mut self, symbols: &[u64]) {
         if symbols.len() < MIN_LENGTH {
             return symbols.iter().for_each(|symbol| self.put(*symbol));
         }
@@ -131,7 +131,7 @@ impl NumberWriter {
             .for_each(|symbol| self.encoder.put(&mut model, *symbol));
     }
 
-    pub fn finish(self, bytes: &mut Vec<u8>) {
+    pub(crate) fn finish(self, bytes: &mut Vec<u8>) {
         self.encoder.finish(bytes);
     }
 }
@@ -145,7 +145,7 @@ pub(super) struct NumberReader<'a> {
 }
 
 impl<'a> NumberReader<'a> {
-    pub fn new(reader: &mut ByteReader<'a>, budget: usize) -> Result<Self> {
+    pub(crate) fn new(reader: &mut ByteReader<'a>, budget: usize) -> Result<Self> {
         Ok(Self {
             decoder: Decoder::new(reader)?,
             loose: Model::new(64),
@@ -154,19 +154,19 @@ impl<'a> NumberReader<'a> {
         })
     }
 
-    pub fn get(&mut self) -> u64 {
+    pub(crate) fn get(&mut self) -> u64 {
         self.decoder.get(&mut self.loose)
     }
 
     /// A number that must be at most `limit`.
-    pub fn get_up_to(&mut self, limit: usize) -> Result<usize> {
+    pub(crate) fn get_up_to(&mut self, limit: usize) -> Result<usize> {
         usize::try_from(self.get())
             .ok()
             .filter(|number| *number <= limit)
             .ok_or(NONSENSE)
     }
 
-    pub fn get_related(&mut self, length: usize, references: &[&[i64]]) -> Result<Vec<i64>> {
+    pub(crate) fn get_related(&mut self, length: usize, references: &[&[i64]]) -> Result<Vec<i64>> {
         let references = usable(references, length);
         let choice = if references.is_empty() {
             0
@@ -183,12 +183,12 @@ impl<'a> NumberReader<'a> {
         Ok(column)
     }
 
-    pub fn get_column(&mut self, length: usize) -> Result<Vec<i64>> {
+    pub(crate) fn get_column(&mut self, length: usize) -> Result<Vec<i64>> {
         self.spend(length)?;
         self.get_any_form(length, true)
     }
 
-    pub fn get_symbols(&mut self, length: usize) -> Result<Vec<u64>> {
+    pub(crate) fn get_symbols(&mut self, length: usize) -> Result<Vec<u64>> {
         self.spend(length)?;
         self.symbols(length)
     }

@@ -32,17 +32,17 @@ pub(super) struct Strings {
 }
 
 impl Strings {
-    pub fn push(&mut self, string: &[u8]) {
+    pub(crate) fn push(&mut self, string: &[u8]) {
         self.bytes.extend_from_slice(string);
         self.end_string();
     }
 
     /// Makes a string of the bytes since the last one.
-    pub fn end_string(&mut self) {
+    pub(crate) fn end_string(&mut self) {
         self.ends.push(self.bytes.len());
     }
 
-    pub fn slices(&self) -> Vec<&[u8]> {
+    pub(crate) fn slices(&self) -> Vec<&[u8]> {
         let starts = [&0].into_iter().chain(&self.ends);
         starts
             .zip(&self.ends)
@@ -67,7 +67,7 @@ impl Strings {
 pub(super) struct StringWriter(pub [Vec<Strings>; 2]);
 
 impl StringWriter {
-    pub fn put_column(
+    pub(crate) fn put_column(
         &mut self,
         numbers: &mut NumberWriter,
         column: &Strings,
@@ -134,7 +134,7 @@ pub(super) struct StringColumn<'a> {
 }
 
 impl<'a> StringReader<'a> {
-    pub fn get_column(
+    pub(crate) fn get_column(
         &mut self,
         numbers: &mut NumberReader,
         length: usize,
@@ -185,7 +185,7 @@ impl<'a> StringReader<'a> {
 
 impl<'a> StringColumn<'a> {
     /// The next string, which is put together in `buffer` if it has to be.
-    pub fn next<'b>(&mut self, buffer: &'b mut Vec<u8>) -> Result<&'b [u8]>
+    pub(crate) fn next<'b>(&mut self, buffer: &'b mut Vec<u8>) -> Result<&'b [u8]>
     where
         'a: 'b,
     {
