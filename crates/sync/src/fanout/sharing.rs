@@ -32,9 +32,11 @@ const RACE: Duration = Duration::from_secs(3);
 /// On a link with a long round trip, a stall and a race last this many round trips if that is
 /// longer. A lost packet costs about three.
 const ROUND_TRIPS_TO_STALL: u32 = 5;
-/// The same for patience, by the challenger's own round trip. If that is long, its link is poor
-/// too, and is probably the very same.
-const ROUND_TRIPS_OF_PATIENCE: u32 = 50;
+/// A link with a longer round trip than this is taken to be a poor one.
+const POOR_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// It is taken to be better than another if that one's round trip is this many times its own. A
+/// transfer's own queue accounts for less.
+const BETTER_ROUND_TRIP_FACTOR: u32 = 4;
 /// How much sooner a challenger must be set to finish. Two that share one slow link would otherwise
 /// take turns for ever.
 const MARGIN: f64 = 1.5;
@@ -183,6 +185,9 @@ pub(crate) fn next_challenge(
 /// Keeps other sessions from challenging `transfer` for a while.
 pub(crate) fn note_challenge(transfer: &mut Transfer, now: Instant) {
     let timing = &mut transfer.timing;
+    let (is_silent, round_trip) = (timing.is_silent, timing.round_trip);
+    let idle_for = now.saturating_duration_since(timing.last_arrival);
+    tracing::debug!(peer = %transfer.peer, is_silent, ?idle_for, ?round_trip, "a transfer is challenged");
     timing.spared_until = now + PATIENCE * (1 << timing.challenges.min(5));
     timing.challenges += 1;
 }
@@ -254,13 +259,22 @@ fn stalls_at(transfer: &Transfer) -> Instant {
     timing.last_arrival + STALL.max(5 * timing.interval).max(on_this_link)
 }
 
+/// `round_trip` is the challenger's.
 fn may_be_challenged_at(transfer: &Transfer, round_trip: Duration) -> Instant {
     let timing = &transfer.timing;
-    let mut drags_at = timing.began + PATIENCE.max(ROUND_TRIPS_OF_PATIENCE * round_trip);
-    if seconds_left(transfer, timing.last_arrival) <= LONG_WAY.as_secs_f64() {
-        drags_at += LONG_WAY;
+    let mut due = stalls_at(transfer);
+    // Two poor links are most likely one radio. A race would then win nothing, and would cost all
+    // that the loser has queued. A tablet gets no such credit, since it may be slow on purpose.
+    let is_no_better =
+        round_trip > POOR_ROUND_TRIP && BETTER_ROUND_TRIP_FACTOR * round_trip > timing.round_trip;
+    if !(is_no_better && transfer.is_from_depot) {
+        let mut drags_at = timing.began + PATIENCE;
+        if seconds_left(transfer, timing.last_arrival) <= LONG_WAY.as_secs_f64() {
+            drags_at += LONG_WAY;
+        }
+        due = due.min(drags_at);
     }
-    stalls_at(transfer).min(drags_at).max(timing.spared_until)
+    due.max(timing.spared_until)
 }
 
 /// At its speed so far. It is infinite, or not a number, before the first rows.

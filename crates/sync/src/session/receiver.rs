@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use siding_store::{NodeId, ScopeSet, Seq, Snapshot};
 
+use crate::authority::is_depot;
 use crate::error::{Error, Result};
 use crate::fanout::sharing::{self, Setbacks, Trimmer};
 use crate::proto::manifest::{Lane, Manifest, Progress, Token};
@@ -235,6 +236,7 @@ impl Receiver {
             )?);
         }
         let payload = Payload::new(&replica.store);
+        let is_from_depot = is_depot(&*replica.authority, &self.peer);
 
         let mut inbox = replica.inbox.lock();
         inbox.limit_count(self.peer);
@@ -253,6 +255,7 @@ impl Receiver {
             peer: self.peer,
             after: after.map(|transfer| transfer.id),
             sources: sources.unwrap_or_default(),
+            is_from_depot,
             is_large: replica.config().is_large(&manifest),
             manifest,
         };

@@ -262,6 +262,7 @@ impl Inbox {
         let mut transfer = Transfer::new(id, new.peer, new.manifest, now);
         transfer.after = new.after;
         transfer.is_large = new.is_large;
+        transfer.is_from_depot = new.is_from_depot;
         transfer.sources = new.sources;
         if let Some(earlier) = new.after {
             let earlier = self.transfers.get(earlier).expect("it has not ended");
@@ -578,6 +579,7 @@ pub(crate) struct NewTransfer {
     pub after: Option<TransferId>,
     pub sources: Vec<TransferHandle>,
     pub is_large: bool,
+    pub is_from_depot: bool,
 }
 
 /// Whether `transfer` counts towards the limits of `peer`.

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use siding_store::Store;
 
-use crate::authority::Authority;
+use crate::authority::{Authority, is_depot};
 use crate::blobs::Exchange;
 use crate::config::Config;
 use crate::error::Result;
@@ -34,6 +34,7 @@ pub(crate) fn recover_inbox(
             continue;
         };
         transfer.is_large = config.is_large(&transfer.manifest);
+        transfer.is_from_depot = is_depot(authority, &transfer.peer);
         payload.set_file(file);
         inbox.lock().restore(transfer, payload);
     }

@@ -224,6 +224,7 @@ pub(crate) struct Transfer {
 
     /// Whether it has so many rows that applying it takes a turn of its own.
     pub is_large: bool,
+    pub is_from_depot: bool,
     pub is_on_disk: bool,
     /// Whether a session has its payload, to add a frame.
     pub is_lent: bool,
@@ -266,6 +267,7 @@ impl Transfer {
             sources: Vec::new(),
             is_large: false,
             is_on_disk: false,
+            is_from_depot: false,
             is_lent: false,
             attempt: 0,
             is_overtaken: false,

@@ -238,6 +238,28 @@ fn the_second_depot_takes_over_from_one_that_crawls() {
 }
 
 #[test]
+fn a_second_poor_link_does_not_race_a_depot_that_is_slow_but_steady() {
+    for (second_round_trip, is_raced) in [(400, false), (20, true)] {
+        let tuning = Tuning {
+            chunk_positions: 8,
+            ..Tuning::REAL
+        };
+        let mut fleet = owed_tablet(tuning);
+        let links = [1, 2].map(|depot| fleet.connect(0, depot));
+        while fleet.rows(0) < ROWS {
+            for (link, round_trip) in links.into_iter().zip([800, second_round_trip]) {
+                let session = &fleet.link(link).ends[0].session;
+                session.set_round_trip(Duration::from_millis(round_trip));
+            }
+            fleet.flight().unwrap();
+            fleet.pass(Duration::from_secs(3));
+        }
+        let sent: u64 = links.iter().map(|it| fleet.status(*it, 1).rows_sent).sum();
+        assert_eq!(sent > ROWS, is_raced, "{sent} rows were sent");
+    }
+}
+
+#[test]
 fn a_small_batch_does_not_wait_for_a_large_publication() {
     let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "b"]);
     fleet.insert(1, "a", ROWS as usize);
