@@ -310,6 +310,23 @@ impl Simulation {
         for node in 0..NODES.len() {
             self.assert_has_only_its_own(node);
         }
+        self.assert_deleted_photos_are_freed();
+    }
+
+    fn assert_deleted_photos_are_freed(&mut self) {
+        // A value that came for a batch which was then replaced waits a week for its row.
+        self.fleet.pass(Duration::from_secs(8 * 24 * 3600));
+        self.settle();
+        let depot = self.fleet.store(0).snapshot();
+        for node in 0..NODES.len() {
+            self.fleet.store(node).collect_blobs().unwrap();
+            for (id, photo) in &self.photographer.as_ref().unwrap().photos {
+                // Nobody can tell an author that a write is obsolete if the write itself was lost.
+                let may_stay = depot.refers_to(id).unwrap() || self.troubles.losses;
+                let is_freed = may_stay || !self.fleet.has(node, *id);
+                assert!(is_freed, "node {node} keeps {id} of node {}", photo.author);
+            }
+        }
     }
 
     fn assert_has_only_its_own(&self, node: usize) {
