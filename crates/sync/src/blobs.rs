@@ -109,6 +109,8 @@ struct State {
     counter: u64,
     /// Set when the disk has refused a slice. Nothing is read in the background until then.
     full_until: Option<Instant>,
+    /// Nor is it while the disk is nearly full, so that rows still fit.
+    is_nearly_full: bool,
     wake_tender: Wake,
 }
 
@@ -146,6 +148,7 @@ impl Exchange {
             events: VecDeque::new(),
             counter: store.writers()[0].0 >> 1,
             full_until: None,
+            is_nearly_full: false,
             wake_tender: Box::new(|| {}),
         };
         let exchange = Arc::new(Self {

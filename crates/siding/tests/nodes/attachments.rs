@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use siding_fleet::{Fleet, Link, Node, Profile};
+use siding_fleet::{Fleet, Link, Node, Profile, SmallDisk};
 
 use crate::support::*;
 
@@ -272,6 +272,28 @@ fn the_photographs_of_a_tablet_that_was_emptied_in_the_middle_of_sending_them_ar
     fs::remove_dir_all(tablet.data()).unwrap();
     let (_again, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
     depot.eventually(CONFLICTS, &["incomplete|photos|1|tablet"]);
+}
+
+#[test]
+fn attachments_leave_the_last_of_a_depots_disk_to_rows() {
+    let (fleet, disk) = (fleet(), SmallDisk::new(400).unwrap());
+    let depot = fleet
+        .node("depot")
+        .data(disk.path("depot"))
+        .start()
+        .unwrap();
+    depot.run(&format!("{PHOTOS} {AS_ATTACHMENTS}"));
+    let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    disk.fill(25 << 20).unwrap();
+    let digests = take_photos(&tablet, 40);
+    wait_until(|| depot.log().contains("the disk is nearly full"));
+    tablet.run("INSERT INTO photos (id) SELECT generate_series(100, 20000)");
+    tablet.wait_for_sync().unwrap();
+    tablet.expect(REACHED, &["f"]);
+
+    disk.make_room().unwrap();
+    tablet.eventually(REACHED, &["t"]);
+    assert_eq!(depot.rows(DIGESTS)[..40], digests);
 }
 
 #[test]

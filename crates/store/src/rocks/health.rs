@@ -205,6 +205,17 @@ fn check_free(path: &Path, bytes: u64) -> Result<()> {
     Ok(())
 }
 
+impl Store {
+    /// Whether less than a twentieth of the disk is free, and less than a gigabyte. What can wait
+    /// should leave the rest to rows.
+    pub fn is_nearly_full(&self) -> bool {
+        rustix::fs::statvfs(self.folder()).is_ok_and(|disk| {
+            let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+            disk.f_bavail < disk.f_blocks / 20 && free_bytes < 1 << 30
+        })
+    }
+}
+
 /// Some file systems have no size, and say that they are full.
 fn free_bytes(path: &Path) -> Option<u64> {
     let disk = rustix::fs::statvfs(path)

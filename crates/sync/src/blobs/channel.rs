@@ -107,6 +107,11 @@ impl BlobChannel {
                 let mut state = self.exchange.state.lock();
                 state.end_searches(blob, self.id);
                 state.note_answer(blob, self.id, Answer::Has { is_here });
+                // The want may have been put off for lack of room.
+                if state.link(self.id).role.is_keeper && !state.wants.contains_key(&blob) {
+                    state.link(self.id).new_offers.insert(blob);
+                    (state.wake_tender)();
+                }
             }
             Control::Lacks { blob, search } => {
                 let mut state = self.exchange.state.lock();

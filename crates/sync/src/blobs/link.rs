@@ -57,7 +57,7 @@ pub(super) struct Link {
     // Custody.
     /// What the peer has offered.
     pub offers: BTreeMap<BlobId, HeldOffer>,
-    /// Those of them that a keeper has yet to look at.
+    /// The blobs that it has offered or announced, and that have yet to be examined.
     pub new_offers: BTreeSet<BlobId>,
     /// What it has been offered of this node's own.
     pub offered: BTreeMap<BlobId, Offer>,

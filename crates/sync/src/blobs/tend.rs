@@ -35,6 +35,8 @@ pub(super) struct Chores {
     scan: Scan,
     /// The first blob that is missing and was not wanted, for lack of room. A scan goes on from it.
     first_skipped: Option<BlobId>,
+    /// Whether wants that nobody could supply have been forgotten to make room for others.
+    has_shed: bool,
     /// Whether scopes are being dropped, so that the marks of their attachments must stay.
     pub is_dropping: bool,
     pub writes: Writes,
@@ -62,6 +64,8 @@ enum Cause {
     /// A peer's batch refers to it.
     Merged,
     Arrived(NodeId),
+    /// A peer says that it can supply it.
+    Offered,
     Other,
 }
 
@@ -85,6 +89,7 @@ impl Exchange {
             self.review(&mut chores, now)?;
         }
         let is_any_in_use = self.evict()?;
+        self.look_at_disk();
 
         let mut state = self.state.lock();
         let needs_room = state.custody.total_bytes > self.attachment_limit();
@@ -100,11 +105,27 @@ impl Exchange {
             Some(now)
         } else if is_any_in_use {
             Some(now + EVICTION_INTERVAL)
-        } else if is_busy || chores.has_arrivals || chores.first_skipped.is_some() {
+        } else if is_busy
+            || chores.has_arrivals
+            || chores.has_shed
+            || chores.first_skipped.is_some()
+        {
             chores.reviewed_at.map(|at| at + REVIEW_INTERVAL)
         } else {
             None
         })
+    }
+
+    fn look_at_disk(&self) {
+        let is_nearly_full = self.store.is_nearly_full();
+        let mut state = self.state.lock();
+        let was_nearly_full = std::mem::replace(&mut state.is_nearly_full, is_nearly_full);
+        if is_nearly_full && !was_nearly_full && state.role.is_keeper {
+            tracing::warn!(
+                hint = "free some space; their authors keep them meanwhile",
+                "the disk is nearly full, so no more attachments are fetched in the background"
+            );
+        }
     }
 
     /// Returns once every attachment that is in this node's custody is known to be.
@@ -177,7 +198,7 @@ impl Exchange {
             }
         }
         for id in offered {
-            self.examine(chores, id, Cause::Other)?;
+            self.examine(chores, id, Cause::Offered)?;
         }
         let scan = self.scan(chores, scan)?;
         if !has_overflowed {
@@ -197,6 +218,7 @@ impl Exchange {
         match scan {
             Scan::Due => {
                 chores.first_skipped = None;
+                chores.has_shed = false;
                 let mut recorded = records::list(&snapshot, CUSTODY)?;
                 recorded.extend(records::list(&snapshot, ARRIVED)?);
                 for id in recorded {
@@ -258,11 +280,13 @@ impl Exchange {
             _ => None,
         };
         // What a change has just brought goes ahead of what a scan may find again.
-        let room = if cause == Cause::Other { 1 } else { 2 } * MAX_WANTS;
+        let limit = if cause == Cause::Other { 1 } else { 2 } * MAX_WANTS;
+        let is_offered =
+            cause == Cause::Offered || state.links.values().any(|it| it.offers.contains_key(&id));
+        let has_room = is_offered || state.wants.len() < limit;
         if is_here {
             state.finish(id, None);
-        } else if state.wants.contains_key(&id) || (priority.is_some() && state.wants.len() < room)
-        {
+        } else if state.wants.contains_key(&id) || (priority.is_some() && has_room) {
             state.want(id, reference).own_priority = priority;
             state.advance(id);
         } else if priority.is_some() {
@@ -369,7 +393,6 @@ impl Exchange {
             }
         }
         let is_keeper = state.role.is_keeper;
-        let has_room = state.wants.len() < MAX_WANTS / 2;
         drop(state);
 
         candidates.extend(&hopeless);
@@ -381,19 +404,40 @@ impl Exchange {
         for id in doubtful {
             self.examine(chores, id, Cause::Other)?;
         }
-        if has_room
-            && chores.scan == Scan::Done
-            && let Some(first) = chores.first_skipped.take()
-        {
-            let length = first.length - 1;
-            chores.scan = Scan::After(Some(BlobId { length, ..first }));
-        }
         chores.has_arrivals = false;
         if is_keeper {
             self.review_losses(&hopeless)?;
         }
         self.ask_again(&hopeless);
+        self.resume_scan(chores, &hopeless);
         Ok(())
+    }
+
+    /// Goes on to the missing blobs that there was no room for. The `hopeless` ones make way, or a
+    /// tablet that never supplies what it refers to could keep all others from being fetched.
+    fn resume_scan(&self, chores: &mut Chores, hopeless: &[BlobId]) {
+        if chores.scan != Scan::Done {
+            return;
+        }
+        let Some(first) = chores.first_skipped else {
+            if chores.has_shed && chores.reviews.is_multiple_of(LONGEST_REST_REVIEWS) {
+                chores.scan = Scan::Due;
+            }
+            return;
+        };
+        let mut state = self.state.lock();
+        for id in hopeless {
+            if let Some(want) = state.wants.get_mut(id) {
+                want.own_priority = None;
+                state.advance(*id);
+                chores.has_shed = true;
+            }
+        }
+        if state.wants.len() < MAX_WANTS / 2 {
+            let length = first.length - 1;
+            chores.scan = Scan::After(Some(BlobId { length, ..first }));
+            chores.first_skipped = None;
+        }
     }
 
     /// Returns the offered blobs that may have a receipt due.

@@ -415,6 +415,7 @@ impl State {
         let is_paused = self.role.is_rows_only
             || link.role.is_rows_only
             || link.is_over_quota
+            || self.is_nearly_full
             || self.full_until.is_some_and(|until| now < until);
         !is_paused
             && link.reads.len() < MAX_READS / 2

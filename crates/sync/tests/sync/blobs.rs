@@ -250,6 +250,43 @@ fn a_tablet_that_does_not_supply_its_value_blocks_only_itself() {
 }
 
 #[test]
+fn a_flood_of_attachments_that_never_come_holds_up_no_others() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
+    let store = fleet.store(2);
+    let mut write_set = store.draft(&store.snapshot());
+    let reference = BlobRef {
+        hash: [7; 32],
+        length: 5000,
+        is_attachment: true,
+    };
+    // In a table that is scanned first.
+    let table = TableId(PHOTOS.0 - 1);
+    for _ in 0..70_000 {
+        let key = RowKey::new(table, store.new_row_id(table, scope('a')));
+        let values = [(PHOTO, reference.encode(0))];
+        write_set
+            .insert(key, Location::of(scope('a')), values)
+            .unwrap();
+    }
+    store.commit(write_set).unwrap();
+    fleet.sync(2, 0);
+    let early = fleet.photograph(3, 'b', &noise(0, MB), ATTACHMENT);
+    fleet.connect(3, 0);
+    fleet.settle();
+    assert!(fleet.has(0, early));
+
+    fleet.connect(1, 0);
+    for _ in 0..100 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+        if fleet.has(1, early) {
+            return;
+        }
+    }
+    panic!("the second depot never gets it");
+}
+
+#[test]
 fn a_slice_that_was_changed_on_the_way_ends_the_connection() {
     let mut fleet = fleet(&["all", "a"]);
     let id = fleet.photograph(1, 'a', &noise(0, MB), ATTACHMENT);

@@ -257,6 +257,10 @@ impl Simulation {
         let Some(photographer) = &self.photographer else {
             return;
         };
+        // It may just have dropped a scope.
+        if self.troubles.scope_changes {
+            self.fleet.store(node).collect_blobs().unwrap();
+        }
         for blob in self.fleet.store(node).snapshot().blobs(None) {
             let (id, is_attachment) = blob.unwrap();
             let is_excused = is_attachment || photographer.damaged.contains(&(node, id));
@@ -277,6 +281,9 @@ impl Simulation {
         for _ in 0..16 {
             self.fleet.pass(Duration::from_secs(5));
             self.settle();
+            for node in 0..NODES.len() {
+                self.fleet.store(node).collect_blobs().unwrap();
+            }
             self.check_custody();
         }
         let lost = self.fleet.store(0).snapshot().lost_blobs().unwrap();
