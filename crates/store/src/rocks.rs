@@ -7,6 +7,7 @@ pub(crate) mod engine;
 pub(crate) mod health;
 pub(crate) mod keys;
 pub(crate) mod log_files;
+pub(crate) mod packed;
 pub(crate) mod tuning;
 pub(crate) mod wal_padding;
 pub(crate) mod watermark;

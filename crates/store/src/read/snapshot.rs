@@ -4,7 +4,7 @@
 //! It carries the schema and the row counts that belong to its data. All that it shows is already on disk.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::{Arc, Weak};
 
 use rocksdb::{DBRawIterator, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions};
@@ -16,6 +16,7 @@ use crate::cache;
 use crate::prefix_end;
 use crate::rocks::engine::Engine;
 use crate::rocks::keys;
+use crate::rocks::packed::{Shape, Unpacker};
 use crate::{Document, Error, FleetId, Record, Result, RowId, RowKey, Schema, ScopeSet, TableId};
 
 /// What a snapshot knows without reading.
@@ -307,7 +308,7 @@ impl Snapshot {
     /// The cursor fails at a run of more than `skipped_max` deleted or overwritten keys, unless that is 0.
     pub(crate) fn scan_impatiently(
         &self,
-        start: Vec<u8>,
+        mut start: Vec<u8>,
         end: Bound<Vec<u8>>,
         direction: Direction,
         hidden: usize,
@@ -323,12 +324,25 @@ impl Snapshot {
         } else {
             Progress::Finished
         };
+        let unpacking = Shape::of(&start).map(|shape| {
+            assert_eq!(direction, Direction::Forward, "buckets are read forwards");
+            Box::new(Unpacking {
+                unpacker: Unpacker::new(shape),
+                range: start.clone()..end.clone(),
+            })
+        });
+        if let Some(shape) = Shape::of(&start) {
+            start = shape.bucket_of(&start).to_vec();
+        }
         let mut options = self.read_options();
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         options.set_total_order_seek(true);
         options.set_max_skippable_internal_keys(skipped_max);
-        self.cursor(options, direction, progress, hidden)
+        Cursor {
+            unpacking,
+            ..self.cursor(options, direction, progress, hidden)
+        }
     }
 
     fn cursor(
@@ -346,6 +360,7 @@ impl Snapshot {
             direction,
             progress,
             hidden,
+            unpacking: None,
         }
     }
 
@@ -383,12 +398,57 @@ pub struct Cursor {
     direction: Direction,
     progress: Progress,
     hidden: usize,
+    unpacking: Option<Box<Unpacking>>,
+}
+
+/// Where a cursor is in a packed key space.
+struct Unpacking {
+    unpacker: Unpacker,
+    /// The keys that are wanted. The first and the last bucket can have others.
+    range: Range<Vec<u8>>,
 }
 
 impl Cursor {
     /// The next key and value.
     #[inline]
     pub fn advance(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        if self.unpacking.is_some() {
+            self.next_packed()
+        } else {
+            self.next_stored()
+        }
+    }
+
+    fn next_packed(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        let mut unpacking = self.unpacking.take().expect("the space is packed");
+        let is_found = self.step_unpacking(&mut unpacking);
+        let unpacking = self.unpacking.insert(unpacking);
+        if !is_found? {
+            return Ok(None);
+        }
+        Ok(Some(unpacking.unpacker.entry()))
+    }
+
+    /// Moves to the next entry that is wanted, and tells whether there is one.
+    fn step_unpacking(&mut self, Unpacking { unpacker, range }: &mut Unpacking) -> Result<bool> {
+        assert_eq!(self.hidden, 0, "the keys of buckets are read whole");
+        loop {
+            while unpacker.step() {
+                let (key, _) = unpacker.entry();
+                if *key >= *range.start {
+                    return Ok(*key < *range.end);
+                }
+            }
+            let Some((bucket, entries)) = self.next_stored()? else {
+                return Ok(false);
+            };
+            unpacker.load(bucket, entries)?;
+        }
+    }
+
+    /// The next key and value, as RocksDB has them.
+    #[inline]
+    fn next_stored(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         let (progress, direction) = (self.progress, self.direction);
         self.position
             .with_dependent_mut(|_, iterator| match (progress, direction) {
@@ -408,13 +468,6 @@ impl Cursor {
         };
         self.progress = Progress::Started;
         Ok(Some((&key[self.hidden..], value)))
-    }
-
-    /// Has a forward scan go on from `key`, which is whole and lies ahead.
-    pub(crate) fn skip_to(&mut self, key: &[u8]) {
-        self.position
-            .with_dependent_mut(|_, iterator| iterator.seek(key));
-        self.progress = Progress::Placed;
     }
 
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.

@@ -37,7 +37,8 @@ impl Disagreement {
         match self.key[0] {
             keys::BLOB => Some(BlobId::from_bytes(&self.key[1..])?.row),
             keys::ITEM => row_key(self.expected.as_ref().or(self.stored.as_ref())?).ok(),
-            keys::CHILD | keys::TOMBSTONE | keys::WANDERER => row_key(&self.key).ok(),
+            keys::CHILD => keys::split_child(&self.key).map(|(_, child)| child),
+            keys::TOMBSTONE | keys::WANDERER => row_key(&self.key).ok(),
             _ => None,
         }
     }

@@ -316,8 +316,7 @@ impl Rescue<'_> {
                 Ok(())
             })?;
         }
-        let is_news = |key: &[u8], _: &[u8]| coverage.item_is_news(key);
-        wreck.scan_for(keys::ITEM, is_news, |key, value| {
+        wreck.scan(keys::ITEM, |key, value| {
             let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else {
                 return Ok(());
             };
@@ -414,9 +413,5 @@ impl Coverage<'_> {
             }
         }
         Ok(false)
-    }
-
-    fn item_is_news(&self, key: &[u8]) -> Result<bool> {
-        keys::split_item(key).map_or(Ok(false), |(scope, place)| self.is_news(scope, place))
     }
 }

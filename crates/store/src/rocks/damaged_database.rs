@@ -14,6 +14,7 @@ use tempfile::TempDir;
 
 use crate::rocks::keys;
 use crate::rocks::log_files::{is_list_damaged, is_log, mended};
+use crate::rocks::packed::{Shape, Unpacker};
 use crate::rocks::tuning::reading_options;
 use crate::{Error, Result};
 
@@ -82,6 +83,32 @@ impl DamagedDatabase {
         is_wanted: impl Fn(&[u8], &[u8]) -> Result<bool>,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
+        let Some(shape) = Shape::of(&[space]) else {
+            return self.scan_stored(space, is_wanted, visit);
+        };
+        let mut unpacker = Unpacker::new(shape);
+        self.scan_stored(
+            space,
+            |_, _| Ok(true),
+            |bucket, entries| {
+                if unpacker.load(bucket, entries).is_ok() {
+                    while unpacker.step() {
+                        let (key, value) = unpacker.entry();
+                        visit(key, value)?;
+                    }
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// The same for the keys and values as RocksDB has them.
+    fn scan_stored(
+        &self,
+        space: u8,
+        is_wanted: impl Fn(&[u8], &[u8]) -> Result<bool>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
         let gaps = self
             .whole
             .as_ref()
@@ -101,6 +128,10 @@ impl DamagedDatabase {
                     return Ok(());
                 }
                 match self.whole.as_ref().map(|whole| whole.get(key)) {
+                    // One file has only some of a bucket's entries.
+                    Some(Ok(Some(whole))) if !self.is_repaired && Shape::of(key).is_some() => {
+                        visit(key, &whole)
+                    }
                     Some(Ok(latest)) if !self.is_repaired && latest.as_deref() != Some(value) => {
                         Ok(())
                     }

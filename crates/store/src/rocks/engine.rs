@@ -1,5 +1,6 @@
 //! RocksDB. Only this file, `read/snapshot.rs` and `rocks/damaged_database.rs` call it, and `rocks/tuning.rs` sets it up.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +19,7 @@ use crate::repair::salvage::LIMPING;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room};
 use crate::rocks::keys::{self, Sink};
+use crate::rocks::packed::Shape;
 use crate::rocks::tuning::{Pace, caches, engine_options};
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
@@ -127,17 +129,18 @@ impl Engine {
 
     /// Applies `writes` atomically. They are on disk before any reader can see them.
     pub(crate) fn write(&self, mut writes: Writes) -> Result<()> {
-        check_room(self.db.path(), writes.0.size_in_bytes() as u64)?;
+        writes.close_buckets();
+        check_room(self.db.path(), writes.batch.size_in_bytes() as u64)?;
         let mut options = WriteOptions::default();
         options.set_sync(true);
         let mut runway = self.runway.lock();
         let number = self.logged_writes.load(Ordering::Relaxed) + 1;
         writes.count_as(number);
         if self.read_only.is_none() {
-            runway.prepare(self.db.path(), writes.0.size_in_bytes());
+            runway.prepare(self.db.path(), writes.batch.size_in_bytes());
         }
-        let written = self.change(|db| db.write_opt(writes.0, &options));
-        self.pages.note_keys(&writes.1);
+        let written = self.change(|db| db.write_opt(writes.batch, &options));
+        self.pages.note_keys(&writes.changed);
         written?;
         self.logged_writes.store(number, Ordering::Relaxed);
         self.raise_watermark(number);
@@ -222,6 +225,8 @@ impl Engine {
         Ok(SortedFile {
             writer,
             added: 0,
+            bucket: Vec::new(),
+            operand: Vec::new(),
             file: WrittenFile {
                 path,
                 changed: ChangedRanges::default(),
@@ -232,9 +237,32 @@ impl Engine {
 
 /// Changes for [`Engine::write`].
 #[derive(Default)]
-pub(crate) struct Writes(WriteBatch, ChangedKeys);
+pub(crate) struct Writes {
+    batch: WriteBatch,
+    changed: ChangedKeys,
+    /// The entries for each bucket of a packed space, in the order in which they were written.
+    buckets: BTreeMap<Vec<u8>, Vec<u8>>,
+}
 
 impl Writes {
+    fn change_bucket(&mut self, shape: Shape, key: &[u8], value: Option<&[u8]>) {
+        let operand = self
+            .buckets
+            .entry(shape.bucket_of(key).to_vec())
+            .or_default();
+        shape.push_entry(operand, key, value);
+    }
+
+    /// Adds one merge operand for each bucket that has changed.
+    fn close_buckets(&mut self) {
+        for (bucket, entries) in std::mem::take(&mut self.buckets) {
+            let shape = Shape::of(&bucket).expect("a bucket is in a packed space");
+            let operand = shape.merge([&entries[..]].into_iter(), true);
+            self.batch
+                .merge(bucket, operand.expect("the entries are whole"));
+        }
+    }
+
     /// Makes this the write to the log that is numbered `number`. See [`count_logged_writes`].
     fn count_as(&mut self, number: u64) {
         let counting = |count| {
@@ -244,8 +272,8 @@ impl Writes {
             }
             .encode()
         };
-        self.0.merge(keys::WRITES_ADDED_UP, counting(1));
-        self.0.put(keys::WRITES_STATED, counting(number));
+        self.batch.merge(keys::WRITES_ADDED_UP, counting(1));
+        self.batch.put(keys::WRITES_STATED, counting(number));
     }
 }
 
@@ -268,17 +296,22 @@ fn count_logged_writes(db: &DB) -> Result<u64> {
 
 impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.1.add(key);
-        if keys::is_additive(key) {
-            self.0.merge(key, value)
+        self.changed.add(key);
+        if let Some(shape) = Shape::of(key) {
+            self.change_bucket(shape, key, Some(value));
+        } else if keys::is_additive(key) {
+            self.batch.merge(key, value)
         } else {
-            self.0.put(key, value)
+            self.batch.put(key, value)
         }
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.1.add(key);
-        self.0.delete(key);
+        self.changed.add(key);
+        match Shape::of(key) {
+            Some(shape) => self.change_bucket(shape, key, None),
+            None => self.batch.delete(key),
+        }
     }
 }
 
@@ -293,6 +326,9 @@ pub(crate) struct SortedFile<'a> {
     writer: SstFileWriter<'a>,
     /// The bytes so far, before compression.
     added: u64,
+    /// The bucket of a packed space that is being filled, and its entries so far.
+    bucket: Vec<u8>,
+    operand: Vec<u8>,
     file: WrittenFile,
 }
 
@@ -302,6 +338,16 @@ impl SortedFile<'_> {
         let bytes = key.len() + value.map_or(0, <[u8]>::len);
         check_scratch_room(&self.file.path, self.added, bytes)?;
         self.added += bytes as u64;
+        if !self.operand.is_empty() && !key.starts_with(&self.bucket) {
+            self.close_bucket()?;
+        }
+        if let Some(shape) = Shape::of(key) {
+            if self.operand.is_empty() {
+                shape.bucket_of(key).clone_into(&mut self.bucket);
+            }
+            shape.push_entry(&mut self.operand, key, value);
+            return Ok(());
+        }
         self.file.changed.add(key);
         Ok(match value {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
@@ -310,7 +356,16 @@ impl SortedFile<'_> {
         }?)
     }
 
+    fn close_bucket(&mut self) -> Result<()> {
+        self.writer.merge(&self.bucket, &self.operand)?;
+        self.operand.clear();
+        Ok(())
+    }
+
     pub(crate) fn finish(mut self) -> Result<WrittenFile> {
+        if !self.operand.is_empty() {
+            self.close_bucket()?;
+        }
         self.writer.finish()?;
         Ok(self.file)
     }

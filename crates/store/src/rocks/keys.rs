@@ -3,12 +3,12 @@
 //! ```text
 //! key                                   value
 //! b | table | row | hash | length       is attachment  the blobs that cells refer to
-//! c | parent's key | child's key        -              the rows that take their scope from a row
+//! c | see `child`                       -              the rows that take their scope from a row; packed
 //! d | table | row                       document       visible rows
 //! e | whatever the schema says          the same       index entries
 //! g | table | row                       document       graves: rows that were deleted or moved away
 //! h | scope | writer                    head
-//! i | scope | writer | position         table | row    items, in sync order
+//! i | scope | writer | position         table | row    items, in sync order; packed
 //! k | scope | table | row               -              the graves that are waiting to be collected
 //! l | whatever the caller says          the same       local data, which is not replicated
 //! m | name                              setting        the store's own
@@ -22,9 +22,10 @@
 //! ```
 //!
 //! Integers are big-endian, so keys sort as their parts do. Graves are apart so that a scan never wades through them.
+//! In a packed space, neighbouring keys share one key of RocksDB's (`rocks/packed.rs`).
 
 use crate::bytes::Reader;
-use crate::{Document, Dot, RowKey, ScopeId, TableId, WriterId};
+use crate::{Document, Dot, RowId, RowKey, ScopeId, TableId, WriterId};
 
 pub(crate) const BLOB: u8 = b'b';
 pub(crate) const CHILD: u8 = b'c';
@@ -43,6 +44,18 @@ pub(crate) const TABLE_SIZE: u8 = b't';
 pub(crate) const WANDERER: u8 = b'w';
 
 pub(crate) const ROW_ID_LEN: usize = 16;
+pub(crate) const ITEM_LEN: usize = 25;
+pub(crate) const CHILD_LEN: usize = 1 + 2 * BLOCK_LEN + CHILD_SUFFIX_LEN;
+pub(crate) const CHILD_SUFFIX_LEN: usize = 2 * TAIL_LEN;
+
+/// A row's key is split into its *block*, which it shares with the rows that were inserted just
+/// before and after it, and its *tail*. The two overlap, since a block need not end with a byte.
+const BLOCK_LEN: usize = 16;
+const TAIL_LEN: usize = 5;
+/// Finding one parent's children reads those of its whole block.
+const PARENT_BLOCK_ROWS: u128 = 1024;
+/// Bounds the size of a bucket.
+const CHILD_BLOCK_ROWS: u128 = 4096;
 
 pub(crate) const WRITES_ADDED_UP: &[u8] = b"u+";
 pub(crate) const WRITES_STATED: &[u8] = b"u=";
@@ -110,15 +123,52 @@ pub(crate) fn table(space: u8, table: TableId) -> [u8; 5] {
     join(space, &[&table.0.to_be_bytes()])
 }
 
-pub(crate) fn child(parent: RowKey, child: RowKey) -> [u8; 41] {
-    join(CHILD, &[&parent.to_bytes(), &child.to_bytes()])
+/// `c | parent's block | child's block | parent's tail | child's tail`
+///
+/// Blocks come first so that children which were inserted together share few buckets, however
+/// scattered their parents are.
+pub(crate) fn child(parent: RowKey, child: RowKey) -> [u8; CHILD_LEN] {
+    join(
+        CHILD,
+        &[
+            &block(parent, PARENT_BLOCK_ROWS),
+            &block(child, CHILD_BLOCK_ROWS),
+            &parent.to_bytes()[RowKey::LEN - TAIL_LEN..],
+            &child.to_bytes()[RowKey::LEN - TAIL_LEN..],
+        ],
+    )
+}
+
+/// What the keys of all children of `parent` start with, and those of its neighbours too.
+pub(crate) fn children_near(parent: RowKey) -> [u8; 1 + BLOCK_LEN] {
+    join(CHILD, &[&block(parent, PARENT_BLOCK_ROWS)])
+}
+
+/// The parent and the child.
+pub(crate) fn split_child(key: &[u8]) -> Option<(RowKey, RowKey)> {
+    let mut reader = Reader(key.get(1..)?);
+    let parent_block = reader.take(BLOCK_LEN)?;
+    let child_block = reader.take(BLOCK_LEN)?;
+    let mut with_next_tail = |block: &[u8]| {
+        let mut bytes = [0; RowKey::LEN];
+        bytes[..BLOCK_LEN].copy_from_slice(block);
+        bytes[RowKey::LEN - TAIL_LEN..].copy_from_slice(reader.take(TAIL_LEN)?);
+        RowKey::from_bytes(&bytes)
+    };
+    Some((with_next_tail(parent_block)?, with_next_tail(child_block)?))
+}
+
+fn block(key: RowKey, rows: u128) -> [u8; BLOCK_LEN] {
+    let first = RowId(key.row.0 & !(rows * RowId::STEP - 1));
+    let bytes = RowKey::new(key.table, first).to_bytes();
+    *bytes.first_chunk().expect("a block is shorter than a key")
 }
 
 pub(crate) fn head(scope: ScopeId, writer: WriterId) -> [u8; 17] {
     join(HEAD, &[&scope.0.to_be_bytes(), &writer.0.to_be_bytes()])
 }
 
-pub(crate) fn item(scope: ScopeId, place: Dot) -> [u8; 25] {
+pub(crate) fn item(scope: ScopeId, place: Dot) -> [u8; ITEM_LEN] {
     join(
         ITEM,
         &[&scope.0.to_be_bytes(), &place.to_number().to_be_bytes()],

@@ -8,9 +8,10 @@ use rocksdb::{DBRecoveryMode, MergeOperands, SliceTransform};
 
 use crate::cache::Pages;
 use crate::rocks::keys;
+use crate::rocks::packed::Shape;
 use crate::{Fingerprint, Options, Result};
 
-const MERGE_OPERATOR: &str = "siding.summary";
+const MERGE_OPERATOR: &str = "siding.merge";
 /// In a rush, compaction waits for the files of this many publishes.
 const RUSH_PUBLISHES: u64 = 12;
 
@@ -114,8 +115,8 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
     options.set_avoid_unnecessary_blocking_io(true);
     options.add_compact_on_deletion_collector_factory(10_000, 9_000, 0.0);
 
-    options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
-    options.set_compaction_filter("siding.void", drop_void_summaries);
+    options.set_merge_operator(MERGE_OPERATOR, merge_fully, merge_partly);
+    options.set_compaction_filter("siding.void", drop_void_values);
     // Every commit adds to its scope's top summary; without a limit, reading that would add up all of them.
     options.set_max_successive_merges(32);
 
@@ -129,27 +130,41 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
 /// For looking into a database that may be damaged.
 pub(crate) fn reading_options() -> rocksdb::Options {
     let mut options = rocksdb::Options::default();
-    options.set_merge_operator_associative(MERGE_OPERATOR, add_summaries);
+    options.set_merge_operator(MERGE_OPERATOR, merge_fully, merge_partly);
     options.set_wal_recovery_mode(DBRecoveryMode::SkipAnyCorruptedRecord);
     options.set_paranoid_checks(false);
     options
 }
 
 /// A bucket whose items have all been overwritten or deleted would otherwise leave its key behind for ever.
-fn drop_void_summaries(_level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
-    let is_void = keys::is_additive(key) && value == Fingerprint::EMPTY.encode();
-    if is_void {
+fn drop_void_values(_level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
+    let is_void_sum = keys::is_additive(key) && value == Fingerprint::EMPTY.encode();
+    let is_empty_bucket = Shape::of(key).is_some() && value.is_empty();
+    if is_void_sum || is_empty_bucket {
         CompactionDecision::Remove
     } else {
         CompactionDecision::Keep
     }
 }
 
-fn add_summaries(_key: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {
-    let total: Result<Fingerprint> = stored
-        .into_iter()
-        .chain(operands)
-        .map(Fingerprint::decode)
-        .sum();
+/// Applies `operands` to all that is `stored`.
+fn merge_fully(key: &[u8], stored: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {
+    let values = stored.into_iter().chain(operands);
+    match Shape::of(key) {
+        Some(shape) => shape.merge(values, false),
+        None => add_fingerprints(values),
+    }
+}
+
+/// Joins `operands` into one, when older files may have more.
+fn merge_partly(key: &[u8], _: Option<&[u8]>, operands: &MergeOperands) -> Option<Vec<u8>> {
+    match Shape::of(key) {
+        Some(shape) => shape.merge(operands.iter(), true),
+        None => add_fingerprints(operands.iter()),
+    }
+}
+
+fn add_fingerprints<'a>(values: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
+    let total: Result<Fingerprint> = values.map(Fingerprint::decode).sum();
     total.ok().map(|total| total.encode().to_vec())
 }

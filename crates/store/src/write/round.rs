@@ -10,12 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::crdt::location::{drag, forward, has_wandered};
 use crate::crdt::provenance::Mover;
 use crate::gc::live_set::Sieve;
-use crate::read::snapshot::row_key;
 use crate::rocks::keys::{self, Sink};
 use crate::write::changes::value_bytes;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
-use crate::write::staged::{Prepared, Staged};
+use crate::write::staged::{Prepared, Staged, child_of_any};
 use crate::{Document, NodeKey, Result, RowId, RowKey, ScopeSet, Snapshot, TableId};
 
 /// A wave starts small and doubles while its rows turn out to be.
@@ -384,31 +383,24 @@ fn parent_of(document: &Document) -> Option<RowKey> {
     document.location()?.parent
 }
 
-/// Up to `limit` children of the ascending `parents`, of which there is at least one.
+/// Up to `limit` children of the ascending `parents`.
 pub(crate) fn stored_children(
     snapshot: &Snapshot,
-    mut parents: &[RowKey],
+    parents: &[RowKey],
     limit: usize,
 ) -> Result<Vec<RowKey>> {
-    let last = [
-        &keys::row(keys::CHILD, parents[parents.len() - 1])[..],
-        &[u8::MAX; RowKey::LEN],
-    ]
-    .concat();
-    let (mut cursor, mut children) = (
-        snapshot.scan_between(&keys::row(keys::CHILD, parents[0]), &last),
-        Vec::new(),
-    );
-    while children.len() < limit
-        && let Some((key, _)) = cursor.advance()?
-    {
-        let parent = row_key(&key[..key.len().saturating_sub(RowKey::LEN)])?;
-        parents = &parents[parents.partition_point(|wanted| *wanted < parent)..];
-        match parents.first() {
-            Some(wanted) if *wanted == parent => children.push(row_key(key)?),
-            Some(wanted) => cursor.skip_to(&keys::row(keys::CHILD, *wanted)),
-            None => break,
+    let mut children = Vec::new();
+    for neighbours in parents.chunk_by(|one, next| are_in_one_block(*one, *next)) {
+        let mut cursor = snapshot.scan_prefix(&keys::children_near(neighbours[0]), 0);
+        while children.len() < limit
+            && let Some((key, _)) = cursor.advance()?
+        {
+            children.extend(child_of_any(neighbours, key)?);
         }
     }
     Ok(children)
+}
+
+fn are_in_one_block(one: RowKey, other: RowKey) -> bool {
+    keys::children_near(one) == keys::children_near(other)
 }

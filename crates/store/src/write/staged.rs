@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::read::snapshot::row_key;
 use crate::rocks::engine::{Engine, Writes, WrittenFile};
 use crate::rocks::keys::{self, Sink};
+use crate::rocks::packed::Shape;
 use crate::store::Shared;
 use crate::write::changes::ChangeList;
 use crate::write::evolution::evolve;
@@ -16,7 +17,9 @@ use crate::write::parallel::share_out;
 use crate::write::rewrite::Totals;
 use crate::write::run::{Entry, Merge, Run, split_keys};
 use crate::write::sorter::Sorter;
-use crate::{Document, LiveSet, Result, RowKey, Schema, ScopeSet, Snapshot, TableId, prefix_end};
+use crate::{
+    Document, Error, LiveSet, Result, RowKey, Schema, ScopeSet, Snapshot, TableId, prefix_end,
+};
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
 const FILE_BYTES_MIN: usize = 16 << 20;
@@ -230,7 +233,7 @@ impl Staged {
         let mut staged = vec![None; rows.len()];
         for space in [keys::DOCUMENT, keys::GRAVE] {
             let mut latest = vec![None; rows.len()];
-            self.find(Group::Documents, space, rows, |row, (_, value)| {
+            self.find_documents(space, rows, |row, (_, value)| {
                 latest[row] = Some(value.map(<[u8]>::to_vec))
             })?;
             for (staged, latest) in staged.iter_mut().zip(latest) {
@@ -303,28 +306,29 @@ impl Staged {
     /// Every row that the runs mention as a child of one of the ascending `parents`.
     pub(crate) fn children(&self, parents: &[RowKey]) -> Result<Vec<RowKey>> {
         let mut children = Vec::new();
-        self.find(Group::Children, keys::CHILD, parents, |_, (key, _)| {
-            children.push(row_key(key))
-        })?;
+        let mut blocks = Vec::from_iter(parents.iter().copied().map(keys::children_near));
+        blocks.dedup();
+        for run in &self.runs.0[Group::Children as usize] {
+            run.find(&blocks, |_, (key, _)| {
+                children.extend(child_of_any(parents, key).transpose());
+            })?;
+        }
         children.into_iter().collect()
     }
 
-    fn find(
+    fn find_documents(
         &self,
-        group: Group,
         space: u8,
         rows: &[RowKey],
         mut found: impl FnMut(usize, Entry<'_>),
     ) -> Result<()> {
-        let may_have =
-            |prefix: &[u8]| !matches!(group, Group::Documents) || self.runs.1.may_have(prefix);
         let prefixes = rows
             .iter()
             .map(|row| keys::row(space, *row))
             .enumerate()
-            .filter(|(_, prefix)| may_have(prefix));
+            .filter(|(_, prefix)| self.runs.1.may_have(prefix));
         let (numbers, prefixes): (Vec<_>, Vec<_>) = prefixes.unzip();
-        let mut runs = self.runs.0[group as usize].iter();
+        let mut runs = self.runs.0[Group::Documents as usize].iter();
         runs.try_for_each(|run| run.find(&prefixes, |number, entry| found(numbers[number], entry)))
     }
 
@@ -353,6 +357,12 @@ impl Staged {
     }
 }
 
+/// The child that `key` lists, if it is one of the ascending `parents`'.
+pub(crate) fn child_of_any(parents: &[RowKey], key: &[u8]) -> Result<Option<RowKey>> {
+    let (parent, child) = keys::split_child(key).ok_or_else(|| Error::damaged("a child's key"))?;
+    Ok(parents.binary_search(&parent).is_ok().then_some(child))
+}
+
 /// Adds `runs` to a write batch.
 pub(crate) fn write_batch(runs: Vec<&Run>, writes: &mut Writes) -> Result<()> {
     let mut merge = Merge::new(runs, &[], None)?;
@@ -375,7 +385,14 @@ pub(crate) fn write_files(
     let parts = (bytes / FILE_BYTES_MIN)
         .clamp(1, threads)
         .max(bytes.div_ceil(FILE_BYTES_MAX));
-    let starts = split_keys(&runs, parts);
+    let mut starts = split_keys(&runs, parts);
+    // A bucket that was split would make two files overlap.
+    for start in &mut starts {
+        if let Some(shape) = Shape::of(start) {
+            *start = shape.bucket_of(start).to_vec();
+        }
+    }
+    starts.dedup();
     let files = share_out(
         threads.min(starts.len()),
         (0..starts.len()).map(Ok),
