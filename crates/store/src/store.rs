@@ -416,6 +416,12 @@ impl Store {
         );
     }
 
+    /// Whether compaction has yet to tidy up after large changes. Work that reads much, and can
+    /// wait, is several times cheaper afterwards.
+    pub fn is_compaction_behind(&self) -> bool {
+        self.shared.engine.is_compaction_behind()
+    }
+
     /// Every [`NotePage`](crate::NotePage) so far has a lower number than this.
     pub fn next_note_number(&self) -> u64 {
         self.shared.note_numbers.load(Ordering::Relaxed)

@@ -133,6 +133,8 @@ fn merge_all(
     }
     let time = started.elapsed();
     let after_merging = cpu()?;
+    // A node, too, looks for conflicts only once compaction is done.
+    let after_compacting = site::cpu_when_quiet(cpu)?;
     database.settle()?;
     let at_end = site::cpu_when_quiet(cpu)?;
 
@@ -145,7 +147,11 @@ fn merge_all(
     );
     report.seconds("cpu to read and sort", after_reading - at_start);
     report.seconds("cpu to merge", after_merging - after_reading);
-    report.seconds("cpu afterwards", at_end - after_merging);
+    report.seconds(
+        "cpu to compact afterwards",
+        after_compacting - after_merging,
+    );
+    report.seconds("cpu to look for conflicts", at_end - after_compacting);
     report.seconds("cpu until quiet", at_end - at_start);
     let micros = (at_end - at_start).as_secs_f64() * 1e6;
     report.add("that for each item", micros / items as f64, "µs");

@@ -45,7 +45,7 @@ impl DeferredCompaction {
                 .spawn(move || watch(&shared, &own_engine));
             // Without a thread to end it, there is no rush.
             if let Ok(watcher) = watcher {
-                engine.set_pace(Pace::DeferredCompaction { files });
+                engine.set_pace(Pace::Deferred { files });
                 (state.is_on, *self.watcher.lock()) = (true, Some(watcher));
             }
         }

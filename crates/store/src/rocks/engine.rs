@@ -20,7 +20,7 @@ use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room};
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::packed::Shape;
-use crate::rocks::tuning::{Pace, caches, engine_options};
+use crate::rocks::tuning::{Metadata, Pace, caches, engine_options, table_options};
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
 use crate::store::Size;
@@ -32,13 +32,26 @@ const LEVEL_0_FILES_MAX: u64 = 40;
 const MEDIUM_EXTRA_FILES: u64 = 32;
 const THROTTLE_MAX: Duration = Duration::from_secs(30);
 
-/// An open database, with the options that its files are written by, and the reason if it could be opened only for reading.
-/// Last comes the number of writes that its log has ever had.
-pub(crate) struct Database(DB, rocksdb::Options, Option<Error>, Pages, u64);
+/// An open database.
+pub(crate) struct Database {
+    db: DB,
+    file_options: FileOptions,
+    /// The reason, if it could be opened only for reading.
+    read_only: Option<Error>,
+    pages: Pages,
+    /// How many writes its WAL has ever had.
+    logged_writes: u64,
+}
+
+/// What sorted files are written by, for each kind of [`Metadata`].
+struct FileOptions {
+    partitioned: rocksdb::Options,
+    resident: rocksdb::Options,
+}
 
 pub(crate) struct Engine {
     pub(crate) db: DB,
-    options: rocksdb::Options,
+    file_options: FileOptions,
     /// What every write fails with, if the disk was full or failing at the start.
     pub(crate) read_only: Option<Error>,
     pub(crate) pages: Pages,
@@ -78,11 +91,29 @@ impl Engine {
         if logged_writes < Level::read(&path).writes {
             return Err(Error::damaged("the end of the log"));
         }
-        Ok(Database(db, options, read_only, pages, logged_writes))
+        let mut resident = options.clone();
+        resident.set_block_based_table_factory(&table_options(&blocks, Metadata::Resident));
+        let file_options = FileOptions {
+            partitioned: options,
+            resident,
+        };
+        Ok(Database {
+            db,
+            file_options,
+            read_only,
+            pages,
+            logged_writes,
+        })
     }
 
     pub(crate) fn new(database: Database, folder: Folder) -> Self {
-        let Database(db, options, read_only, pages, logged_writes) = database;
+        let Database {
+            db,
+            file_options,
+            read_only,
+            pages,
+            logged_writes,
+        } = database;
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
         if folder.has(LIMPING) {
             health.note_damage();
@@ -94,7 +125,7 @@ impl Engine {
         let (runway, files_put_off) = Default::default();
         Self {
             db,
-            options,
+            file_options,
             read_only,
             pages,
             health,
@@ -195,6 +226,14 @@ impl Engine {
         );
     }
 
+    /// Whether files are piling up, or being compacted. Reads are slower until that is over.
+    pub(crate) fn is_compaction_behind(&self) -> bool {
+        let running = self
+            .db
+            .property_int_value("rocksdb.num-running-compactions");
+        self.files_put_off.load(Ordering::Relaxed) > 0 || running.ok().flatten() > Some(0)
+    }
+
     /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
     pub(crate) fn throttle(&self, size: Size) -> Result<()> {
         let start = Instant::now();
@@ -215,12 +254,15 @@ impl Engine {
         self.folder.scratch()
     }
 
-    pub(crate) fn sorted_file(&self) -> Result<SortedFile<'_>> {
+    pub(crate) fn sorted_file(&self, metadata: Metadata) -> Result<SortedFile<'_>> {
         let path = tempfile::Builder::new()
             .suffix(".sst")
             .tempfile_in(self.scratch())?
             .into_temp_path();
-        let writer = SstFileWriter::create(&self.options);
+        let writer = SstFileWriter::create(match metadata {
+            Metadata::Partitioned => &self.file_options.partitioned,
+            Metadata::Resident => &self.file_options.resident,
+        });
         writer.open(&path)?;
         Ok(SortedFile {
             writer,

@@ -1,8 +1,8 @@
 //! How RocksDB is set up, and why. `journal/storage-engine.md` has the measurements.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionDecision, DBCompactionStyle,
-    DBCompressionType,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, CompactionDecision,
+    DBCompactionStyle, DBCompressionType,
 };
 use rocksdb::{DBRecoveryMode, MergeOperands, SliceTransform};
 
@@ -12,22 +12,22 @@ use crate::rocks::packed::Shape;
 use crate::{Fingerprint, Options, Result};
 
 const MERGE_OPERATOR: &str = "siding.merge";
-/// In a rush, compaction waits for the files of this many publishes.
-const RUSH_PUBLISHES: u64 = 12;
+/// While compaction is deferred, it waits for the files of this many merges.
+const DEFERRED_MERGES: u64 = 16;
 
 /// How eager compaction is.
 pub(crate) enum Pace {
     Usual,
     /// Large merges are following one another, with up to this many files each.
-    DeferredCompaction {
+    Deferred {
         files: usize,
     },
 }
 
 impl Pace {
     pub(crate) fn files_put_off(&self) -> u64 {
-        if let Self::DeferredCompaction { files } = self {
-            *files as u64 * RUSH_PUBLISHES
+        if let Self::Deferred { files } = self {
+            *files as u64 * DEFERRED_MERGES
         } else {
             0
         }
@@ -69,18 +69,45 @@ pub(crate) fn caches(bytes: usize) -> (Cache, Pages) {
     )
 }
 
-pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksdb::Options> {
+/// How a file's index and Bloom filter are stored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Metadata {
+    /// In parts that are cached one by one. Whole ones would thrash a tablet's small cache.
+    Partitioned,
+    /// Whole, and kept in memory. During a burst of merges each look-up asks the files of all
+    /// earlier ones, and this makes asking several times cheaper.
+    Resident,
+}
+
+impl Metadata {
+    /// For the files of one change, whose keys and values come to `bytes`. About a fiftieth of that
+    /// is metadata, and only [`DEFERRED_MERGES`] such changes wait to be compacted.
+    pub(crate) fn for_change(bytes: usize, settings: &Options) -> Self {
+        if bytes <= settings.cache_bytes / 2 {
+            Self::Resident
+        } else {
+            Self::Partitioned
+        }
+    }
+}
+
+pub(crate) fn table_options(cache: &Cache, metadata: Metadata) -> BlockBasedOptions {
     let mut blocks = BlockBasedOptions::default();
     blocks.set_block_cache(cache);
     blocks.set_bloom_filter(10.0, false);
     blocks.set_whole_key_filtering(false);
-    // Whole indexes and filters thrash a tablet's small cache; partitioned ones do not.
-    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    blocks.set_partition_filters(true);
+    if metadata == Metadata::Partitioned {
+        blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        blocks.set_partition_filters(true);
+    }
     blocks.set_cache_index_and_filter_blocks(true);
     blocks.set_cache_index_and_filter_blocks_with_high_priority(true);
     blocks.set_pin_top_level_index_and_filter(true);
+    blocks.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
+    blocks
+}
 
+pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksdb::Options> {
     // Preallocation would cost each empty node 76 MB of disk. The limit on merges below, unless it is strict, is given up
     // whenever the sum is not cached, and every commit then walks all the additions before it.
     let compaction = Pace::Usual
@@ -91,7 +118,7 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
         compaction + "allow_fallocate=false;strict_max_successive_merges=true",
     )?;
     options.create_if_missing(true);
-    options.set_block_based_table_factory(&blocks);
+    options.set_block_based_table_factory(&table_options(cache, Metadata::Partitioned));
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_write_buffer_size((settings.cache_bytes / 12).clamp(1 << 20, 64 << 20));
     options.set_max_write_buffer_number(3);
@@ -121,6 +148,10 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
     options.set_max_successive_merges(32);
 
     options.set_log_level(rocksdb::LogLevel::Warn);
+    if let Ok(dir) = std::env::var("X_LOG") {
+        options.set_log_level(rocksdb::LogLevel::Info);
+        options.set_db_log_dir(dir);
+    } // HACK
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);

@@ -495,8 +495,9 @@ impl Output {
         let runs = publisher.staged.take_unwritten(shared, with_notes)?;
         match self {
             Self::Batch(writes) => write_batch(runs, writes),
-            Self::Files(files) => write_files(runs, &shared.engine, shared.options.threads)
-                .map(|more| files.extend(more)),
+            Self::Files(files) => {
+                write_files(runs, &shared.engine, &shared.options).map(|more| files.extend(more))
+            }
         }
     }
 

@@ -7,6 +7,10 @@ use crate::rocks::keys::Sink;
 use crate::write::run::{Entry, Run, RunFile, abbreviate, put_entry, read_entry};
 use crate::{Error, Result};
 
+/// Fewer ties than this, or ties that go on for longer, are settled by comparing whole keys.
+const TIED_SLOTS_MIN: usize = 4;
+const ABBREVIATED_BYTES_MAX: usize = 64;
+
 pub(crate) struct Sorter {
     scratch: PathBuf,
     budget: usize,
@@ -69,18 +73,38 @@ impl Sorter {
         let entry = |at: usize| {
             read_entry(&mut Reader(&self.entries[at..])).expect("a slot is an entry's start")
         };
-        let key = |at: usize| Reader(&self.entries[at..]).sized();
-        // Stable, which keeps equal keys in order and is quick on the sorted stretches that most input has.
-        self.slots.sort_by(|left, right| {
-            left.0
-                .cmp(&right.0)
-                .then_with(|| key(left.1).cmp(&key(right.1)))
-        });
+        sort(&mut self.slots, &self.entries, 0);
         self.runs.push(Run::write(
             self.slots.iter().map(|slot| entry(slot.1)),
             self.file.as_mut(),
         )?);
         Ok(())
+    }
+}
+
+/// Sorts slots whose keys agree in their first `depth` bytes, and are abbreviated from there.
+///
+/// Keys start with ids that many of them share. Comparing those in full would miss the processor's
+/// cache twice for each comparison, so ties are abbreviated again further on, and sorted by that.
+/// The sort is stable, which keeps equal keys in order and is quick on sorted stretches.
+fn sort(slots: &mut [(u128, usize)], entries: &[u8], depth: usize) {
+    let key = |at: usize| {
+        Reader(&entries[at..])
+            .sized()
+            .expect("a slot is an entry's start")
+    };
+    slots.sort_by_key(|(abbreviation, _)| *abbreviation);
+
+    let depth = depth + size_of::<u128>();
+    for tied in slots.chunk_by_mut(|one, next| one.0 == next.0) {
+        if tied.len() < TIED_SLOTS_MIN || depth >= ABBREVIATED_BYTES_MAX {
+            tied.sort_by_key(|(_, at)| key(*at));
+            continue;
+        }
+        for (abbreviation, at) in tied.iter_mut() {
+            *abbreviation = abbreviate(key(*at).get(depth..).unwrap_or_default());
+        }
+        sort(tied, entries, depth);
     }
 }
 
@@ -108,7 +132,7 @@ mod tests {
         #[test]
         fn the_last_value_of_each_key_comes_back_in_order(
             entries in vec((vec(0..3u8, 0..4), prop::option::of(0..3000usize)), 0..200),
-            long_prefix: bool,
+            prefix_len in prop::sample::select(vec![0, 15, 30, 70]),
             budget in 100..200_000usize,
             parts in 1..5usize,
         ) {
@@ -116,7 +140,7 @@ mod tests {
             let mut sorter = Sorter::new(scratch.path().to_owned(), budget);
             let mut expected = BTreeMap::new();
             for (suffix, len) in entries {
-                let key = [vec![7; if long_prefix { 15 } else { 0 }], suffix].concat();
+                let key = [vec![7; prefix_len], suffix].concat();
                 let value = len.map(|len| vec![len as u8; len]);
                 sorter.add((&key, value.as_deref()));
                 expected.insert(key, value);

@@ -10,6 +10,7 @@ use crate::read::snapshot::row_key;
 use crate::rocks::engine::{Engine, Writes, WrittenFile};
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::packed::Shape;
+use crate::rocks::tuning::Metadata;
 use crate::store::Shared;
 use crate::write::changes::ChangeList;
 use crate::write::evolution::evolve;
@@ -18,7 +19,8 @@ use crate::write::rewrite::Totals;
 use crate::write::run::{Entry, Merge, Run, split_keys};
 use crate::write::sorter::Sorter;
 use crate::{
-    Document, Error, LiveSet, Result, RowKey, Schema, ScopeSet, Snapshot, TableId, prefix_end,
+    Document, Error, LiveSet, Options, Result, RowKey, Schema, ScopeSet, Snapshot, TableId,
+    prefix_end,
 };
 
 /// Each file in level 0 slows every index look-up a little, so a thread gets one of its own only for this much.
@@ -379,9 +381,11 @@ pub(crate) fn write_batch(runs: Vec<&Run>, writes: &mut Writes) -> Result<()> {
 pub(crate) fn write_files(
     runs: Vec<&Run>,
     engine: &Engine,
-    threads: usize,
+    options: &Options,
 ) -> Result<Vec<WrittenFile>> {
+    let threads = options.threads;
     let bytes: usize = runs.iter().map(|run| run.bytes).sum();
+    let metadata = Metadata::for_change(bytes, options);
     let parts = (bytes / FILE_BYTES_MIN)
         .clamp(1, threads)
         .max(bytes.div_ceil(FILE_BYTES_MAX));
@@ -405,7 +409,7 @@ pub(crate) fn write_files(
                     starts.get(part + 1).map(Vec::as_slice),
                 )?;
                 if merge.peek().is_some() {
-                    let mut file = engine.sorted_file()?;
+                    let mut file = engine.sorted_file(metadata)?;
                     while let Some((key, value)) = merge.next_latest()? {
                         file.add(key, value)?;
                     }

@@ -38,6 +38,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// after a burst of merges costs far less than several during it.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 
+/// How long they are left while compaction is behind, when each look-up would ask many files.
+const PATIENCE_WITH_COMPACTION: Duration = Duration::from_secs(120);
+
 /// Orphans are looked at after every write, and however many there are, that must take only a small part of a core.
 const REST_PER_REVIEW: u32 = 20;
 
@@ -187,11 +190,15 @@ impl Work {
         while self.bell.wait(PATIENCE.max(rest)) {
             let is_burst =
                 std::mem::replace(&mut next_note, self.store.next_note_number()) != next_note;
-            let is_overdue =
-                put_off_at.get_or_insert_with(Instant::now).elapsed() > LONGEST_PATIENCE;
+            let waited = put_off_at.get_or_insert_with(Instant::now).elapsed();
+            let is_due = if self.store.is_compaction_behind() {
+                waited > PATIENCE_WITH_COMPACTION
+            } else {
+                !is_burst || waited > LONGEST_PATIENCE
+            };
             if self.is_ready() {
                 self.report(self.step_in());
-                if self.should_hurry.swap(false, Ordering::Relaxed) || !is_burst || is_overdue {
+                if self.should_hurry.swap(false, Ordering::Relaxed) || is_due {
                     self.report(self.round().map(|review| rest = review * REST_PER_REVIEW));
                     put_off_at = None;
                 }
