@@ -6,7 +6,8 @@
 //! When a shift's tablets return together, each is owed the others' work, and can be sent only what
 //! the depot has applied. One huge group would leave every link idle until it ended. So a backlog
 //! goes in portions, and the scopes take turns, so that all links have something to carry while the
-//! rest is merged.
+//! rest is merged. A scope's turn takes all of its transfers that fit, since a crew's tablets write
+//! many of the same rows, and each merge leaves files that the next has to look through.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,9 @@ use crate::apply::readiness::{Group, Judge};
 use crate::config::Config;
 use crate::error::Result;
 use crate::staging::transfer::Transfer;
+
+/// How many times its usual size a portion may grow, so as to keep a scope's transfers together.
+const PORTIONS_FOR_ONE_SCOPE: u64 = 3;
 
 /// Which of the two turns a task takes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,14 +113,20 @@ impl Scheduler {
             }
         }
         let mut taken = 0u64;
-        while taken < rows
-            && let Some(index) = (0..large.len()).min_by_key(|it| self.served.get(&large[*it].0))
-        {
-            let (scope, transfer) = large.remove(index);
-            let served = self.served.entry(scope).or_default();
-            *served = served.saturating_add(transfer.size());
-            taken = taken.saturating_add(transfer.size());
-            portion.push(transfer);
+        while taken < rows {
+            let scopes = large.iter().map(|(scope, _)| *scope);
+            let Some(next) = scopes.min_by_key(|scope| self.served.get(scope)) else {
+                break;
+            };
+            while taken < rows * PORTIONS_FOR_ONE_SCOPE
+                && let Some(index) = large.iter().position(|(scope, _)| *scope == next)
+            {
+                let (_, transfer) = large.remove(index);
+                let served = self.served.entry(next).or_default();
+                *served = served.saturating_add(transfer.size());
+                taken = taken.saturating_add(transfer.size());
+                portion.push(transfer);
+            }
         }
         if large.is_empty() {
             self.served.clear();
