@@ -44,7 +44,7 @@ pub use gc::live_set::LiveSet;
 pub use gc::tombstone::{Cutoff, Sweep};
 pub use options::Options;
 pub use read::lookup::Documents;
-pub use read::ranges::Items;
+pub use read::ranges::{ItemKeys, Items};
 pub use read::snapshot::{Cursor, Direction, NotePage, Rows, Snapshot, count_stored_keys};
 pub use repair::check::Disagreement;
 pub use repair::salvage::Salvaged;

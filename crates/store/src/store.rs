@@ -43,7 +43,7 @@ use crate::{
 };
 
 /// A merge of this many rows puts compaction off.
-const RUSH_ROWS: usize = 20_000;
+const BURST_ROWS: usize = 20_000;
 
 type Sequel = Box<dyn Fn(Instant, u64) + Send + Sync>;
 type Listener = Box<dyn Fn(&Snapshot) + Send + Sync>;
@@ -193,7 +193,7 @@ pub(crate) struct Shared {
     /// Since the footprints were last trimmed.
     pub(crate) outbox_bytes_added: AtomicU64,
     pub(crate) tally: Mutex<UnsyncedCommits>,
-    rush: DeferredCompaction,
+    deferred_compaction: DeferredCompaction,
     current: RwLock<Snapshot>,
     recent: Mutex<Recent>,
     listeners: RwLock<Vec<Listener>>,
@@ -298,7 +298,7 @@ impl Store {
                 &snapshot,
                 engine.folder.has(salvage::DAMAGED),
             )?),
-            rush: DeferredCompaction::default(),
+            deferred_compaction: DeferredCompaction::default(),
             current: RwLock::new(snapshot),
             engine,
             options,
@@ -628,6 +628,7 @@ impl Store {
             scopes: BTreeSet::new(),
             references: References::default(),
             clock: self.shared.options.clock.clone(),
+            burst: self.shared.deferred_compaction.burst(),
         }
     }
 
@@ -729,10 +730,10 @@ impl Store {
             changes.map(Changes::into_runs).collect::<Result<Vec<_>>>()
         })?;
         let mut runs = Vec::from_iter(sorted.into_iter().flatten().flatten());
-        let _rushing = (size >= RUSH_ROWS).then(|| {
+        let _in_burst = (size >= BURST_ROWS).then(|| {
             self.shared
-                .rush
-                .join(&self.shared.engine, self.shared.options.threads.min(8) + 2)
+                .deferred_compaction
+                .begin_merge(&self.shared.engine, self.shared.options.threads.min(8) + 2)
         });
         let mut publisher = Publisher::begin_merge(&self.shared, tables);
         if let Some(gained) = gained {

@@ -9,8 +9,8 @@ use crate::gc::tombstone;
 use crate::read::snapshot::row_key;
 use crate::rocks::keys;
 use crate::{
-    Cell, Cursor, Document, Documents, Dot, Error, FleetId, Head, Item, NodeId, Result, RowKey,
-    ScopeId, Snapshot,
+    Cell, Document, Documents, Dot, Error, FleetId, Head, Item, NodeId, Result, RowKey, ScopeId,
+    Snapshot,
 };
 use crate::{Fingerprint, WriterId};
 
@@ -97,23 +97,34 @@ impl Snapshot {
 
     /// The items at `places`, in order.
     pub fn items(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Items {
-        let cursor = self.item_cursor(scope, places);
         Items {
             snapshot: self.clone(),
             scope,
-            cursor: Some(cursor),
+            unlisted: Some(self.item_keys(scope, places)),
             listed: None,
             has_tombstones: true,
         }
     }
 
     /// The places of the same items and their rows' keys, without reading the rows.
-    pub fn item_keys(
-        &self,
-        scope: ScopeId,
-        places: RangeInclusive<Dot>,
-    ) -> impl Iterator<Item = Result<(Dot, RowKey)>> + Send + use<> {
-        self.item_cursor(scope, places).decoded(decode_item_key)
+    pub fn item_keys(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> ItemKeys {
+        let first = keys::item(scope, *places.start());
+        let last = keys::item(scope, *places.end());
+        let bucket = |dot: &Dot| (dot.writer, dot.position / keys::ITEMS_IN_BUCKET);
+        if bucket(places.start()) != bucket(places.end()) {
+            return Box::new(self.scan_between(&first, &last).decoded(decode_item_key));
+        }
+
+        // This is the usual case for a commit that is being passed on, to each peer in turn.
+        let mut found = Vec::new();
+        let outcome = self.read_bucket(&first[..]..=&last[..], |key, value| {
+            found.push(Ok(decode_item_key(key, value)?));
+            Ok(())
+        });
+        if let Err(error) = outcome {
+            found.push(Err(error));
+        }
+        Box::new(found.into_iter())
     }
 
     /// The node that wrote `cell`. Where the write came from a scope that is not held, the node that forwarded it.
@@ -133,13 +144,6 @@ impl Snapshot {
             }
         }
         Ok(None)
-    }
-
-    fn item_cursor(&self, scope: ScopeId, places: RangeInclusive<Dot>) -> Cursor {
-        self.scan_between(
-            &keys::item(scope, *places.start()),
-            &keys::item(scope, *places.end()),
-        )
     }
 
     fn add_up(
@@ -182,11 +186,14 @@ impl Item {
     }
 }
 
+/// The dots of some items, each with its row. It ends after its first error.
+pub type ItemKeys = Box<dyn Iterator<Item = Result<(Dot, RowKey)>> + Send>;
+
 /// A scan over items. It ends after its first error.
 pub struct Items {
     snapshot: Snapshot,
     scope: ScopeId,
-    cursor: Option<Cursor>,
+    unlisted: Option<ItemKeys>,
     /// The next few places, with their rows.
     listed: Option<Zip<std::vec::IntoIter<(Dot, RowKey)>, Documents>>,
     has_tombstones: bool,
@@ -201,17 +208,13 @@ impl Items {
         }
     }
 
-    fn list_more(&mut self, mut cursor: Cursor) -> Result<()> {
-        let mut places = Vec::new();
-        while places.len() < ITEMS_AT_ONCE
-            && let Some((key, value)) = cursor.advance()?
-        {
-            places.push(decode_item_key(key, value)?);
-        }
+    fn list_more(&mut self, mut unlisted: ItemKeys) -> Result<()> {
+        let places = unlisted.by_ref().take(ITEMS_AT_ONCE);
+        let places = places.collect::<Result<Vec<_>>>()?;
         let documents = self
             .snapshot
             .documents(&Vec::from_iter(places.iter().map(|(_, row)| *row)))?;
-        self.cursor = (places.len() == ITEMS_AT_ONCE).then_some(cursor);
+        self.unlisted = (places.len() == ITEMS_AT_ONCE).then_some(unlisted);
         self.listed = Some(places.into_iter().zip(documents));
         Ok(())
     }
@@ -235,10 +238,10 @@ impl Items {
                     }));
                 }
             }
-            let Some(cursor) = self.cursor.take() else {
+            let Some(unlisted) = self.unlisted.take() else {
                 return Ok(None);
             };
-            self.list_more(cursor)?;
+            self.list_more(unlisted)?;
         }
     }
 }
@@ -248,7 +251,7 @@ impl Iterator for Items {
 
     fn next(&mut self) -> Option<Result<Item>> {
         self.read()
-            .inspect_err(|_| (self.cursor, self.listed) = (None, None))
+            .inspect_err(|_| (self.unlisted, self.listed) = (None, None))
             .transpose()
     }
 }

@@ -280,6 +280,28 @@ impl Snapshot {
         Ok(())
     }
 
+    /// Calls `visit` with each key of one bucket of a packed space that is in `keys`, and its value.
+    /// A look-up skips the files that lack the bucket, where a scan would seek in every one.
+    pub(crate) fn read_bucket(
+        &self,
+        keys: RangeInclusive<&[u8]>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let shape = Shape::of(keys.start()).expect("the space is packed");
+        let bucket = shape.bucket_of(keys.start());
+        assert_eq!(bucket, shape.bucket_of(keys.end()));
+        let mut unpacker = Unpacker::new(shape);
+        self.read(bucket, |entries| unpacker.load(bucket, entries))?
+            .transpose()?;
+        while unpacker.step() {
+            let (key, value) = unpacker.entry();
+            if keys.contains(&key) {
+                visit(key, value)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn scan_prefix(&self, prefix: &[u8], hidden: usize) -> Cursor {
         let end = prefix_end(prefix).map_or(Bound::Unbounded, Bound::Excluded);
         self.scan(prefix.to_vec(), end, Direction::Forward, hidden)

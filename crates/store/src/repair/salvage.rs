@@ -60,7 +60,7 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
         ));
     }
     // The marker stays until the new database has its settings, so a crash on the way only starts this again. If there is
-    // a wreck already then rows/ never became more than a copy of a peer's.
+    // set aside already, then rows/ never became more than a copy of a peer's.
     if folder.rows().exists() {
         if damaged.exists() {
             fs::remove_dir_all(folder.rows())
@@ -73,12 +73,12 @@ pub(crate) fn open_or_replace(folder: Folder, options: &Options) -> Result<Engin
         fs::remove_file(folder.path().join(LIMPING))?;
     }
     let engine = Engine::new(Engine::open_database(&folder, options)?, folder);
-    let (wreck, mut writes) = (
+    let (old_database, mut writes) = (
         DamagedDatabase::open(&damaged, &engine.scratch())?,
         Writes::default(),
     );
     for space in [keys::LOCAL, keys::SETTING] {
-        wreck.scan(space, |key, value| {
+        old_database.scan(space, |key, value| {
             writes.put(key, value);
             Ok(())
         })?;
@@ -131,13 +131,15 @@ impl Store {
     /// The node may have given up a scope since the damage, when the new database had nothing in it
     /// to hand over. If the scope is `writable` it is held again, or its unsynced writes would be lost.
     pub fn salvage(&self, writable: &ScopeSet) -> Result<Salvaged> {
-        self.salvage_scopes(|wreck| Ok(scopes_in(wreck)?.intersection(writable)))
+        self.salvage_scopes(|old_database| Ok(scopes_in(old_database)?.intersection(writable)))
     }
 
     /// Keeps whatever can be kept, with no peer's copy. The record of the scopes that the node held
     /// may be lost or out of date, so it holds every scope of which anything can be read.
     pub fn salvage_alone(&self) -> Result<Salvaged> {
-        self.salvage_scopes(|wreck| Ok(scopes_in(wreck)?.union(&scopes_of_rows(wreck)?)))
+        self.salvage_scopes(|old_database| {
+            Ok(scopes_in(old_database)?.union(&scopes_of_rows(old_database)?))
+        })
     }
 
     /// `regained` gives the scopes to salvage besides those that the new database holds.
@@ -149,12 +151,12 @@ impl Store {
         if !self.needs_salvage() {
             return Ok(Salvaged::default());
         }
-        let (wreck, snapshot) = (
+        let (old_database, snapshot) = (
             DamagedDatabase::open(&damaged, &self.shared.engine.scratch())?,
             self.snapshot(),
         );
         let (batch, draft) = (self.batch(), self.draft(&snapshot));
-        let holdings = snapshot.holdings().union(&regained(&wreck)?);
+        let holdings = snapshot.holdings().union(&regained(&old_database)?);
         let gained = (holdings != *snapshot.holdings()).then(|| holdings.clone());
         let coverage = Coverage {
             snapshot: &snapshot,
@@ -168,14 +170,14 @@ impl Store {
             batch,
             draft,
         };
-        wreck.scan(keys::HEAD, |key, value| {
+        old_database.scan(keys::HEAD, |key, value| {
             match (head_key(key), decode_head(value)) {
                 (Ok(lane), Ok((_, head))) => rescue.add_head(lane, head),
                 _ => Ok(()),
             }
         })?;
         rescue.leave_out_collected_heads()?;
-        let outcome = rescue.add_rows(&wreck)?;
+        let outcome = rescue.add_rows(&old_database)?;
         rescue.forgive_lost_needs(self.node())?;
 
         let Rescue {
@@ -198,7 +200,7 @@ impl Store {
             has_own_writes.then(|| (self.options().clock)()),
         );
         self.save_tally()?;
-        drop(wreck);
+        drop(old_database);
         self.keep_unreferenced_blobs(&damaged.join("blobs"))?;
         let kept = (1..)
             .map(|number| self.folder().join(format!("salvaged-{number}")))
@@ -216,9 +218,9 @@ impl Store {
 }
 
 /// The scopes in which the damaged database has a readable head.
-fn scopes_in(wreck: &DamagedDatabase) -> Result<ScopeSet> {
+fn scopes_in(old_database: &DamagedDatabase) -> Result<ScopeSet> {
     let mut scopes = BTreeSet::new();
-    wreck.scan(keys::HEAD, |key, _| {
+    old_database.scan(keys::HEAD, |key, _| {
         if let Ok((scope, _)) = head_key(key) {
             scopes.insert(scope);
         }
@@ -228,9 +230,9 @@ fn scopes_in(wreck: &DamagedDatabase) -> Result<ScopeSet> {
 }
 
 /// The scopes in which the damaged database has a readable row.
-fn scopes_of_rows(wreck: &DamagedDatabase) -> Result<ScopeSet> {
+fn scopes_of_rows(old_database: &DamagedDatabase) -> Result<ScopeSet> {
     let mut scopes = BTreeSet::new();
-    wreck.scan(keys::DOCUMENT, |_, value| {
+    old_database.scan(keys::DOCUMENT, |_, value| {
         if let Ok(document) = Document::decode(value) {
             scopes.extend(document.scope());
         }
@@ -304,26 +306,26 @@ impl Rescue<'_> {
     }
 
     /// Damage hides a range of keys from a scan, even those with a sound newer value. So the rows are sought in two ways.
-    fn add_rows(&mut self, wreck: &DamagedDatabase) -> Result<Salvaged> {
+    fn add_rows(&mut self, old_database: &DamagedDatabase) -> Result<Salvaged> {
         let mut outcome = Salvaged::default();
         let coverage = self.coverage;
         for space in [keys::DOCUMENT, keys::GRAVE] {
             let has_news = |_: &[u8], value: &[u8]| coverage.row_has_news(value);
-            wreck.scan_for(space, has_news, |key, value| {
+            old_database.scan_for(space, has_news, |key, value| {
                 if let (Ok(key), Ok(document)) = (row_key(key), Document::decode(value)) {
                     outcome.rows += u64::from(self.add_row(key, &document)?);
                 }
                 Ok(())
             })?;
         }
-        wreck.scan(keys::ITEM, |key, value| {
+        old_database.scan(keys::ITEM, |key, value| {
             let Some(((scope, place), key)) = keys::split_item(key).zip(row_key(value).ok()) else {
                 return Ok(());
             };
             if self.coverage.is_news(scope, place)? {
                 let stored = [keys::DOCUMENT, keys::GRAVE]
                     .into_iter()
-                    .find_map(|space| wreck.get(&keys::row(space, key)));
+                    .find_map(|space| old_database.get(&keys::row(space, key)));
                 match stored.and_then(|bytes| Document::decode(&bytes).ok()) {
                     Some(document) => _ = self.add_row(key, &document)?,
                     None => outcome.unreadable += 1,

@@ -29,7 +29,7 @@ pub(crate) struct DamagedDatabase {
     /// Each table and log by itself, oldest first.
     parts: OnceCell<Vec<DB>>,
     files: Vec<PathBuf>,
-    /// Last, since databases are open in it. The wreck's own folder is never changed.
+    /// Last, since databases are open in it. The damaged database's own directory is never changed.
     workshop: TempDir,
 }
 

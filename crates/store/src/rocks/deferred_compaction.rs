@@ -1,8 +1,11 @@
 //! Putting compaction off while peers' backlogs are being merged.
 //!
-//! Compacting after each publish rewrites the same rows over and over, on the cores that the returning tablets are waiting for.
-//! So during a *rush* of large merges, files are left to pile up and are then merged many at a time. Reads are slower meanwhile.
-//! When no large merge has come for a few seconds, the usual pace is back and tidies up.
+//! Compacting after each merge rewrites the same rows over and over, on the cores that the
+//! returning tablets are waiting for. So during a burst of large merges, files are left to pile up,
+//! and are then compacted many at a time. Reads are slower meanwhile.
+//!
+//! A burst lasts while a large merge runs, or while the rows of the next one are arriving. A few
+//! seconds after that, the usual pace is back and tidies up.
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -17,74 +20,92 @@ const LULL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct DeferredCompaction {
-    state: Arc<(Mutex<State>, Condvar)>,
-    /// Ends the rush, and then itself.
+    burst: Arc<Burst>,
+    /// Ends the burst, and then itself.
     watcher: Mutex<Option<JoinHandle<()>>>,
+}
+
+/// The state of the current burst of merges, if there is one.
+#[derive(Default)]
+pub(crate) struct Burst {
+    state: Mutex<State>,
+    changed: Condvar,
 }
 
 #[derive(Default)]
 struct State {
     is_on: bool,
-    merges: usize,
-    last_merge: Option<Instant>,
+    running_merges: usize,
+    last_activity: Option<Instant>,
     is_closing: bool,
 }
 
-/// Keeps the rush on.
-pub(crate) struct Rushing<'a>(&'a DeferredCompaction);
+/// Keeps the burst going until it is dropped.
+pub(crate) struct RunningMerge<'a>(&'a Burst);
 
 impl DeferredCompaction {
-    /// For a merge that writes up to this many `files`.
-    pub(crate) fn join(&self, engine: &Arc<Engine>, files: usize) -> Rushing<'_> {
-        let mut state = self.state.0.lock();
-        state.merges += 1;
+    /// Begins or joins a burst, for a merge that writes up to this many `files`.
+    pub(crate) fn begin_merge(&self, engine: &Arc<Engine>, files: usize) -> RunningMerge<'_> {
+        let mut state = self.burst.state.lock();
+        state.running_merges += 1;
         if !state.is_on {
-            let (shared, own_engine) = (self.state.clone(), engine.clone());
+            let (burst, own_engine) = (self.burst.clone(), engine.clone());
             let watcher = std::thread::Builder::new()
-                .name("rush".into())
-                .spawn(move || watch(&shared, &own_engine));
-            // Without a thread to end it, there is no rush.
+                .name("merge-burst".into())
+                .spawn(move || burst.watch(&own_engine));
+            // Without a thread to end it, there is no burst.
             if let Ok(watcher) = watcher {
                 engine.set_pace(Pace::Deferred { files });
-                (state.is_on, *self.watcher.lock()) = (true, Some(watcher));
+                state.is_on = true;
+                *self.watcher.lock() = Some(watcher);
             }
         }
-        Rushing(self)
+        RunningMerge(&self.burst)
+    }
+
+    pub(crate) fn burst(&self) -> Arc<Burst> {
+        Arc::clone(&self.burst)
     }
 }
 
-fn watch((state, changed): &(Mutex<State>, Condvar), engine: &Engine) {
-    let mut state = state.lock();
-    while !state.is_closing {
-        match state.last_merge.filter(|_| state.merges == 0) {
-            Some(last) if last.elapsed() >= LULL => {
-                state.is_on = false;
-                return engine.set_pace(Pace::Usual);
+impl Burst {
+    /// Notes that another large merge is on its way. This does not begin a burst.
+    pub(crate) fn prolong(&self) {
+        self.state.lock().last_activity = Some(Instant::now());
+    }
+
+    fn watch(&self, engine: &Engine) {
+        let mut state = self.state.lock();
+        while !state.is_closing {
+            match state.last_activity.filter(|_| state.running_merges == 0) {
+                Some(last) if last.elapsed() >= LULL => {
+                    state.is_on = false;
+                    engine.set_pace(Pace::Usual);
+                    return;
+                }
+                Some(last) => _ = self.changed.wait_until(&mut state, last + LULL),
+                None => self.changed.wait(&mut state),
             }
-            Some(last) => _ = changed.wait_until(&mut state, last + LULL),
-            None => changed.wait(&mut state),
         }
     }
 }
 
-impl Drop for Rushing<'_> {
+impl Drop for RunningMerge<'_> {
     fn drop(&mut self) {
-        let (state, changed) = &*self.0.state;
-        let mut state = state.lock();
-        (state.merges, state.last_merge) = (state.merges - 1, Some(Instant::now()));
-        changed.notify_all();
+        let mut state = self.0.state.lock();
+        state.running_merges -= 1;
+        state.last_activity = Some(Instant::now());
+        self.0.changed.notify_all();
     }
 }
 
 impl Drop for DeferredCompaction {
-    /// The watcher would keep the folder locked.
+    /// The watcher would keep the data directory locked.
     fn drop(&mut self) {
-        self.state.0.lock().is_closing = true;
-        self.state.1.notify_all();
-        self.watcher
-            .get_mut()
-            .take()
-            .into_iter()
-            .for_each(|watcher| _ = watcher.join());
+        self.burst.state.lock().is_closing = true;
+        self.burst.changed.notify_all();
+        if let Some(watcher) = self.watcher.get_mut().take() {
+            _ = watcher.join();
+        }
     }
 }

@@ -58,10 +58,10 @@ pub(crate) struct Engine {
     pub(crate) health: Health,
     pub(crate) blobs: Arc<Blobs>,
     watermark: Mutex<Watermark>,
-    runway: Mutex<WalPadding>,
-    /// How many writes the log has ever had. It changes only while `runway` is locked.
+    wal_padding: Mutex<WalPadding>,
+    /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
-    /// How many files compaction is waiting for, in a rush.
+    /// How many files compaction is waiting for, while it is deferred.
     files_put_off: AtomicU64,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
@@ -122,7 +122,7 @@ impl Engine {
             tracing::error!(%error, hint = "free some space, or mend the disk", "serving only reads until the disk can be written");
             health.note_failed_write();
         }
-        let (runway, files_put_off) = Default::default();
+        let (wal_padding, files_put_off) = Default::default();
         Self {
             db,
             file_options,
@@ -131,7 +131,7 @@ impl Engine {
             health,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
             watermark,
-            runway,
+            wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
             files_put_off,
             folder,
@@ -164,11 +164,11 @@ impl Engine {
         check_room(self.db.path(), writes.batch.size_in_bytes() as u64)?;
         let mut options = WriteOptions::default();
         options.set_sync(true);
-        let mut runway = self.runway.lock();
+        let mut wal_padding = self.wal_padding.lock();
         let number = self.logged_writes.load(Ordering::Relaxed) + 1;
         writes.count_as(number);
         if self.read_only.is_none() {
-            runway.prepare(self.db.path(), writes.batch.size_in_bytes());
+            wal_padding.prepare(self.db.path(), writes.batch.size_in_bytes());
         }
         let written = self.change(|db| db.write_opt(writes.batch, &options));
         self.pages.note_keys(&writes.changed);
@@ -196,7 +196,7 @@ impl Engine {
     pub(crate) fn flush(&self) -> Result<()> {
         check_room_to_flush(self.db.path())?;
         self.change(DB::flush)?;
-        *self.runway.lock() = WalPadding::default();
+        *self.wal_padding.lock() = WalPadding::default();
         Ok(())
     }
 

@@ -45,6 +45,8 @@ pub(crate) const WANDERER: u8 = b'w';
 
 pub(crate) const ROW_ID_LEN: usize = 16;
 pub(crate) const ITEM_LEN: usize = 25;
+/// An item's suffix is the last byte of its position.
+pub(crate) const ITEMS_IN_BUCKET: u64 = 256;
 pub(crate) const CHILD_LEN: usize = 1 + 2 * BLOCK_LEN + CHILD_SUFFIX_LEN;
 pub(crate) const CHILD_SUFFIX_LEN: usize = 2 * TAIL_LEN;
 
@@ -86,9 +88,9 @@ pub(crate) fn filtered_part(key: &[u8]) -> &[u8] {
     }
 }
 
-/// Items, children, tombstones and footprints are only ever scanned, so filters would be wasted on them.
+/// Children, tombstones and footprints are only ever scanned, so filters would be wasted on them.
 pub(crate) fn is_filtered(key: &[u8]) -> bool {
-    !matches!(key.first(), Some(&(ITEM | CHILD | TOMBSTONE | OUTBOX)))
+    !matches!(key.first(), Some(&(CHILD | TOMBSTONE | OUTBOX)))
 }
 
 /// A key of `N` bytes: `space`, then `parts`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::rocks::deferred_compaction::Burst;
 use crate::rocks::keys;
 use crate::write::changes::Changes;
 use crate::write::write_set::LocalWrites;
@@ -10,6 +11,9 @@ use crate::{
     Ceiling, Cell, Document, Dot, Error, Item, LiveSet, Location, References, Result, RowKey,
     ScopeId, ScopeSet, Store, VersionVector,
 };
+
+/// Compaction goes on waiting while this many items arrive every few seconds.
+const ITEMS_THAT_PROLONG_A_BURST: usize = 8192;
 
 impl Store {
     /// Whether the times of these cells of the row `key` may be taken from a peer with this
@@ -41,6 +45,7 @@ pub struct Batch {
     pub(crate) scopes: BTreeSet<ScopeId>,
     pub(crate) references: References,
     pub(crate) clock: Arc<dyn Fn() -> u64 + Send + Sync>,
+    pub(crate) burst: Arc<Burst>,
 }
 
 impl Batch {
@@ -68,7 +73,7 @@ impl Batch {
             }
         }
         self.scopes.insert(scope);
-        self.changes.add(key, Document::from_cells(cells))
+        self.add_change(key, Document::from_cells(cells))
     }
 
     /// Adds all the items of a row at once, as another store had them.
@@ -87,7 +92,15 @@ impl Batch {
         }
         self.scopes
             .extend(document.fragments().map(|fragment| fragment[0].scope));
-        self.changes.add(key, document)
+        self.add_change(key, document)
+    }
+
+    fn add_change(&mut self, key: RowKey, change: Document) -> Result<()> {
+        self.changes.add(key, change)?;
+        if self.len().is_multiple_of(ITEMS_THAT_PROLONG_A_BURST) {
+            self.burst.prolong();
+        }
+        Ok(())
     }
 
     /// Refuses a time that no write could beat, whoever sent it.
