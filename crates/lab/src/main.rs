@@ -1,5 +1,10 @@
 //! The command line of the lab.
 
+// The node's allocator with its settings, so that `replay` measures what a node would do.
+#[path = "../../siding/src/allocator.rs"]
+#[allow(dead_code, reason = "the lab needs only some of it")]
+mod allocator;
+
 use anyhow::Result;
 use clap::Parser;
 use siding_lab::bench::{
@@ -12,10 +17,6 @@ use siding_lab::harrowgate::{Dataset, Target};
 use siding_lab::migrations;
 use siding_lab::plots;
 use siding_lab::regress;
-
-/// The node's allocator, so that `replay` measures what a node would do.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Siding's data set and benchmarks. A benchmark shows its progress on standard error, and prints its figures last.
 #[derive(Parser)]
@@ -197,7 +198,10 @@ fn main() -> Result<()> {
         Command::WeekEnd(Scenario { options, own }) => {
             print!("{}", bench::week_end(&options, &own)?)
         }
-        Command::Replay(Scenario { options, own }) => print!("{}", bench::replay(&options, &own)?),
+        Command::Replay(Scenario { options, own }) => {
+            allocator::keep_freed_memory(own.cache_bytes());
+            print!("{}", bench::replay(&options, &own)?)
+        }
         Command::SplitDepots(Scenario { options, own }) => {
             print!("{}", bench::split_depots(&options, &own)?)
         }

@@ -42,6 +42,13 @@ pub struct ReplayOptions {
     pub by_region: bool,
 }
 
+impl ReplayOptions {
+    /// The memory that the node is given.
+    pub fn cache_bytes(&self) -> usize {
+        if self.tablet { 256 << 20 } else { 8192 << 20 }
+    }
+}
+
 /// Runs `replay`.
 pub fn replay(options: &Options, replay: &ReplayOptions) -> Result<Report> {
     let parent = options.keep.clone().unwrap_or_else(std::env::temp_dir);
@@ -58,7 +65,7 @@ pub fn replay(options: &Options, replay: &ReplayOptions) -> Result<Report> {
     };
     let mut node = settings.stopped()?;
     let store_options = siding_store::Options {
-        cache_bytes: if replay.tablet { 256 << 20 } else { 8192 << 20 },
+        cache_bytes: replay.cache_bytes(),
         threads: if replay.tablet { 2 } else { 8 },
         ..Default::default()
     };

@@ -12,6 +12,10 @@ use crate::rocks::packed::Shape;
 use crate::{Fingerprint, Options, Result};
 
 const MERGE_OPERATOR: &str = "siding.merge";
+/// A file that is mostly deletions is compacted early, so that scans stop stepping over them. A long
+/// run of deletions is no sign of that: a merge's file has one for each index whose keys it changes.
+const COMPACT_DELETIONS: &str = "table_properties_collectors={{id=CompactOnDeletionCollector;\
+    window_size=0;deletion_trigger=0;deletion_ratio=0.5;min_file_size=65536}};";
 /// While compaction is deferred, it waits for the files of this many merges.
 const DEFERRED_MERGES: u64 = 16;
 
@@ -115,7 +119,7 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
         .map(|(name, value)| format!("{name}={value};"))
         .concat();
     let mut options = rocksdb::Options::default().get_options_from_string(
-        compaction + "allow_fallocate=false;strict_max_successive_merges=true",
+        compaction + COMPACT_DELETIONS + "allow_fallocate=false;strict_max_successive_merges=true",
     )?;
     options.create_if_missing(true);
     options.set_block_based_table_factory(&table_options(cache, Metadata::Partitioned));
@@ -140,7 +144,6 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
     options.set_soft_pending_compaction_bytes_limit(0);
     options.set_hard_pending_compaction_bytes_limit(0);
     options.set_avoid_unnecessary_blocking_io(true);
-    options.add_compact_on_deletion_collector_factory(10_000, 9_000, 0.0);
 
     options.set_merge_operator(MERGE_OPERATOR, merge_fully, merge_partly);
     options.set_compaction_filter("siding.void", drop_void_values);
@@ -148,10 +151,6 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
     options.set_max_successive_merges(32);
 
     options.set_log_level(rocksdb::LogLevel::Warn);
-    if let Ok(dir) = std::env::var("X_LOG") {
-        options.set_log_level(rocksdb::LogLevel::Info);
-        options.set_db_log_dir(dir);
-    } // HACK
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
