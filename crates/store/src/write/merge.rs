@@ -42,10 +42,12 @@ use crate::write::parallel::share_out;
 use crate::write::placer::Placer;
 use crate::write::rewrite::{Rewriter, Totals};
 use crate::write::round::{Follow, Round, Waves};
-use crate::write::run::{Merge, Run};
+use crate::write::run::{Merge, Run, split_keys};
 use crate::write::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
 use crate::{Document, Dot, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
 
+/// Ranges of equal size can take very different times, so each thread gets many small ones.
+const RANGES_FOR_EACH_THREAD: usize = 16;
 /// The last round, under the commit lock, waits until no more rows than this were written during the one before.
 const LAST_ROUND_ROWS: usize = 64;
 /// Unless commits come faster than rounds can take them in.
@@ -169,24 +171,31 @@ impl<'a> Publisher<'a> {
         let threads = shared
             .options
             .threads_for(runs.iter().map(|run| run.bytes).sum());
-        let results = share_out(
-            threads,
-            Chunk::cut(Merge::new(runs, &[], None)?),
-            |chunks| {
-                let (mut out, mut to_follow) = (rewriter(shared, &staged.basis), Follow::default());
-                for chunk in chunks {
-                    let mut changes = chunk.decode()?;
-                    changes
-                        .iter_mut()
-                        .for_each(|(_, change)| stamp(change, version));
+        // Each thread reads the runs for itself, a range of rows at a time.
+        let ranges = if threads == 1 {
+            1
+        } else {
+            threads * RANGES_FOR_EACH_THREAD
+        };
+        let starts = split_keys(&Vec::from_iter(runs), ranges);
+        let results = share_out(threads, (0..starts.len()).map(Ok), |ranges| {
+            let mut out = rewriter(shared, &staged.basis);
+            let mut to_follow = Follow::default();
+            for range in ranges {
+                let end = starts.get(range + 1).map(Vec::as_slice);
+                for chunk in Chunk::cut(Merge::new(runs, &starts[range], end)?) {
+                    let mut changes = chunk?.decode()?;
+                    for (_, change) in &mut changes {
+                        stamp(change, version);
+                    }
                     if let Some(rows) = &rows {
                         rows.lock().extend(changes.iter().map(|(key, _)| *key));
                     }
                     merge_chunk(staged, changes, &placer, &mut out, &mut to_follow)?;
                 }
-                Ok((spooled(out)?, to_follow))
-            },
-        )?;
+            }
+            Ok((spooled(out)?, to_follow))
+        })?;
         for ((runs, totals), to_follow) in results {
             self.staged.add(runs, totals);
             self.to_follow.absorb(to_follow);

@@ -22,6 +22,8 @@ use crate::rocks::health::check_scratch_room;
 use crate::{Error, Result};
 
 const BLOCK_BYTES: usize = 16 << 10;
+/// Handling one more entry is about as much work as this many more bytes.
+const ENTRY_WEIGHT: usize = 200;
 
 /// A key with its value, or with none if it is to be deleted.
 pub(crate) type Entry<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -81,6 +83,8 @@ enum Content {
 struct Block {
     first_key: Box<[u8]>,
     last_key: Box<[u8]>,
+    /// Its bytes, and [`ENTRY_WEIGHT`] for each entry.
+    weight: usize,
     content: Content,
 }
 
@@ -102,19 +106,28 @@ impl Run {
             bytes: 0,
         };
         let (mut block, mut last_key) = (Vec::new(), &[][..]);
+        let mut count = 0;
         for entry in entries {
             if block.len() + entry.1.map_or(0, <[u8]>::len) >= BLOCK_BYTES && entry.0 != last_key {
-                run.push(&block, last_key, file.as_deref_mut())?;
+                run.push(&block, count, last_key, file.as_deref_mut())?;
                 block.clear();
+                count = 0;
             }
             put_entry(&mut block, entry);
             last_key = entry.0;
+            count += 1;
         }
-        run.push(&block, last_key, file)?;
+        run.push(&block, count, last_key, file)?;
         Ok(run)
     }
 
-    fn push(&mut self, block: &[u8], last_key: &[u8], file: Option<&mut RunFile>) -> Result<()> {
+    fn push(
+        &mut self,
+        block: &[u8],
+        entries: usize,
+        last_key: &[u8],
+        file: Option<&mut RunFile>,
+    ) -> Result<()> {
         let Some((first_key, _)) = read_entry(&mut Reader(block)) else {
             return Ok(());
         };
@@ -137,6 +150,7 @@ impl Run {
         self.blocks.push(Block {
             first_key: first_key.into(),
             last_key: last_key.into(),
+            weight: block.len() + entries * ENTRY_WEIGHT,
             content,
         });
         Ok(())
@@ -208,23 +222,21 @@ impl Block {
     }
 }
 
-/// Keys that cut `runs` into about `parts` ranges of equal size. The first is empty.
+/// Keys that cut `runs` into about `parts` ranges that are equally much work. The first is empty.
 pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
-    let mut samples: Vec<_> = runs
-        .iter()
-        .flat_map(|run| &run.blocks)
-        .map(|block| &block.first_key)
-        .collect();
-    samples.sort_unstable();
-    let step = samples.len().div_ceil(parts).max(1);
+    let mut blocks = Vec::from_iter(runs.iter().flat_map(|run| &run.blocks));
+    blocks.sort_unstable_by_key(|block| &block.first_key);
+    let total: usize = blocks.iter().map(|block| block.weight).sum();
+    let share = total.div_ceil(parts);
+
     let mut keys = vec![Vec::new()];
-    keys.extend(
-        samples
-            .into_iter()
-            .step_by(step)
-            .skip(1)
-            .map(|key| key.to_vec()),
-    );
+    let mut passed = 0;
+    for block in blocks {
+        if passed >= keys.len() * share {
+            keys.push(block.first_key.to_vec());
+        }
+        passed += block.weight;
+    }
     keys.dedup();
     keys
 }
