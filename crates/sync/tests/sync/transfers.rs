@@ -361,7 +361,8 @@ fn a_batch_that_another_peer_overtakes_leaves_its_session_free() {
 
 #[test]
 fn a_backlog_is_published_in_portions_and_the_scopes_take_turns() {
-    let scopes = ["all", "a", "a", "a", "b", "b", "c"];
+    // A portion is 512 rows here, and grows to three times that to keep a scope together.
+    let scopes = ["all", "a", "a", "a", "a", "a", "a", "a", "b", "b", "c"];
     let mut fleet = Fleet::new(
         Tuning {
             chunk_positions: 16,
@@ -375,7 +376,7 @@ fn a_backlog_is_published_in_portions_and_the_scopes_take_turns() {
         let (link, now) = (fleet.connect(tablet, 0), fleet.now);
         while fleet.link(link).exhaust(&Step::SYNC, now).unwrap() {}
     }
-    for expected in [[300, 300, 0], [600, 300, 300], [900, 600, 300]] {
+    for expected in [[1800, 0, 0], [1800, 600, 0], [2100, 600, 300]] {
         fleet.publish();
         assert_eq!(
             ["a", "b", "c"].map(|name| query(&fleet.store(0).snapshot(), &holdings(name)).len()),
