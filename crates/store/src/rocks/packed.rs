@@ -73,7 +73,7 @@ impl Shape {
     ) -> Option<Vec<u8>> {
         let mut entries = Vec::new();
         for operand in operands {
-            if operand.len() % self.entry_len() != 0 {
+            if !operand.len().is_multiple_of(self.entry_len()) {
                 return None;
             }
             entries.extend(operand.chunks_exact(self.entry_len()));
@@ -119,7 +119,9 @@ impl Unpacker {
 
     /// Starts on a bucket, as RocksDB gave it.
     pub(crate) fn load(&mut self, bucket: &[u8], entries: &[u8]) -> Result<()> {
-        if bucket.len() != self.shape.prefix_len || entries.len() % self.shape.entry_len() != 0 {
+        if bucket.len() != self.shape.prefix_len
+            || !entries.len().is_multiple_of(self.shape.entry_len())
+        {
             return Err(Error::damaged("a bucket of items or children"));
         }
         bucket.clone_into(&mut self.key);
