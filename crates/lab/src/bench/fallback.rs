@@ -15,10 +15,6 @@ use super::site::{self, Site};
 use super::{Options, PATIENCE, Report, WEEK};
 use crate::harrowgate::Record;
 
-const LINK: Profile = Profile {
-    loss: 0.0,
-    ..Profile::POOR
-};
 const PROXY_PORT: u16 = 3128;
 
 /// The variants of `fallback`.
@@ -27,6 +23,18 @@ pub struct FallbackOptions {
     /// Put the proxy on the tablet's side of the slow link, rather than on the depot's.
     #[arg(long)]
     pub near_proxy: bool,
+    /// Another link than `poor` without its loss.
+    #[arg(long, value_name = "PROFILE")]
+    pub link: Option<Profile>,
+}
+
+impl FallbackOptions {
+    fn link(&self) -> Profile {
+        self.link.unwrap_or(Profile {
+            loss: 0.0,
+            ..Profile::POOR
+        })
+    }
 }
 
 /// When UDP stops passing.
@@ -61,7 +69,10 @@ pub fn fallback(options: &Options, variant: &FallbackOptions) -> Result<Report> 
             format!("{name}: bytes"),
             outcome.bytes_up + outcome.bytes_down,
         );
-        report.seconds(format!("{name}: link floor"), LINK.time_to_send(busier));
+        report.seconds(
+            format!("{name}: link floor"),
+            variant.link().time_to_send(busier),
+        );
         report.seconds(format!("{name}: time"), outcome.time);
     }
     report.seconds("target", by_udp.time.mul_f64(1.3) + Duration::from_secs(3));
@@ -70,7 +81,7 @@ pub fn fallback(options: &Options, variant: &FallbackOptions) -> Result<Report> 
 }
 
 fn run(options: &Options, variant: &FallbackOptions, block: Block) -> Result<Outcome> {
-    let path = RoutedPath::shaped(LINK, options.seed)?;
+    let path = RoutedPath::shaped(variant.link(), options.seed)?;
     let side = if variant.near_proxy {
         Direction::Up
     } else {
@@ -78,7 +89,7 @@ fn run(options: &Options, variant: &FallbackOptions, block: Block) -> Result<Out
     };
     let proxy_address = SocketAddr::new(path.router_address(side, Family::V4), PROXY_PORT);
     let _proxy = Proxy::tinyproxy(Some(path.router(side)), proxy_address, "")?;
-    let mut site = Site::start(options, 1, LINK)?;
+    let mut site = Site::start(options, 1, variant.link())?;
     path.cable().cut();
     move_to(&path, &mut site, options, proxy_address)?;
     if block == Block::Throughout {

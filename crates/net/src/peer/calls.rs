@@ -82,7 +82,7 @@ pub(crate) async fn keep_listening(
     mut tcp: Option<TcpListener>,
 ) {
     let mut greetings = VecDeque::<(Line, JoinHandle<()>)>::new();
-    while let Some(link) = next_caller(&mut udp, tcp.as_mut()).await {
+    while let Some(link) = next_caller(&node, &mut udp, tcp.as_mut()).await {
         let (node, line) = (node.clone(), link.line.clone());
         if node.is_stopping.load(Ordering::Relaxed) || node.dialling.is_paused() {
             line.close();
@@ -105,13 +105,22 @@ pub(crate) async fn keep_listening(
 }
 
 /// The next caller by either path, or `None` if a socket has failed.
-async fn next_caller(udp: &mut Listener, tcp: Option<&mut TcpListener>) -> Option<Link> {
+async fn next_caller(
+    node: &Node,
+    udp: &mut Listener,
+    tcp: Option<&mut TcpListener>,
+) -> Option<Link> {
     let Some(tcp) = tcp else {
         return udp.accept().await;
     };
-    tokio::select! {
-        link = udp.accept() => link,
-        link = tcp.accept() => link,
+    loop {
+        let is_paused = node.dialling.is_paused();
+        tcp.set_paused(is_paused);
+        tokio::select! {
+            link = udp.accept() => return link,
+            link = tcp.accept() => return link,
+            () = node.dialling.until_paused(!is_paused) => {}
+        }
     }
 }
 

@@ -24,7 +24,7 @@ use crate::timer::timeout;
 use crate::transport::{Dialler, TcpDialler};
 use beacon::Beacon;
 use interface::Interface;
-use neighbours::Neighbours;
+use neighbours::{Caller, Neighbours};
 
 /// How often the interfaces are listed, in case the system does not tell of changes.
 const LISTING_INTERVAL: Duration = Duration::from_secs(20);
@@ -36,19 +36,24 @@ pub(crate) async fn keep_discovering(
     udp: Dialler,
     tcp: TcpDialler,
 ) {
-    let neighbours = Arc::new(Neighbours::new(node.clone(), udp, tcp));
+    let caller = Arc::new(Caller {
+        node: node.clone(),
+        udp,
+        tcp,
+    });
     loop {
         node.dialling.until_paused(false).await;
         tokio::select! {
             biased;
-            () = node.dialling.until_paused(true) => neighbours.forget_all(),
-            () = follow_interfaces(&node, listening, &neighbours) => {}
+            () = node.dialling.until_paused(true) => {}
+            () = follow_interfaces(&caller, listening) => {}
         }
     }
 }
 
 /// Keeps a beacon on each interface. Dropping the future stops them all.
-async fn follow_interfaces(node: &Node, listening: SocketAddr, neighbours: &Arc<Neighbours>) {
+async fn follow_interfaces(caller: &Arc<Caller>, listening: SocketAddr) {
+    let node = &caller.node;
     let mut hurried = node.dialling.hurried();
     let mut tasks = JoinSet::new();
     let mut beacons: Vec<(Interface, AbortHandle)> = Vec::new();
@@ -71,8 +76,10 @@ async fn follow_interfaces(node: &Node, listening: SocketAddr, neighbours: &Arc<
             if beacons.iter().any(|(known, _)| *known == interface) {
                 continue;
             }
-            match Beacon::open(interface.clone(), listening, neighbours.clone()) {
+            let neighbours = Neighbours::new(caller.clone());
+            match Beacon::open(interface.clone(), listening, neighbours) {
                 Ok(beacon) => {
+                    node.listening.renew_secret();
                     let task = tasks.spawn(beacon.run(node.dialling.hurried()));
                     beacons.push((interface, task));
                 }

@@ -200,6 +200,16 @@ impl Line {
         self.until(|contact| contact == Contact::Heard).await;
     }
 
+    /// Waits until [`Line::has_ended`]. Unlike a `Line`, the future does not keep the connection open.
+    pub(super) fn ending(&self) -> impl Future<Output = ()> + Send + use<> {
+        let mut contacts = self.route.contact.subscribe();
+        async move {
+            _ = contacts
+                .wait_for(|contact| *contact == Contact::Ended)
+                .await
+        }
+    }
+
     async fn until(&self, is_awaited: impl Fn(Contact) -> bool) {
         let mut contacts = self.route.contact.subscribe();
         _ = contacts.wait_for(|contact| is_awaited(*contact)).await;

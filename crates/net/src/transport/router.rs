@@ -35,7 +35,7 @@ pub struct Router {
     pub(super) dials: bool,
     pub(super) transport: Transport,
     /// Keeps callers from choosing their routes' ids.
-    secret: [u8; 32],
+    secret: Mutex<[u8; 32]>,
     alarm: Arc<Alarm>,
     /// An IPv6 socket takes IPv4 addresses only in their IPv6 form.
     has_ipv6_socket: AtomicBool,
@@ -86,12 +86,18 @@ impl Router {
         Arc::new(Router {
             dials,
             transport,
-            secret: rand::random(),
+            secret: Mutex::new(rand::random()),
             alarm: Arc::default(),
             has_ipv6_socket: AtomicBool::new(false),
             is_paused: AtomicBool::new(false),
             table: Mutex::default(),
         })
+    }
+
+    /// Changes the ids that callers' routes get. A stranger who repeats a call would otherwise know
+    /// this node again on another network, by the connection id in its answer.
+    pub fn renew_secret(&self) {
+        *self.secret.lock() = rand::random();
     }
 
     /// While paused, a router takes no call and answers no probe.
@@ -220,7 +226,7 @@ impl Router {
         if self.dials || !self.may_reply(path) {
             return None;
         }
-        let mut hasher = blake3::Hasher::new_keyed(&self.secret);
+        let mut hasher = blake3::Hasher::new_keyed(&self.secret.lock());
         hasher.update(path.remote.to_string().as_bytes());
         hasher.update(header.source);
         let hash = *hasher.finalize().as_bytes();

@@ -88,6 +88,32 @@ fn a_tablet_with_more_scopes_that_was_found_does_not_count_as_a_depot() {
     ann.expect("SELECT siding.reached_depot()", &["f"]);
 }
 
+/// Each network has a socket of its own on the same port, and must get its own packets.
+#[test]
+fn a_tablet_hears_on_each_of_many_networks() {
+    let (fleet, hotspot) = (fleet(), Hotspot::new().unwrap());
+    let own = host(&hotspot, 1);
+    for number in 0..15 {
+        own.run(&format!(
+            "ip link add name near{number} type veth peer name far{number}
+             ip address add 10.0.{number}.1/24 dev near{number}
+             ip link set dev near{number} up; ip link set dev far{number} up"
+        ))
+        .unwrap();
+    }
+    let _node = discovering(fleet.node("tablet"), &own).start().unwrap();
+    // By now it announces itself only when it is asked.
+    for number in 2..6 {
+        let seen = stranger(
+            &host(&hotspot, number),
+            "browse_dns_sd",
+            &format!("192.0.2.{number} 1"),
+        );
+        assert_says(&seen, "192.0.2.1 ");
+        assert!(!seen.contains(" 10.0."), "{seen}");
+    }
+}
+
 #[test]
 fn tablets_come_and_go_and_change_their_addresses() {
     let (fleet, hotspot) = (fleet(), Hotspot::new().unwrap());

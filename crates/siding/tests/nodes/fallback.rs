@@ -1,6 +1,6 @@
 //! The choice between UDP and TCP, in network namespaces whose routers block one or the other.
 
-use siding_fleet::{Direction, Family, Node, NodeBuilder, Proxy, RoutedPath};
+use siding_fleet::{Direction, Family, Node, NodeBuilder, Profile, Proxy, RoutedPath};
 
 use crate::proxies::{TABLE, TRANSPORT, assert_syncs, exchange, insert};
 use crate::support::*;
@@ -41,6 +41,14 @@ fn a_tablet_joins_by_tcp_and_follows_udp_as_it_comes_and_goes() {
         path.clear_rules(Direction::Up).unwrap();
         exchange(&depot, &tablet, "udp");
         depot.eventually(TRANSPORT, &["udp"]);
+        // Neither side keeps its socket.
+        let port = depot.sync_address().port();
+        let sockets = format!(
+            "ss -Htn state connected exclude time-wait '( sport = :{port} or dport = :{port} )'"
+        );
+        for host in [path.dialler(), path.listener()] {
+            wait_until(|| host.run(&sockets).unwrap().is_empty());
+        }
         path.add_rule(Direction::Down, rule).unwrap();
         exchange(&depot, &tablet, "tcp");
     }
@@ -109,4 +117,36 @@ fn a_tablet_that_reaches_only_a_proxy_joins_by_a_name_that_it_cannot_look_up() {
     let options = ["--peer", &peer, "--proxy", &format!("http://{address}")];
     let tablet = tablet_on(&path, &depot).arguments(options);
     exchange(&depot, &tablet.start().unwrap(), "tcp");
+}
+
+/// A proxy on the tablet's side of a slow link would take megabytes into its buffers, if it got them.
+#[test]
+fn a_row_overtakes_an_attachment_that_is_queued_behind_a_proxy() {
+    let profile = Profile {
+        bits_per_second: Some(1_000_000),
+        loss: 0.0,
+        ..Profile::POOR
+    };
+    let path = RoutedPath::shaped(profile, 1).unwrap();
+    let address = (path.router_address(Direction::Up, Family::V4), 3128).into();
+    let _proxy = Proxy::tinyproxy(Some(path.router(Direction::Up)), address, "").unwrap();
+    let depot = depot_on(&path, Family::V4);
+    depot.run("CREATE TABLE photos (jpeg bytea); SELECT siding.set_attachment('photos', 'jpeg')");
+    let peer = format!("ws://{}", depot.sync_address());
+    let options = ["--peer", &peer, "--proxy", &format!("http://{address}")];
+    let tablet = tablet_on(&path, &depot).arguments(options).start().unwrap();
+
+    let mut photo = vec![0_u8; 8 << 20];
+    rand::fill(&mut photo[..]);
+    let mut client = tablet.connect().unwrap();
+    client
+        .execute("INSERT INTO photos VALUES ($1)", &[&photo])
+        .unwrap();
+    let sent = || path.cable().traffic(Direction::Up).bytes;
+    wait_until(|| sent() > 1_000_000);
+    insert(&tablet, 1);
+    let sent_before = sent();
+    depot.eventually("SELECT count(*) FROM t", &["1"]);
+    let ahead = sent() - sent_before;
+    assert!(ahead < 750_000, "{ahead} bytes went ahead of the row");
 }

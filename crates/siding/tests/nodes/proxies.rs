@@ -138,6 +138,18 @@ fn either_side_may_be_killed_under_a_websocket() {
 }
 
 #[test]
+fn a_paused_node_says_nothing_to_a_caller_by_tcp() {
+    let fleet = fleet();
+    let depot = found(&fleet, TABLE);
+    let peer = format!("ws://{}", depot.sync_address());
+    let tablet = tablet(&fleet, &depot, "tablet", &peer).start().unwrap();
+    depot.run("SELECT siding.set_sync_mode('paused')");
+    wait_for_error(&tablet, "closed without an answer");
+    depot.run("SELECT siding.set_sync_mode('all')");
+    exchange(&depot, &tablet, "tcp");
+}
+
+#[test]
 fn a_node_whose_tcp_port_is_taken_listens_by_udp() {
     let fleet = fleet();
     let mut depot = fleet.node("depot").stopped().unwrap();

@@ -4,7 +4,6 @@
 //! sends links one visit to a network with another.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::UdpSocket;
@@ -32,7 +31,7 @@ pub struct Beacon {
     socket: UdpSocket,
     /// It has no addresses if the node does not listen on this network. It can still call others.
     own: Instance,
-    neighbours: Arc<Neighbours>,
+    neighbours: Neighbours,
     /// When an announcement is to be sent, and whether it is to list our kind of service.
     due: Option<(Instant, bool)>,
     next_answer: Instant,
@@ -44,7 +43,7 @@ impl Beacon {
     pub fn open(
         interface: Interface,
         listening: SocketAddr,
-        neighbours: Arc<Neighbours>,
+        neighbours: Neighbours,
     ) -> std::io::Result<Beacon> {
         Ok(Beacon {
             socket: interface.open()?,
@@ -91,8 +90,8 @@ impl Beacon {
         }
     }
 
-    async fn query(&self) {
-        let mut known = self.neighbours.known_on(&self.interface.name);
+    async fn query(&mut self) {
+        let mut known = self.neighbours.known();
         // Our own query comes back to us.
         known.insert(0, self.own.name.clone());
         self.send(dns_sd::query(&known), self.interface.group())
@@ -144,7 +143,7 @@ impl Beacon {
         }
     }
 
-    fn take_in(&self, mut instance: Instance, sender: SocketAddr) {
+    fn take_in(&mut self, mut instance: Instance, sender: SocketAddr) {
         // Or a stranger could have us call any host on the internet, at the data plan's cost.
         instance
             .addresses
@@ -159,7 +158,6 @@ impl Beacon {
                 name: instance.name,
                 address,
                 sender: sender.ip(),
-                interface: self.interface.name.clone(),
             });
         }
     }

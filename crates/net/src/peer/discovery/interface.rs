@@ -110,7 +110,8 @@ impl Interface {
     pub fn open(&self) -> io::Result<UdpSocket> {
         let socket = Socket::new(Domain::for_address(self.group()), Type::DGRAM, None)?;
         socket.set_reuse_address(true)?;
-        #[cfg(unix)]
+        // Linux needs no more. With this option it gives some packets to another interface's socket.
+        #[cfg(all(unix, not(any(target_os = "linux", target_os = "android"))))]
         socket.set_reuse_port(true)?;
         let mut bound = self.group();
         // Bound to the group, it takes no unicast that is meant for others. Windows forbids that.

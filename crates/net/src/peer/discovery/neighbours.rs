@@ -7,9 +7,8 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use siding_store::NodeId;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -48,81 +47,84 @@ pub struct Sighting {
     pub address: SocketAddr,
     /// Where the announcement came from.
     pub sender: IpAddr,
-    /// The name of our interface to it.
-    pub interface: String,
     /// Whether we are the one of the two that does not wait.
     pub calls_first: bool,
 }
 
 struct Neighbour {
     sender: IpAddr,
-    interface: String,
     task: AbortHandle,
 }
 
+impl Drop for Neighbour {
+    /// A connection that the task has made goes on.
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// The nodes of one visit to one network. Our queries name them, so to keep them for the next
+/// network would show where we have come from.
 pub struct Neighbours {
-    node: Arc<Node>,
-    udp: Dialler,
-    tcp: TcpDialler,
+    caller: Arc<Caller>,
     /// By name and address, so that a stranger who repeats a name cannot displace its owner.
-    table: Mutex<BTreeMap<(String, SocketAddr), Neighbour>>,
+    table: BTreeMap<(String, SocketAddr), Neighbour>,
 }
 
 impl Neighbours {
-    pub fn new(node: Arc<Node>, udp: Dialler, tcp: TcpDialler) -> Neighbours {
-        Neighbours {
-            node,
-            udp,
-            tcp,
-            table: Mutex::default(),
-        }
+    pub fn new(caller: Arc<Caller>) -> Neighbours {
+        let table = BTreeMap::new();
+        Neighbours { caller, table }
     }
 
     /// Has a node called, unless it is known.
-    pub fn add(self: &Arc<Self>, sighting: Sighting) {
-        let mut table = self.table.lock();
-        table.retain(|_, neighbour| !neighbour.task.is_finished());
+    pub fn add(&mut self, sighting: Sighting) {
+        self.forget_finished();
         let key = (sighting.name, sighting.address);
-        let from_sender = table.values().filter(|it| it.sender == sighting.sender);
-        if table.contains_key(&key)
-            || table.len() >= MOST_NEIGHBOURS
+        let from_sender = self
+            .table
+            .values()
+            .filter(|it| it.sender == sighting.sender);
+        if self.table.contains_key(&key)
+            || self.table.len() >= MOST_NEIGHBOURS
             || from_sender.count() >= MOST_FROM_ONE_SENDER
         {
             return;
         }
-        let neighbours = self.clone();
+        let caller = self.caller.clone();
         let task = tokio::spawn(async move {
             if !sighting.calls_first {
                 sleep(COURTESY).await;
             }
-            _ = timeout(LONGEST_MEMORY, neighbours.stay_connected(sighting.address)).await;
+            _ = timeout(LONGEST_MEMORY, caller.stay_connected(sighting.address)).await;
         });
         let neighbour = Neighbour {
             sender: sighting.sender,
-            interface: sighting.interface,
             task: task.abort_handle(),
         };
-        table.insert(key, neighbour);
+        self.table.insert(key, neighbour);
     }
 
-    /// The names of the nodes on this interface that need not answer a query.
-    pub fn known_on(&self, interface: &str) -> Vec<String> {
-        let mut names = Vec::new();
-        for ((name, _), neighbour) in self.table.lock().iter() {
-            if neighbour.interface == interface && !neighbour.task.is_finished() {
-                names.push(name.clone());
-            }
-        }
-        names
+    /// The names of the nodes that need not answer a query.
+    pub fn known(&mut self) -> Vec<String> {
+        self.forget_finished();
+        Vec::from_iter(self.table.keys().map(|(name, _)| name.clone()))
     }
 
-    /// Stops all calls.
-    pub fn forget_all(&self) {
-        for neighbour in std::mem::take(&mut *self.table.lock()).into_values() {
-            neighbour.task.abort();
-        }
+    fn forget_finished(&mut self) {
+        self.table
+            .retain(|_, neighbour| !neighbour.task.is_finished());
     }
+}
 
+/// Calls neighbours.
+pub struct Caller {
+    pub node: Arc<Node>,
+    pub udp: Dialler,
+    pub tcp: TcpDialler,
+}
+
+impl Caller {
     /// Keeps a connection to the node at `address`, until that cannot be reached.
     async fn stay_connected(&self, address: SocketAddr) {
         let mut pause = FIRST_PAUSE;
@@ -135,7 +137,7 @@ impl Neighbours {
                     return sleep(LONGEST_MEMORY).await;
                 }
             };
-            let started = tokio::time::Instant::now();
+            let started = Instant::now();
             let trouble = self.converse(link).await;
             tracing::debug!(%address, "no connection to a neighbour: {trouble}");
             if started.elapsed() > SOUND_CONNECTION {
@@ -177,8 +179,7 @@ impl Neighbours {
         let current = || self.node.peers.lock().connection_to(peer).cloned();
         let mut trouble = Trouble::Rejecting(Rejection::Duplicate);
         // A connection to the peer's last run may not have fallen silent yet. It will when asked.
-        let known = current().filter(|connection| !connection.line.is_silent());
-        if let Some(known) = known {
+        if let Some(known) = current().filter(|connection| !connection.line.is_silent()) {
             known.line.probe();
             link.line.close();
         } else if let Err(refusal) = greet_neighbour(&self.node, link).await {

@@ -168,7 +168,7 @@ impl TcpDialler {
             link => link.map_err(lost)?,
         };
         proof.give();
-        guard.keep();
+        guard.keep_for(&link.line);
         Ok(link)
     }
 }

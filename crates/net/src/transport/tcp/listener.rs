@@ -8,6 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::net::{TcpSocket, TcpStream};
@@ -33,6 +34,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 pub struct TcpListener {
     links: mpsc::Receiver<Link>,
     task: AbortHandle,
+    is_paused: Arc<AtomicBool>,
 }
 
 impl TcpListener {
@@ -53,7 +55,9 @@ impl TcpListener {
         socket.bind(address)?;
         let (sender, links) = mpsc::channel(1);
         let most_sockets = most_sockets.clamp(2, MOST_CONNECTIONS);
+        let is_paused = Arc::<AtomicBool>::default();
         let acceptor = Acceptor {
+            is_paused: is_paused.clone(),
             socket: socket.listen(BACKLOG)?,
             identity: identity.clone(),
             permits: Arc::new(Semaphore::new(most_sockets)),
@@ -62,7 +66,16 @@ impl TcpListener {
             links: sender,
         };
         let task = tokio::spawn(acceptor.run()).abort_handle();
-        Ok(TcpListener { links, task })
+        Ok(TcpListener {
+            links,
+            task,
+            is_paused,
+        })
+    }
+
+    /// While paused, it closes each new connection without a word.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Ordering::Relaxed);
     }
 
     /// The next peer that has finished its handshake, or `None` if the runtime is stopping.
@@ -80,6 +93,7 @@ impl Drop for TcpListener {
 struct Acceptor {
     socket: tokio::net::TcpListener,
     identity: Identity,
+    is_paused: Arc<AtomicBool>,
     /// One for each open socket.
     permits: Arc<Semaphore>,
     /// Oldest first, with each caller's [`network`]. Some may have finished.
@@ -95,6 +109,9 @@ impl Acceptor {
                 sleep(PAUSE_AFTER_ERROR).await;
                 continue;
             };
+            if self.is_paused.load(Ordering::Relaxed) {
+                continue;
+            }
             self.make_room();
             // While all are taken, callers wait in the kernel's backlog.
             let permit = self.permits.clone().acquire_owned().await;
@@ -157,6 +174,6 @@ async fn handshake(
     let link = timeout(HANDSHAKE_LIMIT, listener.accept()).await?;
     let link = link.ok_or(io::ErrorKind::UnexpectedEof)?;
     proof.give();
-    guard.keep();
+    guard.keep_for(&link.line);
     Ok(link)
 }

@@ -4,6 +4,7 @@
 //! caller can send datagrams in another's name, and callers that share a reverse proxy's address
 //! have nothing else in common.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -20,10 +21,11 @@ use s2n_quic_core::path::{RemoteAddress, mtu};
 use s2n_quic_core::time::{Clock, StdClock};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep};
 use tokio_websockets::{ClientBuilder, Limits, Message, ServerBuilder, WebSocketStream};
 
 use super::socket::Stream;
+use crate::transport::Line;
 
 /// A datagram of this MTU fills one TCP segment with the WebSocket's and TLS's headers. The stream
 /// would carry any size, so there is nothing to probe for.
@@ -33,7 +35,7 @@ const LARGEST_DATAGRAM: usize = MTU as usize;
 const BURST: usize = 16;
 /// Each ping is answered, so a peer that pinged at will and never read would fill our memory.
 const FREE_PINGS: u64 = 16;
-/// QUIC lingers after a close, in case that was lost. Here it only has to leave the socket.
+/// Time for QUIC's last packet to leave. The end of the TCP connection would say the same.
 const FAREWELL: Duration = Duration::from_secs(1);
 
 /// A WebSocket, ready to be given to s2n-quic in place of a UDP socket.
@@ -47,13 +49,20 @@ pub(super) struct Tunnel {
     permit: Option<OwnedSemaphorePermit>,
 }
 
-/// Closes its tunnel when dropped, unless the handshake has succeeded.
-pub(super) struct TunnelGuard(oneshot::Sender<()>);
+/// Closes its tunnel when dropped.
+pub(super) struct TunnelGuard {
+    _sender: oneshot::Sender<()>,
+}
 
 impl TunnelGuard {
-    /// Leaves the tunnel open for as long as its QUIC connection lasts.
-    pub fn keep(self) {
-        _ = self.0.send(());
+    /// Leaves the tunnel open for as long as the QUIC connection in it lasts.
+    pub fn keep_for(self, line: &Line) {
+        let ending = line.ending();
+        tokio::spawn(async move {
+            ending.await;
+            sleep(FAREWELL).await;
+            drop(self);
+        });
     }
 }
 
@@ -88,7 +97,7 @@ impl Tunnel {
             is_wanted,
             permit,
         };
-        (tunnel, TunnelGuard(guard))
+        (tunnel, TunnelGuard { _sender: guard })
     }
 }
 
@@ -123,15 +132,11 @@ impl s2n_quic::provider::io::Provider for Tunnel {
                 started: Instant::now(),
                 pings: 0,
             };
-            let run = async {
-                match poll_fn(|context| driver.poll(context)).await {
-                    Ok(()) => _ = timeout(FAREWELL, driver.socket.close()).await,
-                    Err(error) => tracing::debug!(%address, %error, "a WebSocket has ended"),
-                }
-            };
             tokio::select! {
-                () = run => {}
-                Err(_) = self.is_wanted => {}
+                Err(error) = poll_fn(|context| driver.poll(context)) => {
+                    tracing::debug!(%address, %error, "a WebSocket has ended");
+                }
+                _ = self.is_wanted => {}
             }
             // Dropping the endpoint fails its connection, if that is still open.
         });
@@ -151,11 +156,11 @@ struct Driver<E> {
 
 impl<E: Endpoint<PathHandle = RemoteAddress>> Driver<E> {
     /// One turn of the event loop. It is ready when the endpoint or the socket has closed.
-    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<Infallible>> {
         let mut has_more = self.receive(context)?;
         match self.endpoint.poll_wakeups(context, &self.clock) {
             Poll::Ready(Ok(_)) => has_more = true,
-            Poll::Ready(Err(_)) => return Poll::Ready(Ok(())),
+            Poll::Ready(Err(_)) => return Poll::Ready(Err(io::Error::other("QUIC has closed"))),
             Poll::Pending => {}
         }
         has_more |= self.transmit(context)?;
