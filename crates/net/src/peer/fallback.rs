@@ -6,7 +6,7 @@
 //!
 //! Tries by TCP have a back-off of their own, because what they cost varies a hundredfold: from one
 //! SYN to a proxy's dialogue and a chain of certificates. Each is followed by a pause that keeps
-//! them within [`BYTES_PER_SECOND`].
+//! them to a few megabytes a day.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -26,6 +26,12 @@ use crate::transport::{
 const UDP_HEAD_START: Duration = Duration::from_millis(500);
 /// What tries by TCP may cost in the long run, with their headers: 2.6 MB a day.
 const BYTES_PER_SECOND: u64 = 30;
+/// The same while SYNs get no answer at all, which is when a link may be about to come back.
+const UNANSWERED_BYTES_PER_SECOND: u64 = 50;
+/// Peers are to agree within a minute of being able to, so no pause is longer than this, unless the
+/// tries would then cost more than [`MOST_BYTES_PER_SECOND`].
+const USUAL_LONGEST_PAUSE: Duration = Duration::from_secs(40);
+const MOST_BYTES_PER_SECOND: u64 = 100;
 /// The first pause between tries by TCP. It doubles until the cost sets the pause.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
@@ -135,7 +141,9 @@ impl Paths {
                 pause = (2 * pause).min(LONGEST_PROBE_PAUSE);
                 continue;
             };
-            if let Some(Ok(link)) = udp.shake_hands(found).await {
+            // One that is lost is not sent again and again: the next try will do that.
+            let patience = HANDSHAKE_PATIENCE + HANDSHAKE_ROUND_TRIPS * line.reading().round_trip;
+            if let Ok(Some(Ok(link))) = timeout(patience, udp.shake_hands(found)).await {
                 self.last_return = Some((Instant::now(), first_pause));
                 return link;
             }
@@ -167,6 +175,7 @@ impl Paths {
                 answer = self.first_answer(&mut handshakes) => return answer,
                 _ = is_stale => continue,
             };
+            let is_unanswered = connected.is_err() && started.elapsed() > HANDSHAKE_PATIENCE;
             match connected {
                 Ok(connected) => {
                     let patience = HANDSHAKE_PATIENCE + HANDSHAKE_ROUND_TRIPS * connected.took;
@@ -182,7 +191,7 @@ impl Paths {
 
             let cost = usage.cost() - paid_for;
             paid_for += cost;
-            let affordable = Duration::from_millis(1000 * cost / BYTES_PER_SECOND);
+            let affordable = affordable_pause(cost, is_unanswered);
             // A depot's tablets lose it together, and should not all call at the same moment.
             let pause = back_off
                 .min(affordable)
@@ -240,4 +249,14 @@ impl Paths {
         }
         dial.tcp_obstacle = obstacle;
     }
+}
+
+/// The time from the start of a try that has cost so many bytes to the start of the next.
+fn affordable_pause(cost: u64, is_unanswered: bool) -> Duration {
+    let at_rate = |bytes_per_second| Duration::from_millis(1000 * cost / bytes_per_second);
+    if is_unanswered {
+        return at_rate(UNANSWERED_BYTES_PER_SECOND);
+    }
+    let longest = USUAL_LONGEST_PAUSE.max(at_rate(MOST_BYTES_PER_SECOND));
+    at_rate(BYTES_PER_SECOND).min(longest)
 }

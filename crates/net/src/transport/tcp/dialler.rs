@@ -18,9 +18,9 @@ use super::tunnel::Tunnel;
 use crate::transport::{Dialler, Identity, Link, OtherFleet, Transport};
 
 /// The kernel's pauses between SYNs double, so after this long a fresh attempt finds a link sooner.
-const CONNECT_LIMIT: Duration = Duration::from_secs(12);
+const CONNECT_LIMIT: Duration = Duration::from_secs(8);
 /// How many SYNs Linux sends in that time, the first five of them a second apart.
-const MOST_SYNS: u64 = 8;
+const MOST_SYNS: u64 = 7;
 /// How long one of a name's addresses has before the next is tried beside it (RFC 8305).
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const MOST_ADDRESSES: usize = 4;
@@ -185,7 +185,9 @@ async fn connect_once(address: SocketAddr, usage: &Usage) -> io::Result<Connecte
     let started = Instant::now();
     let outcome = timeout(CONNECT_LIMIT, TcpStream::connect(address)).await;
     let took = started.elapsed();
-    usage.add_packets((took.as_secs() + 1).min(MOST_SYNS));
+    // On IPv6 the probes by UDP take more of the day's bytes too, and leave less for these.
+    let weight = if address.is_ipv6() { 2 } else { 1 };
+    usage.add_packets(weight * (took.as_secs() + 1).min(MOST_SYNS));
     let outcome = outcome?;
     // The answer: a refusal, or the rest of the handshake and, later, both sides' farewells.
     usage.add_packets(if outcome.is_ok() { 6 } else { 1 });
