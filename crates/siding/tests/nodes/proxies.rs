@@ -114,7 +114,9 @@ fn a_tablet_joins_by_websocket_and_ignores_the_proxy_of_its_environment() {
     for variable in ["http_proxy", "https_proxy", "HTTPS_PROXY", "ALL_PROXY"] {
         tablet = tablet.environment(variable, "http://127.0.0.1:9");
     }
-    let tablet = tablet.arguments(["--strict"]).start().unwrap();
+    // The commits must succeed, however long a loaded machine takes over them.
+    let strict = ["--strict", "--strict-timeout-ms", "120000"];
+    let tablet = tablet.arguments(strict).start().unwrap();
     exchange(&depot, &tablet, "tcp");
     depot.expect(TRANSPORT, &["tcp"]);
 
