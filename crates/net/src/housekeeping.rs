@@ -19,8 +19,10 @@ const PAUSE_PER_CONNECTION: Duration = Duration::from_micros(500);
 /// A link that rests and is in sync seldom has anything to do about a change, so it is told of them only this often.
 const RESTING_DELAY: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-/// How often a node with nothing to do looks round.
+/// How often a node with nothing to do looks round, if it listens and if it does not. The latter is
+/// likely to run on a battery.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
+const TABLET_IDLE_INTERVAL: Duration = Duration::from_secs(300);
 const BLOB_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 const BLOB_COLLECTION_INTERVAL_MAX: Duration = Duration::from_secs(3600);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
@@ -112,8 +114,13 @@ async fn review(node: Arc<Node>) {
 
 /// Has what only time can change looked at: abandoned staging, and rights that expire.
 async fn look_round(node: Arc<Node>) {
+    let interval = if node.listens {
+        IDLE_INTERVAL
+    } else {
+        TABLET_IDLE_INTERVAL
+    };
     loop {
-        timer::sleep(IDLE_INTERVAL).await;
+        timer::sleep(interval).await;
         node.wakers.publications.notify_one();
         node.wakers.review.notify_one();
     }
@@ -121,7 +128,7 @@ async fn look_round(node: Arc<Node>) {
 
 async fn visit_resting_links(node: Arc<Node>) {
     loop {
-        sleep(RESTING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+        timer::sleep(RESTING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         let sequence = node.store.snapshot().sequence();
         match node.unvisited_resting_link(sequence) {
             Some(connection) => {
@@ -135,7 +142,7 @@ async fn visit_resting_links(node: Arc<Node>) {
 /// Recomputes the fingerprints from the rows once a day, so that damage shows as a difference, which sync then repairs.
 async fn scrub(node: Arc<Node>) {
     loop {
-        sleep(FIRST_SCRUB_DELAY).await;
+        timer::sleep(FIRST_SCRUB_DELAY).await;
         if let Err(error) = node.blocking(|node| node.scrub_if_due()).await {
             tracing::error!(%error, hint = "check the disk, and run SELECT * FROM siding.check()", "could not check the store");
         }
@@ -147,6 +154,10 @@ async fn collect_blobs(node: Arc<Node>) {
     let (mut pause, mut idle_pause) = (BLOB_COLLECTION_INTERVAL, BLOB_COLLECTION_INTERVAL);
     loop {
         timer::sleep(pause).await;
+        if node.store.blobs().has_no_files() {
+            node.wakers.blobs.notified().await;
+            continue;
+        }
         let began = Instant::now();
         if let Err(error) = node.blocking(|node| node.store.collect_blobs()).await {
             tracing::warn!(%error, hint = "it is tried again; check the disk", "could not free deleted large values");

@@ -331,6 +331,11 @@ impl Blobs {
         self.directory(id).join(format!("{id}{}", form.suffix()))
     }
 
+    /// Whether no blob has ever been stored here.
+    pub fn has_no_files(&self) -> bool {
+        self.directories().is_ok_and(|found| found.is_empty())
+    }
+
     fn directories(&self) -> Result<Vec<PathBuf>> {
         let entries = match fs::read_dir(&self.root) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),

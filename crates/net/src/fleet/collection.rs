@@ -7,8 +7,8 @@ use std::time::{Duration, Instant, SystemTime};
 use siding_members::{Member, Scopes};
 use siding_store::ScopeId;
 
-use crate::Result;
 use crate::node::Node;
+use crate::{Result, timer};
 
 /// A scope with tombstones, and one node that keeps them from being collected.
 pub struct Collection {
@@ -22,7 +22,7 @@ pub struct Collection {
 pub(crate) async fn keep_collecting(node: Arc<Node>, interval: Duration) {
     let mut has_failed = false;
     loop {
-        tokio::time::sleep(interval).await;
+        timer::sleep(interval).await;
         if node.catch_up.waiting().is_some() {
             continue;
         }

@@ -11,11 +11,12 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 use siding_store::{NodeId, ScopeSet, Store};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::greeting::encode;
 use crate::node::Node;
 use crate::peer::connection::Connection;
+use crate::timer;
 
 const FILE: &str = "last-seen";
 /// The least time between two writes, or two notices to one depot, however many peers come and go.
@@ -48,7 +49,7 @@ pub(crate) fn load(store: &Store) -> LastSeenTable {
 
 pub(crate) async fn keep_saving(node: Arc<Node>) {
     loop {
-        let has_changed = timeout(INTERVAL, node.wakers.sightings.notified())
+        let has_changed = timer::timeout(INTERVAL, node.wakers.sightings.notified())
             .await
             .is_ok();
         if has_changed || !node.connections().is_empty() {
