@@ -46,6 +46,8 @@ It is not fair to Cubic on a shared, congested bottleneck: it yields only to hea
 
 ## Outages
 
+This section and [Slow handshakes](#slow-handshakes) describe the first design. [Probes](outages-and-quiet.md) have since replaced its pings and its stream of handshakes.
+
 QUIC backs off exponentially, and took up to 45 s to recover from a 20 s outage. Three things replace that.
 
 - While data is in flight and nothing is heard, a ping leaves every 100 ms; the controller lets it past a full window.
