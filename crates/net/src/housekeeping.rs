@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
+use siding_store::ScopeSet;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::error::Trouble;
@@ -19,9 +20,8 @@ const PAUSE_PER_CONNECTION: Duration = Duration::from_micros(500);
 /// A link that rests and is in sync seldom has anything to do about a change, so it is told of them only this often.
 const RESTING_DELAY: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-/// How often a node with nothing to do looks round, if it listens and if it does not. The latter is
-/// likely to run on a battery.
-const IDLE_INTERVAL: Duration = Duration::from_secs(60);
+/// How often a node with nothing to do looks round. A tablet runs on a battery.
+const DEPOT_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const TABLET_IDLE_INTERVAL: Duration = Duration::from_secs(300);
 const BLOB_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 const BLOB_COLLECTION_INTERVAL_MAX: Duration = Duration::from_secs(3600);
@@ -114,12 +114,11 @@ async fn review(node: Arc<Node>) {
 
 /// Has what only time can change looked at: abandoned staging, and rights that expire.
 async fn look_round(node: Arc<Node>) {
-    let interval = if node.listens {
-        IDLE_INTERVAL
-    } else {
-        TABLET_IDLE_INTERVAL
-    };
     loop {
+ let interval = match node.store.snapshot().holdings() {
+ ScopeSet::Everything => DEPOT_IDLE_INTERVAL,
+ _ => TABLET_IDLE_INTERVAL,
+};
         timer::sleep(interval).await;
         node.wakers.publications.notify_one();
         node.wakers.review.notify_one();

@@ -332,7 +332,11 @@ impl Node {
     pub fn note_call(&self, index: usize, trouble: Option<Trouble>) {
         let mut peers = self.peers.lock();
         let dial = &mut peers.dials[index];
-        dial.greeting = false;
+        let was_greeting = std::mem::take(&mut dial.greeting);
+        // One more try that came to nothing is not worth waking anybody for.
+        if !was_greeting && trouble.is_some() && dial.trouble == trouble {
+ return;
+}
         if let Some(new) = trouble
             .as_ref()
             .filter(|new| dial.trouble.as_ref() != Some(new))

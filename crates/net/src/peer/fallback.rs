@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::Instant;
 
 use crate::error::Trouble;
 use crate::node::Node;
 use crate::peer::udp::UdpPath;
+use crate::timer::{sleep, sleep_until, timeout};
 use crate::transport::{
     DialError, Line, Link, OtherFleet, PROBE_INTERVAL, PeerAddress, TcpDialler, Transport, Usage,
 };
@@ -166,9 +167,10 @@ impl Paths {
             let started = Instant::now();
             hurried.mark_unchanged();
             let is_stale = async {
+                _ = hurried.changed().await;
+                self.tcp.forget_addresses();
                 // Or a caller of `sync_now` in a loop would end every try before its answer.
-                sleep(HANDSHAKE_PATIENCE).await;
-                hurried.changed().await
+                sleep_until(started + HANDSHAKE_PATIENCE).await;
             };
             let connected = tokio::select! {
                 connected = self.tcp.connect(&self.peer, &usage) => connected,
@@ -198,10 +200,13 @@ impl Paths {
                 .mul_f64(rand::random_range(0.8..1.2));
             back_off = (2 * back_off).min(LONGEST_PAUSE);
             tokio::select! {
-                () = sleep_until(started + pause) => {}
-                _ = hurried.changed() => back_off = FIRST_PAUSE,
-                answer = self.first_answer(&mut handshakes) => return answer,
+                            () = sleep_until(started + pause) => {}
+                            _ = hurried.changed() => {
+             self.tcp.forget_addresses();
+             back_off = FIRST_PAUSE;
             }
+                            answer = self.first_answer(&mut handshakes) => return answer,
+                        }
         }
     }
 

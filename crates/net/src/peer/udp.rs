@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::error::Trouble;
 use crate::node::Node;
 use crate::peer::fallback::Answer;
+use crate::timer;
 use crate::transport::{Dialler, Found, HANDSHAKE_LIMIT, Link, OtherFleet, Target};
 
 /// How long the handshake that goes without a probe is waited for. It is then still one packet.
@@ -199,7 +200,7 @@ impl UdpPath {
             if self.target.first_address().is_some() {
                 pause = LOOKUP_INTERVAL;
             }
-            if timeout(pause, hurried.changed()).await.is_ok() {
+            if timer::timeout(pause, hurried.changed()).await.is_ok() {
                 self.target.hurry();
             }
             pause = (2 * pause).min(LONGEST_LOOKUP_PAUSE);

@@ -1,20 +1,22 @@
 //! One attempt to reach a peer by TCP, from the first packet to the end of QUIC's handshake.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
 
 use super::address::{HostPort, PeerAddress, Proxy, Scheme};
 use super::certificates::Certificates;
 use super::http;
 use super::socket::{Socket, Usage, buffered};
 use super::tunnel::Tunnel;
+use crate::timer::{sleep, timeout};
 use crate::transport::{Dialler, Identity, Link, OtherFleet, Transport};
 
 /// The kernel's pauses between SYNs double, so after this long a fresh attempt finds a link sooner.
@@ -24,6 +26,8 @@ const MOST_SYNS: u64 = 7;
 /// How long one of a name's addresses has before the next is tried beside it (RFC 8305).
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 const MOST_ADDRESSES: usize = 4;
+/// How long a name's addresses are used for. A look-up costs bytes, and starts a thread.
+const LOOKUP_LIFETIME: Duration = Duration::from_secs(60);
 /// The limit on each layer above TCP. The slow link may lie beyond the proxy, where we have no
 /// measure of it, so this is long. A new attempt need not wait for it.
 const LAYER_LIMIT: Duration = Duration::from_secs(45);
@@ -54,6 +58,8 @@ pub struct TcpDialler {
     identity: Identity,
     proxy: Option<Proxy>,
     certificates: Certificates,
+    /// What each name stood for, and when.
+    lookups: Mutex<HashMap<String, (Instant, Vec<SocketAddr>)>>,
     /// Where the packets are handled.
     runtime: Handle,
 }
@@ -73,6 +79,7 @@ impl TcpDialler {
             identity,
             proxy,
             certificates: Certificates::default(),
+            lookups: Mutex::default(),
             runtime,
         }
     }
@@ -92,27 +99,50 @@ impl TcpDialler {
         }
     }
 
+    /// Has every name looked up again: the network has changed.
+    pub fn forget_addresses(&self) {
+        self.lookups.lock().clear();
+    }
+
+    async fn look_up(&self, server: &HostPort, usage: &Usage) -> io::Result<Vec<SocketAddr>> {
+        let name = server.to_string();
+        if let Ok(address) = name.parse() {
+            return Ok(vec![address]);
+        }
+        if let Some((at, addresses)) = self.lookups.lock().get(&name)
+            && at.elapsed() < LOOKUP_LIFETIME
+        {
+            return Ok(addresses.clone());
+        }
+        // A question and an answer for each version of IP.
+        usage.add_packets(6);
+        let addresses = interleave_families(lookup_host(&name).await?);
+        self.lookups
+            .lock()
+            .insert(name.clone(), (Instant::now(), addresses.clone()));
+        Ok(addresses)
+    }
+
     async fn connect_to(
         &self,
         server: &HostPort,
         whom: &str,
         usage: &Arc<Usage>,
     ) -> Result<Connected, DialError> {
-        if server.host().parse::<std::net::IpAddr>().is_err() {
-            // A question and an answer for each version of IP.
-            usage.add_packets(6);
-        }
-        let addresses = lookup_host(server.to_string()).await.map_err(|error| {
+        let addresses = self.look_up(server, usage).await.map_err(|error| {
             DialError::Unreachable(format!("could not look {whom}'s address up: {error}"))
         })?;
         let mut attempts = JoinSet::new();
-        for (address, index) in interleave_families(addresses).into_iter().zip(0..) {
+        for (address, index) in addresses.into_iter().zip(0..) {
             let usage = usage.clone();
             let attempt = async move {
-                sleep(index * NEXT_ADDRESS_DELAY).await;
+                if index > 0 {
+                    sleep(index * NEXT_ADDRESS_DELAY).await;
+                }
                 connect_once(address, &usage).await
             };
-            attempts.spawn_on(attempt, &self.runtime);
+            // On this thread, so that a try which fails wakes no other.
+            attempts.spawn(attempt);
         }
         let mut text = format!("{whom} does not answer");
         while let Some(attempt) = attempts.join_next().await {
@@ -135,7 +165,12 @@ impl TcpDialler {
         usage: Arc<Usage>,
     ) -> Result<Link, DialError> {
         let lost = |_| DialError::Unreachable("the peer did not finish its handshake".to_owned());
-        let (socket, proof) = Socket::new(connected.stream, usage).map_err(lost)?;
+        // From here on it is the packets' thread that waits for the socket.
+        let stream = connected.stream.into_std().and_then(|stream| {
+            let _for_packets = self.runtime.enter();
+            TcpStream::from_std(stream)
+        });
+        let (socket, proof) = Socket::new(stream.map_err(lost)?, usage).map_err(lost)?;
         let mut stream = buffered(socket);
         if let Some(proxy) = &self.proxy {
             let through_proxy = async {
@@ -188,7 +223,7 @@ async fn connect_once(address: SocketAddr, usage: &Usage) -> io::Result<Connecte
     // On IPv6 the probes by UDP take more of the day's bytes too, and leave less for these.
     let weight = if address.is_ipv6() { 2 } else { 1 };
     usage.add_packets(weight * (took.as_secs() + 1).min(MOST_SYNS));
-    let outcome = outcome?;
+    let outcome = outcome.map_err(|_| io::Error::from(io::ErrorKind::TimedOut))?;
     // The answer: a refusal, or the rest of the handshake and, later, both sides' farewells.
     usage.add_packets(if outcome.is_ok() { 6 } else { 1 });
     Ok(Connected {
