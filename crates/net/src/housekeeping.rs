@@ -115,10 +115,10 @@ async fn review(node: Arc<Node>) {
 /// Has what only time can change looked at: abandoned staging, and rights that expire.
 async fn look_round(node: Arc<Node>) {
     loop {
- let interval = match node.store.snapshot().holdings() {
- ScopeSet::Everything => DEPOT_IDLE_INTERVAL,
- _ => TABLET_IDLE_INTERVAL,
-};
+        let interval = match node.store.snapshot().holdings() {
+            ScopeSet::Everything => DEPOT_IDLE_INTERVAL,
+            _ => TABLET_IDLE_INTERVAL,
+        };
         timer::sleep(interval).await;
         node.wakers.publications.notify_one();
         node.wakers.review.notify_one();

@@ -21,7 +21,7 @@ mod token;
 pub use endpoint::{Dialler, Listener};
 pub use handshake::HANDSHAKE_LIMIT;
 pub use link::{BlobLanes, FrameReader, FrameWriter, Lanes, Line, Link, Transport};
-pub use probe::TICK as PROBE_INTERVAL;
+pub use probe::{TICK as PROBE_INTERVAL, next_multiple};
 pub use route::{DiallingBytes, Reading};
 pub use router::Router;
 pub use target::{Found, Target};

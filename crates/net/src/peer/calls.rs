@@ -335,8 +335,8 @@ impl Node {
         let was_greeting = std::mem::take(&mut dial.greeting);
         // One more try that came to nothing is not worth waking anybody for.
         if !was_greeting && trouble.is_some() && dial.trouble == trouble {
- return;
-}
+            return;
+        }
         if let Some(new) = trouble
             .as_ref()
             .filter(|new| dial.trouble.as_ref() != Some(new))

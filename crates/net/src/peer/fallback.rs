@@ -21,6 +21,7 @@ use crate::peer::udp::UdpPath;
 use crate::timer::{sleep, sleep_until, timeout};
 use crate::transport::{
     DialError, Line, Link, OtherFleet, PROBE_INTERVAL, PeerAddress, TcpDialler, Transport, Usage,
+    next_multiple,
 };
 
 /// Longer than most round trips, so that TCP is not touched where UDP works.
@@ -36,6 +37,8 @@ const MOST_BYTES_PER_SECOND: u64 = 100;
 /// The first pause between tries by TCP. It doubles until the cost sets the pause.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+/// Longer pauses end at the nearest multiple of this, so that one wake-up serves all peers.
+const SHARED_PAUSE: Duration = Duration::from_secs(4);
 /// A try that has its TCP connection holds the next one off for this long, and for
 /// [`HANDSHAKE_ROUND_TRIPS`]. It may still succeed afterwards.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
@@ -199,8 +202,13 @@ impl Paths {
                 .min(affordable)
                 .mul_f64(rand::random_range(0.8..1.2));
             back_off = (2 * back_off).min(LONGEST_PAUSE);
+            let mut next_try = started + pause;
+            if !is_unanswered && pause > SHARED_PAUSE * 3 / 4 {
+                let earliest = next_try - SHARED_PAUSE / 2;
+                next_try = next_multiple(earliest.into_std(), SHARED_PAUSE).into();
+            }
             tokio::select! {
-                            () = sleep_until(started + pause) => {}
+                            () = sleep_until(next_try) => {}
                             _ = hurried.changed() => {
              self.tcp.forget_addresses();
              back_off = FIRST_PAUSE;

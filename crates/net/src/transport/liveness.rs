@@ -65,10 +65,10 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// 19 bytes a second in all. A listener that has restarted hears from every caller within 2 s.
+    /// 18 bytes a second in all. A listener that has restarted hears from every caller within 2 s.
     pub const UDP_IPV4: Timing = Timing {
         beat: Duration::from_millis(1920),
-        longest_unheard: Duration::from_secs(15),
+        longest_unheard: Duration::from_secs(22),
         longest_outage: Duration::from_secs(600),
     };
     /// The headers are 20 bytes longer: 22 bytes a second.
@@ -358,7 +358,7 @@ impl Liveness {
         }
         // The longer the connection has been idle, the less often the dialler asks.
         let idle = self.heard_at.saturating_duration_since(self.packet_at);
-        let unheard = idle.min(self.timing.longest_unheard);
+        let unheard = (3 * idle).min(self.timing.longest_unheard);
         Some(next_multiple(self.heard_at + unheard, beat))
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct Audit {
     /// When the dialler sends the next one.
     pub due: Option<Instant>,
     sent: u64,
+    /// When the last was sent, what it said, and the count of repairs then.
+    told: Option<(Instant, (Fingerprints, u64))>,
     /// The peer's last audit, and when it is looked at again.
     heard: Option<Statement>,
     pub review_due: Option<Instant>,
@@ -95,6 +97,11 @@ impl Audit {
         is_due
     }
 
+    /// Has the next one sent even if it says what the last did, which the peer may have had to put off.
+    pub(crate) fn insist(&mut self) {
+        self.told = None;
+    }
+
     /// Takes in the peer's audit, which [`Audit::examine`] then looks at.
     pub(crate) fn hear(&mut self, statement: Statement, now: Instant) {
         self.last_at = Some(now);
@@ -113,10 +120,20 @@ impl Audit {
         if self.is_repairing() {
             return Ok(None);
         }
-        self.due = Some(now + IDLE_PERIOD);
         self.covered = Some((snapshot.sequence(), self.repairs));
-        self.sent += 1;
         let shared = SharedSnapshot::new(snapshot, &scopes)?;
+        let whole = fingerprints(&shared.snapshot, &shared.scopes)?;
+        // The store also changes in ways that are this node's own business.
+        if let Some((sent_at, told)) = self.told
+            && told == (whole, self.repairs)
+            && now < sent_at + IDLE_PERIOD
+        {
+            self.due = Some(sent_at + IDLE_PERIOD);
+            return Ok(None);
+        }
+        self.told = Some((now, (whole, self.repairs)));
+        self.due = Some(now + IDLE_PERIOD);
+        self.sent += 1;
         let listed = shared
             .scopes
             .iter()
@@ -126,7 +143,7 @@ impl Audit {
             .collect::<Result<_>>()?;
         Ok(Some(Body::Audit {
             scopes,
-            whole: fingerprints(&shared.snapshot, &shared.scopes)?,
+            whole,
             each,
         }))
     }

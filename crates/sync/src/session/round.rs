@@ -444,6 +444,9 @@ impl Round {
         {
             return Ok(None);
         }
+        if has_just_settled {
+            self.audit.insist();
+        }
         // Its repair could not be told from a hand-over's. The round that follows the hand-over has
         // one.
         if self.is_handing_over()
