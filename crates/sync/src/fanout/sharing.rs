@@ -159,8 +159,10 @@ impl<'a> Trimmer<'a> {
             // A peer sends one batch at a time, so another of its own is from a connection that has
             // yet to time out.
             Some(transfer) if transfer.is_receiving() => {
+                // Nothing tells yet how slow the link is. If a depot has stalled, it is challenged.
+                let is_alive = transfer.is_from_depot || self.now < stalls_at(transfer);
                 transfer.peer != self.peer
-                    && self.now < stalls_at(transfer)
+                    && is_alive
                     && !self.setbacks.doubted.contains(&transfer.peer)
             }
             _ => !transfers.is_stuck(handle),
@@ -176,6 +178,12 @@ pub(crate) fn next_challenge(
     round_trip: Duration,
 ) -> Option<(Instant, TransferId)> {
     let transfer = transfers.get(id).filter(|it| it.has_last_frame)?;
+    // A connection that only receives seldom measures its round trip, so that figure can date from
+    // a better link. A transfer that was trimmed of everything has just taken one round trip.
+    let mut round_trip = round_trip;
+    if transfer.positions == 0 {
+        round_trip = round_trip.max(transfer.timing.interval);
+    }
     let sources = transfers.running_sources(transfer);
     sources
         .map(|it| (may_be_challenged_at(it, round_trip), it.id))
@@ -267,7 +275,11 @@ fn may_be_challenged_at(transfer: &Transfer, round_trip: Duration) -> Instant {
     // that the loser has queued. A tablet gets no such credit, since it may be slow on purpose.
     let is_no_better =
         round_trip > POOR_ROUND_TRIP && BETTER_ROUND_TRIP_FACTOR * round_trip > timing.round_trip;
-    if !(is_no_better && transfer.is_from_depot) {
+    if is_no_better && transfer.is_from_depot {
+        // In an outage of both, the busy link is the first to be found silent.
+        let pause = PATIENCE.max(ROUND_TRIPS_TO_STALL * round_trip);
+        due = due.max(timing.last_arrival + pause);
+    } else {
         let mut drags_at = timing.began + PATIENCE;
         if seconds_left(transfer, timing.last_arrival) <= LONG_WAY.as_secs_f64() {
             drags_at += LONG_WAY;

@@ -246,6 +246,8 @@ fn a_second_poor_link_does_not_race_a_depot_that_is_slow_but_steady() {
         };
         let mut fleet = owed_tablet(tuning);
         let links = [1, 2].map(|depot| fleet.connect(0, depot));
+        // No time passes while the offers are answered, or that would count as a round trip.
+        fleet.flights_until(|fleet| fleet.status(links[0], 0).rows_received > 0);
         while fleet.rows(0) < ROWS {
             for (link, round_trip) in links.into_iter().zip([800, second_round_trip]) {
                 let session = &fleet.link(link).ends[0].session;
