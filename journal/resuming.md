@@ -57,10 +57,23 @@ the link towards the receiver. The nodes are killed with SIGKILL in turn, the se
 `return` on `poor` at `--table-scale 0.02`, seeds 1 to 3, took 15.43, 15.42 and 15.38 bytes a row before, and 15.45, 15.43 and 15.42 after. Both
 nodes' CPU was 8.6, 11.3 and 9.0 s before, and 8.9, 10.3 and 9.1 s after. Its time was 0.2 to 1.4 s longer in all three pairs. That may have been the
 load, or the flushes of the staging file, which then ran between two frames and now run beside them.
-@AFTER@
+In three more pairs after that change, at a load of up to 320, it was 0.6 to 1.7 s shorter, with the same bytes. Neither set can tell a small cost from the load.
 
 An idle reconnection is still about 8.5 kB. A trace shows three padded handshake packets of 1,200 bytes and two probes of the MTU, beside about
 1.3 kB of greetings and sync together.
+
+## Two depots over one poor radio
+
+A tablet with two depots, each behind `patchy` or `dire`, downloaded most of its rows twice in four runs of five. The second session challenged
+the first for being slow, and on such links a race is decided late or never. The time was no longer, since the emulator gave each link its own
+rate, but on one radio it would have been. Scaling the waits by the connection's round trip did not help, for three reasons that the logs showed:
+
+- A connection that only receives seldom measures its round trip, so the figure dated from a better link. The challenger now also uses the time
+  that its own offer took to be answered.
+- The second offer could come more than 4 s after the first, which then counted as stalled and was not trimmed from it. A depot's transfer now always is.
+- When both links go down, the busy one is found silent first. Over a link that is no better, a depot now has 10 s.
+
+In three runs on each link since, the second depot sent under 2 kB. The price is that a depot which dies is replaced 10 s later on such a link.
 
 ## Bugs, and whether the tests can fail
 
