@@ -12,13 +12,20 @@
 //! peer tablet's own later commits wait there until they are applied. For that reason only the
 //! *crowd* is relayed to: the tablets that brought a large batch to this backlog, and are waiting
 //! in any case.
+//!
+//! A batch that is arriving quickly is passed on frame by frame, or the peer tablets' links would
+//! be idle for as long as an upload takes. Its last frame is kept back until the whole has been
+//! judged, so they can apply none of it before then. If it stalls or is found wanting, it is
+//! *abandoned*, and each session that was sending it opens a new round.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use siding_store::{Error as StoreError, NodeId, ScopeSet, Snapshot};
 
 use crate::apply::merge::check_rights;
@@ -36,6 +43,11 @@ use crate::staging::view::InboxView;
 /// it.
 pub(crate) const MAX_RELAYS: usize = 256;
 
+/// Nothing else goes to a peer while a batch does. So one that is arriving is passed on only if it
+/// should be whole within this time. It is abandoned after twice that, or if it pauses for [`STALL`].
+const ARRIVING_TIME_MAX: Duration = Duration::from_secs(10);
+const STALL: Duration = Duration::from_secs(3);
+
 /// A staged batch that can be passed on. It outlives its transfer.
 pub(crate) struct Relay {
     /// These count up in the order of the snapshots.
@@ -43,10 +55,26 @@ pub(crate) struct Relay {
     pub peer: NodeId,
     pub manifest: Manifest,
     pub scopes: ScopeSet,
-    /// The batch could be applied on top of this alone.
+    /// Once the batch is whole, it could be applied on top of this alone.
     pub snapshot: Snapshot,
-    items: u64,
     file: OpenFile,
+    /// When it must be whole.
+    time_limit: Instant,
+    state: Mutex<RelayState>,
+}
+
+/// How much of a relay may be sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RelayState {
+    /// Its file up to `released`. More is due by `due`.
+    Arriving {
+        released: u64,
+        due: Instant,
+    },
+    Whole {
+        items: u64,
+    },
+    Abandoned,
 }
 
 /// What a node has to pass on, and to whom.
@@ -68,8 +96,17 @@ impl Relays {
         directory: &Path,
     ) -> Result<bool> {
         let (made_before, crowd_before) = (self.made, self.crowd.len());
-        self.ready
-            .retain(|(id, _)| view.transfers.get(*id).is_some());
+        let mut has_moved = false;
+        for (id, relay) in &self.ready {
+            has_moved |= relay.follow(view.transfers.get(*id), view, authority)?;
+        }
+        // One that was abandoned stays until its transfer is whole, so that it is not begun again.
+        self.ready.retain(|(id, relay)| {
+            let is_abandoned = *relay.state.lock() == RelayState::Abandoned;
+            let transfer = view.transfers.get(*id);
+            transfer.is_some_and(|transfer| !(is_abandoned && transfer.has_last_frame))
+        });
+
         let mut backlog = Vec::from_iter(view.transfers.iter());
         backlog.retain(|it| it.is_large && !it.is_interrupted() && !it.is_held_back());
         if backlog.is_empty() {
@@ -79,25 +116,41 @@ impl Relays {
         self.crowd
             .extend(backlog.iter().map(|transfer| transfer.peer));
 
-        let judge = Judge::new(view, authority);
         for transfer in backlog {
             let is_wanted = self.crowd.len() > 1 && self.ready.len() < MAX_RELAYS;
             let is_known = self.ready.iter().any(|(id, _)| *id == transfer.id);
-            if !is_wanted || is_known || !transfer.is_plain() {
+            if !is_wanted || is_known {
                 continue;
             }
-            let is_ready_alone = judge.largest_group(vec![transfer])?.contains(transfer.id);
+            if !transfer.has_last_frame && !is_promising(transfer, view)? {
+                continue;
+            }
+            let time_limit = transfer.timing.last_arrival + 2 * ARRIVING_TIME_MAX;
+            let state = judge(transfer, view, authority, time_limit)?;
             // Its file is gone if it has been applied since the view was taken.
-            if is_ready_alone
-                && is_senders_own(transfer, authority)
+            if state != RelayState::Abandoned
                 && let Ok(file) = OpenFile::open(directory, transfer.id)
             {
                 self.made += 1;
-                let relay = Relay::new(self.made, transfer, view.snapshot.clone(), file);
+                let spans = transfer.manifest.spans.clone();
+                let relay = Relay {
+                    number: self.made,
+                    peer: transfer.peer,
+                    scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
+                    manifest: Manifest {
+                        spans,
+                        is_relayed: true,
+                        ..Manifest::default()
+                    },
+                    snapshot: view.snapshot.clone(),
+                    file,
+                    time_limit,
+                    state: Mutex::new(state),
+                };
                 self.ready.push((transfer.id, Arc::new(relay)));
             }
         }
-        Ok(self.made > made_before || self.crowd.len() > crowd_before)
+        Ok(has_moved || self.made > made_before || self.crowd.len() > crowd_before)
     }
 
     /// Those after the one numbered `seen` that are for `peer`, which is sent `scopes`.
@@ -127,41 +180,165 @@ fn is_senders_own(transfer: &Transfer, authority: &dyn Authority) -> bool {
         && check_rights(authority, &*authority.review(&[]), transfer).is_ok()
 }
 
+/// Whether a transfer that is arriving will soon be whole, and seems to need only the snapshot.
+fn is_promising(transfer: &Transfer, view: &InboxView) -> Result<bool> {
+    let timing = &transfer.timing;
+    let done = transfer
+        .positions_done
+        .saturating_sub(timing.positions_before);
+    let left = transfer.positions.saturating_sub(transfer.positions_done);
+    let elapsed = timing.last_arrival.saturating_duration_since(timing.began);
+    if done == 0 || transfer.file_length == 0 {
+        return Ok(false);
+    }
+    let seconds_left = elapsed.as_secs_f64() * left as f64 / done as f64;
+    let follows_another = transfer
+        .after
+        .and_then(|id| view.transfers.get(id))
+        .is_some();
+    if seconds_left > ARRIVING_TIME_MAX.as_secs_f64()
+        || follows_another
+        || !transfer.sources.is_empty()
+    {
+        return Ok(false);
+    }
+    for span in &transfer.manifest.spans {
+        if view.applied(span.lane)? < span.from {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// How much of `transfer` may be passed on to a peer that has been sent the view's snapshot.
+fn judge(
+    transfer: &Transfer,
+    view: &InboxView,
+    authority: &dyn Authority,
+    time_limit: Instant,
+) -> Result<RelayState> {
+    if !transfer.is_plain() || !is_senders_own(transfer, authority) {
+        return Ok(RelayState::Abandoned);
+    }
+    if transfer.is_receiving() {
+        return Ok(RelayState::Arriving {
+            released: transfer.file_length,
+            due: time_limit.min(transfer.timing.last_arrival + STALL),
+        });
+    }
+    if transfer.has_last_frame {
+        let group = Judge::new(view, authority).largest_group(vec![transfer])?;
+        if group.contains(transfer.id) {
+            return Ok(RelayState::Whole {
+                items: transfer.items,
+            });
+        }
+    }
+    Ok(RelayState::Abandoned)
+}
+
 impl Relay {
-    fn new(number: u64, transfer: &Transfer, snapshot: Snapshot, file: OpenFile) -> Self {
-        let spans = transfer.manifest.spans.clone();
+    /// Whether a session could begin to send it.
+    pub(crate) fn is_usable(&self, now: Instant) -> bool {
+        match *self.state.lock() {
+            RelayState::Arriving { due, .. } => now < due,
+            RelayState::Whole { .. } => true,
+            RelayState::Abandoned => false,
+        }
+    }
+
+    /// Takes in what has become of its transfer, and tells whether that is news.
+    fn follow(
+        &self,
+        transfer: Option<&Transfer>,
+        view: &InboxView,
+        authority: &dyn Authority,
+    ) -> Result<bool> {
+        let before = *self.state.lock();
+        if !matches!(before, RelayState::Arriving { .. }) {
+            return Ok(false);
+        }
+        let after = match transfer {
+            Some(transfer) => judge(
+                transfer,
+                &view.at(&self.snapshot),
+                authority,
+                self.time_limit,
+            )?,
+            None => RelayState::Abandoned,
+        };
+        *self.state.lock() = after;
+        Ok(after != before)
+    }
+}
+
+/// A relay that one session is sending, after a frame that has its manifest.
+pub(crate) struct Relaying {
+    relay: Arc<Relay>,
+    /// How much of the file has been given to jobs.
+    offset: u64,
+}
+
+/// What a session is to do about the relay that it is sending.
+pub(crate) enum RelayStep {
+    /// Send these frames. More will follow.
+    Send(Replay),
+    /// Send these, which are the last.
+    Finish(Replay),
+    Wait,
+    /// The rest will not come, or not soon.
+    Abandon,
+}
+
+impl Relaying {
+    pub(crate) fn new(relay: Arc<Relay>) -> Self {
         Self {
-            number,
-            peer: transfer.peer,
-            scopes: ScopeSet::only(spans.iter().map(|span| span.lane.0)),
-            manifest: Manifest {
-                spans,
-                is_relayed: true,
-                ..Manifest::default()
-            },
-            snapshot,
-            items: transfer.items,
-            file,
+            offset: relay.file.first_frame,
+            relay,
+        }
+    }
+
+    pub(crate) fn step(&mut self, rows_sent: &Arc<AtomicU64>, now: Instant) -> RelayStep {
+        let replay = |end, items| Replay {
+            relay: self.relay.clone(),
+            offset: self.offset,
+            end,
+            items,
+            rows_sent: rows_sent.clone(),
+        };
+        let state = *self.relay.state.lock();
+        match state {
+            RelayState::Whole { items } => RelayStep::Finish(replay(u64::MAX, items)),
+            RelayState::Arriving { released, .. } if self.offset < released => {
+                let step = RelayStep::Send(replay(released, 0));
+                self.offset = released;
+                step
+            }
+            RelayState::Arriving { due, .. } if now < due => RelayStep::Wait,
+            RelayState::Arriving { .. } | RelayState::Abandoned => RelayStep::Abandon,
+        }
+    }
+
+    /// When it is to be abandoned if no more has arrived.
+    pub(crate) fn deadline(&self) -> Option<Instant> {
+        match *self.relay.state.lock() {
+            RelayState::Arriving { due, .. } => Some(due),
+            RelayState::Whole { .. } | RelayState::Abandoned => None,
         }
     }
 }
 
-/// The frames of a relay that are yet to be sent, after one that has its manifest.
+/// Some frames of a relay's file: those from `offset` to `end`, or to the last of the batch.
 pub(crate) struct Replay {
     relay: Arc<Relay>,
     offset: u64,
+    end: u64,
+    /// What the last frame of the batch adds to `rows_sent`.
+    items: u64,
     rows_sent: Arc<AtomicU64>,
 }
 
 impl Replay {
-    pub(crate) fn new(relay: Arc<Relay>, rows_sent: Arc<AtomicU64>) -> Self {
-        Self {
-            offset: relay.file.first_frame,
-            relay,
-            rows_sent,
-        }
-    }
-
     /// The next frame, and the rest if there are more.
     pub(crate) fn next(mut self) -> Result<(Bytes, Option<Self>)> {
         let damaged = || StoreError::Damaged("a staging file has changed".into());
@@ -173,12 +350,11 @@ impl Replay {
             .is_some()
             .then(|| Frame::encode(None, &[], frame.reach, &frame.heads, frame.chunk));
         if is_last {
-            self.rows_sent
-                .fetch_add(self.relay.items, Ordering::Relaxed);
+            self.rows_sent.fetch_add(self.items, Ordering::Relaxed);
         }
         Ok((
             stripped.unwrap_or_else(|| bytes.into()),
-            (!is_last).then_some(self),
+            (!is_last && self.offset < self.end).then_some(self),
         ))
     }
 }

@@ -35,8 +35,8 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    /// A frame with only a manifest, and the frames that are to follow it at once.
-    Heading(Bytes, Option<Replay>),
+    /// A frame with only a manifest.
+    Heading(Bytes),
     Rows(Cut),
     /// Frames that are made already, and the rows that are to follow them. There is at least one.
     Made(VecDeque<Bytes>, Option<Cut>),
@@ -63,7 +63,7 @@ impl Job {
     /// Returns the frame. It may also return the rest of the job, whose frame is the next to send.
     pub fn run(self) -> Result<(Bytes, Option<Job>)> {
         let (frame, rest) = match self.work {
-            Work::Heading(frame, rest) => (frame, rest.map(Work::Replay)),
+            Work::Heading(frame) => (frame, None),
             Work::Rows(cut) => first_of(cut.encode()?),
             Work::Made(frames, rest) => first_of((frames, rest)),
             Work::Early(search, source) => first_of(search.run(*source)?.encode()?),

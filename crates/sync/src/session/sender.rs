@@ -17,7 +17,7 @@ use bytes::Bytes;
 use siding_store::{Head, NodeId, ScopeSet, Seq, Snapshot};
 
 use crate::error::{Error, Result};
-use crate::fanout::relay::{MAX_RELAYS, Relay, Replay};
+use crate::fanout::relay::{MAX_RELAYS, Relay, RelayStep, Relaying};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Lane, Manifest, Progress, Span};
 use crate::proto::message::Staged;
@@ -66,6 +66,7 @@ pub(crate) struct Sender {
     /// Other peers' batches to pass on, and the number of the last that was considered.
     relays: VecDeque<Arc<Relay>>,
     relays_seen: u64,
+    relaying: Option<Relaying>,
     /// What is to be sent before anything else.
     ready: Option<Work>,
     /// The number of the latest large batch that was offered.
@@ -82,7 +83,8 @@ pub(crate) struct Sender {
     pub is_held_back: bool,
     /// For the frames of this round's batches. It ends with the round.
     demand: Demand,
-    /// The store has forgotten what changed since the basis, so it takes a new comparison.
+    /// The store has forgotten what changed since the basis, or a relay was abandoned half way. It
+    /// takes a new comparison.
     pub has_lost_track: bool,
 }
 
@@ -152,6 +154,7 @@ impl Sender {
             offer: None,
             relays: VecDeque::new(),
             relays_seen: 0,
+            relaying: None,
             ready: (!resumed.is_empty()).then_some(Work::Made(resumed, None)),
             last_large: 0,
             upload: None,
@@ -178,6 +181,9 @@ impl Sender {
         while self.is_between_batches() && self.has_room(now) && self.has_more() {
             self.start_next(peer_has, now)?;
         }
+        if self.ready.is_none() {
+            self.ready = self.continue_relaying(now);
+        }
         let work = self.ready.take().or_else(|| {
             self.upload
                 .as_mut()
@@ -188,6 +194,24 @@ impl Sender {
             demand: self.demand.clone(),
             work,
         }))
+    }
+
+    fn continue_relaying(&mut self, now: Instant) -> Option<Work> {
+        match self.relaying.as_mut()?.step(&self.rows_sent, now) {
+            RelayStep::Send(replay) => Some(Work::Replay(replay)),
+            RelayStep::Finish(replay) => {
+                self.relaying = None;
+                Some(Work::Replay(replay))
+            }
+            RelayStep::Wait => None,
+            RelayStep::Abandon => {
+                // Later batches would leave out what this one was to bring.
+                self.relaying = None;
+                self.basis = None;
+                self.has_lost_track = true;
+                None
+            }
+        }
     }
 
     /// Starts the batch that overtakes those which the peer holds back.
@@ -233,7 +257,10 @@ impl Sender {
     }
 
     fn is_between_batches(&self) -> bool {
-        self.upload.is_none() && self.offer.is_none() && self.ready.is_none()
+        self.upload.is_none()
+            && self.offer.is_none()
+            && self.ready.is_none()
+            && self.relaying.is_none()
     }
 
     fn has_room(&self, now: Instant) -> bool {
@@ -273,6 +300,9 @@ impl Sender {
 
     /// When a batch that is being kept back may go.
     pub(crate) fn deadline(&self) -> Option<Instant> {
+        if let Some(relaying) = &self.relaying {
+            return relaying.deadline();
+        }
         let wait = self
             .wait()
             .filter(|wait| !wait.is_zero() && self.is_between_batches() && self.has_more())?;
@@ -288,6 +318,7 @@ impl Sender {
     /// Starts a batch, unless it turns out that the peer has all of it.
     fn start_next(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<()> {
         let basis = self.basis.clone().expect("there is more to send");
+        self.relays.retain(|relay| relay.is_usable(now));
         let is_next = |relay: &mut Arc<Relay>| {
             self.started > 0 && relay.snapshot.sequence() <= basis.sequence()
         };
@@ -347,7 +378,7 @@ impl Sender {
         }
         match batch {
             _ if is_offered => {
-                self.ready = Some(Work::Heading(Frame::offer(self.round, manifest), None));
+                self.ready = Some(Work::Heading(Frame::offer(self.round, manifest)));
                 self.offer = Some(batch);
             }
             OutgoingBatch::Own(snapshot, manifest) => {
@@ -355,10 +386,8 @@ impl Sender {
             }
             OutgoingBatch::Relayed(relay) => {
                 let heading = Frame::heading(self.round, &relay.manifest);
-                self.ready = Some(Work::Heading(
-                    heading,
-                    Some(Replay::new(relay, self.rows_sent.clone())),
-                ));
+                self.ready = Some(Work::Heading(heading));
+                self.relaying = Some(Relaying::new(relay));
             }
         }
         Ok(())
@@ -419,7 +448,7 @@ impl Sender {
                     .map(Span::len)
                     .eq(lengths.iter().copied()) =>
             {
-                self.ready = Some(Work::Replay(Replay::new(relay, self.rows_sent.clone())));
+                self.relaying = Some(Relaying::new(relay));
                 return Ok(());
             }
             OutgoingBatch::Relayed(_) if lengths.iter().any(|length| *length > 0) => {

@@ -171,6 +171,11 @@ impl StagingFile {
         Ok(())
     }
 
+    /// Where the records that have passed their checks end.
+    pub(crate) fn length(&self) -> u64 {
+        self.length
+    }
+
     pub(crate) fn partial_bytes(&self) -> usize {
         self.partial_bytes
     }
@@ -285,7 +290,7 @@ impl Records {
     }
 }
 
-/// A finished file that several threads can read. It stays readable after it is removed.
+/// A file whose checked frames several threads can read. It stays readable after it is removed.
 pub(crate) struct OpenFile {
     file: Mutex<File>,
     pub first_frame: u64,

@@ -122,6 +122,7 @@ impl Payload {
                 Finding::HasRequirements
             };
             file.approve(bytes, finding)?;
+            addition.file_length = file.length();
         }
         Ok(addition)
     }

@@ -100,6 +100,8 @@ pub(crate) struct Addition {
     pub requirements: Requirements,
     /// The ordinary large values that the frame refers to, until they are asked for.
     pub blob_ids: Vec<BlobId>,
+    /// Where the frame ends in the transfer's file, if it was written there.
+    pub file_length: u64,
     /// About the room that it takes, as a frame and as items.
     pub bytes: u64,
     /// The part of that which stays in memory.
@@ -236,6 +238,8 @@ pub(crate) struct Transfer {
     pub is_overtaken: bool,
 
     pub cursor: Cursor,
+    /// Where the frames that have been checked end in its file, or less.
+    pub file_length: u64,
     /// How much of the frame after the cursor is in its file.
     pub partial_bytes: usize,
     pub has_last_frame: bool,
@@ -273,6 +277,7 @@ impl Transfer {
             is_overtaken: false,
             is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
+            file_length: 0,
             partial_bytes: 0,
             has_last_frame: false,
             has_live_set: false,
@@ -366,6 +371,7 @@ impl Transfer {
         assert!(self.is_receiving() || self.is_interrupted());
         assert!(self.cursor <= addition.cursor && !self.has_last_frame);
         self.cursor = addition.cursor;
+        self.file_length = self.file_length.max(addition.file_length);
         self.has_live_set |= addition.has_live_set;
         self.positions_done = self.positions_done.saturating_add(addition.positions);
         if self.manifest.is_repair() {
@@ -407,10 +413,9 @@ impl Transfer {
         Some(self.manifest.part_before(index, self.cursor))
     }
 
-    /// Whether it is a whole batch of nothing but ordinary rows.
+    /// Whether it has brought nothing but ordinary rows.
     pub(crate) fn is_plain(&self) -> bool {
-        self.has_last_frame
-            && self.requirements.catalog.is_empty()
+        self.requirements.catalog.is_empty()
             && self.requirements.blobs.is_empty()
             && !self.has_live_set
             && !self.manifest.is_repair()

@@ -33,6 +33,16 @@ pub(crate) struct InboxView {
 }
 
 impl InboxView {
+    /// The same transfers, as if the store had not moved on from an `earlier` snapshot.
+    pub(crate) fn at(&self, earlier: &Snapshot) -> Self {
+        Self {
+            transfers: self.transfers.clone(),
+            snapshot: earlier.clone(),
+            epoch: self.epoch,
+            positions: PositionCache::default(),
+        }
+    }
+
     /// How far the snapshot covers a lane.
     pub(crate) fn applied(&self, lane: Lane) -> Result<Seq> {
         let mut cache = self.positions.lock();

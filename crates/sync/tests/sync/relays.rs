@@ -1,5 +1,7 @@
 //! A crew returns together, and its depot passes each tablet's batch on before merging it.
 
+use std::time::Duration;
+
 use siding_sync::ApplyTask;
 
 use crate::fleet::{Fleet, Tuning};
@@ -67,6 +69,62 @@ fn mates_have_each_others_work_before_their_depot_and_nothing_is_sent_twice() {
             [ROWS, 2 * ROWS + 1]
         );
     }
+}
+
+/// A depot (0) has all of one tablet's week (1), and only the first frames of another's (2), whose
+/// link has then fallen silent. Returns the links.
+fn crew_with_an_upload_under_way() -> (Fleet, [usize; 2], Vec<ApplyTask>) {
+    let mut fleet = Fleet::new(Tuning::SMALL, &["all", "a", "a"]);
+    let links = [1, 2].map(|tablet| {
+        fleet.nodes[&tablet].replica.set_alone(true);
+        fleet.insert(tablet, "a", ROWS as usize);
+        fleet.connect(tablet, 0)
+    });
+    let now = fleet.now;
+    let uploading = fleet.link(links[1]);
+    let control = [Step::SendControl, Step::DeliverControl];
+    while uploading.ends[0].bulk_bytes < 1000 {
+        while uploading.exhaust(&control, now).unwrap() {}
+        for step in [Step::TakeJob, Step::RunJob, Step::DeliverBulk] {
+            uploading.step(0, step, now).unwrap();
+        }
+    }
+    uploading.is_silent = true;
+    let merging = settle_but_for(&mut fleet, &[0]);
+    (fleet, links, merging)
+}
+
+#[test]
+fn a_batch_is_passed_on_while_it_arrives_and_applied_only_when_it_is_whole() {
+    let (mut fleet, links, _merging) = crew_with_an_upload_under_way();
+    let arrived = fleet.link(links[1]).ends[0].bulk_bytes;
+    assert!(fleet.link(links[0]).ends[1].bulk_bytes > arrived * 3 / 4);
+    assert_eq!(fleet.rows(1), ROWS);
+
+    fleet.link(links[1]).is_silent = false;
+    settle_but_for(&mut fleet, &[0]);
+    assert_eq!(
+        [0, 1, 2].map(|node| fleet.rows(node)),
+        [0, 2 * ROWS, 2 * ROWS]
+    );
+    assert_eq!(fleet.status(links[0], 1).rows_sent, ROWS);
+}
+
+#[test]
+fn an_upload_that_stalls_holds_up_its_mates_only_for_seconds() {
+    let (mut fleet, links, merging) = crew_with_an_upload_under_way();
+    for task in merging {
+        task.run().unwrap();
+    }
+    fleet.insert(0, "a", 1);
+    fleet.now += Duration::from_secs(3);
+    settle_but_for(&mut fleet, &[]);
+    assert_eq!(fleet.rows(1), ROWS + 1);
+
+    fleet.link(links[1]).is_silent = false;
+    fleet.settle();
+    assert_eq!(fleet.rows(1), 2 * ROWS + 1);
+    assert!(fleet.agree(0, 1, "a") && fleet.agree(0, 2, "a"));
 }
 
 #[test]
