@@ -416,7 +416,8 @@ impl Drop for BlobChannel {
 }
 
 impl Exchange {
-    pub(super) fn scopes_of(&self, peer: &NodeId) -> ScopeSet {
+    /// The scopes that a node is to hold: none, if it is a stranger.
+    pub(crate) fn scopes_of(&self, peer: &NodeId) -> ScopeSet {
         match self.authority.rights(peer) {
             Some(rights) => rights.read,
             None => ScopeSet::only([]),

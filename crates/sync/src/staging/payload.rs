@@ -327,7 +327,6 @@ impl Payload {
         for cell in &item.cells {
             if let Some((id, false)) = cell.blob(item.key) {
                 addition.blob_ids.push(id);
-                addition.memory += KEPT_BYTES;
             }
         }
         if item.key.table.is_catalog() {

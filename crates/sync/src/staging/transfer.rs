@@ -26,6 +26,9 @@ use crate::staging::moves::Signers;
 /// A live set has the whole scope searched, so its transfer counts as at least this many rows.
 const LIVE_SET_ROWS: u64 = 1 << 16;
 
+/// About what a large value takes in memory while it is waited for.
+const WAITING_BLOB_BYTES: usize = 2 << 10;
+
 /// Numbers a node's transfers in the order of their arrival.
 pub(crate) type TransferId = u64;
 
@@ -106,14 +109,24 @@ pub(crate) struct Addition {
     pub bytes: u64,
     /// The part of that which stays in memory.
     pub memory: usize,
+    /// The size of the large values that do not count towards `bytes`.
+    pub uncounted_bytes: u64,
 }
 
 impl Addition {
-    /// Starts to fetch the frame's large values from `peer`, and counts them as part of the frame.
+    /// Starts to fetch the frame's large values from `peer`.
     pub(crate) fn fetch_blobs(&mut self, exchange: &Exchange, peer: NodeId) -> Result<()> {
         if !self.blob_ids.is_empty() {
-            let fetch = exchange.fetch_for_rows(peer, &std::mem::take(&mut self.blob_ids))?;
-            self.bytes += fetch.missing_bytes();
+            let ids = std::mem::take(&mut self.blob_ids);
+            let fetch = exchange.fetch_for_rows(peer, &ids)?;
+            // They are not staged, and a first copy has any amount of them. But nothing else would
+            // stop a tablet's batch from filling the disk.
+            if exchange.scopes_of(&peer) == ScopeSet::Everything {
+                self.uncounted_bytes += fetch.missing_bytes();
+            } else {
+                self.bytes += fetch.missing_bytes();
+                self.memory += ids.len() * WAITING_BLOB_BYTES;
+            }
             self.requirements.blobs.push(fetch);
         }
         Ok(())
@@ -248,6 +261,7 @@ pub(crate) struct Transfer {
     pub positions: u64,
     pub items: u64,
     pub bytes: u64,
+    uncounted_bytes: u64,
     pub memory: usize,
     pub timing: Timing,
 }
@@ -285,6 +299,7 @@ impl Transfer {
             positions: manifest.positions(),
             items: 0,
             bytes: 0,
+            uncounted_bytes: 0,
             memory: size_of_val(&manifest.spans[..]),
             timing: Timing::new(now),
             manifest: Arc::new(manifest),
@@ -356,7 +371,7 @@ impl Transfer {
     pub(crate) fn rows_done(&self) -> u64 {
         let fetches = self.requirements.blobs.iter();
         let missing: u64 = fetches.map(|fetch| fetch.missing_bytes()).sum();
-        let share_missing = missing as f64 / self.bytes.max(1) as f64;
+        let share_missing = missing as f64 / (self.bytes + self.uncounted_bytes).max(1) as f64;
         let rows_missing = (self.positions_done as f64 * share_missing).ceil() as u64;
         self.positions_done.saturating_sub(rows_missing)
     }
@@ -379,6 +394,7 @@ impl Transfer {
         }
         self.items += addition.items;
         self.bytes += addition.bytes;
+        self.uncounted_bytes += addition.uncounted_bytes;
         self.memory += addition.memory;
         self.timing.note_arrival(now);
 

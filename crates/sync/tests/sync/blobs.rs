@@ -173,6 +173,21 @@ fn a_value_goes_on_from_where_it_broke_off_after_a_restart_and_from_another_peer
 }
 
 #[test]
+fn only_a_tablets_large_values_count_towards_its_staging_space() {
+    let tuning = Tuning {
+        staging_bytes_per_peer: MB as u64,
+        ..Tuning::REAL
+    };
+    let mut fleet = Fleet::new(tuning, &["all", "a"]);
+    let id = fleet.photograph(0, 'a', &noise(0, 2 * MB), ORDINARY);
+    fleet.sync(1, 0);
+    assert!(fleet.shows(1, id));
+    fleet.photograph(1, 'a', &noise(0, 2 * MB), ORDINARY);
+    fleet.connect(1, 0);
+    assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
+}
+
+#[test]
 fn text_is_compressed() {
     let mut fleet = fleet(&["all", "a"]);
     let text = String::from_iter((0..100_000).map(|n| format!("sleeper {n} is sound\n")));
