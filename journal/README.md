@@ -9,6 +9,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Benchmarks that cannot flatter us](benchmarks.md)
 - [What Harrowgate's full size showed](scale.md)
 - [What a row costs a depot](depot-throughput.md)
+- [A week for 75 tablets in 60 seconds](week-end.md)
 
 ## Rows and storage
 

@@ -1,0 +1,84 @@
+# A week for 75 tablets in 60 seconds
+
+**Problem.** When 75 tablets bring a week each, the depot merges 22.5M rows and each tablet about 2.1M. The links allow 53 s.
+At `f01b2e4` the depot took 93 s on eleven 8-core virtual machines, and the slowest tablet 70 s. Earlier machines had taken 128 to 176 s.
+[depot-throughput.md](depot-throughput.md) has the first round of this work, which ended with a flat profile.
+
+Two things had to come first.
+
+- **CPU is counted until a node is quiet.** The old figure stopped with the clock, and so rewarded putting work off. It was 628 s on the
+  depot, and 886 s until quiet.
+- **`siding-lab replay`** merges 75 recorded uploads into a store in one process, in a minute or two. The recording is documents and
+  backups, so it serves any layout of keys. It does depend on how table definitions are encoded. We lost one recording to that, and
+  only the check of every row showed it: the tables had come back without their indexes, and the run looked twice as fast.
+
+## Where the time went
+
+The profile was flat by function, but not by thread. This is the depot at full size, in CPU seconds, from one profiled run of each.
+The first was an incremental build, whose code is slower; `f01b2e4` itself took 886 s.
+
+| | before | after | what changed |
+| --- | --- | --- | --- |
+| merging, and writing files | 350 | 181 | one merge for each crew, resident filters, fewer keys, ranges for each thread |
+| receiving, and sending small commits to 75 tablets | 230 | 104 | a look-up in place of a scan |
+| compaction | 258 | 114 | fewer keys, and no early compaction of a merge's files |
+| looking for conflicts | 103 | 25 | it waits for compaction |
+| packets, the allocator and the rest | 79 | 35 | the run is shorter |
+
+Much of it had one cause. **While compaction is deferred there are over a hundred files, and everything that reads pays for each.**
+The merge asked each file's filter for each updated row. The conflict checker began after 30 s, in the thick of it. Each small commit on the
+depot was read back 75 times, by a scan that had to be placed in every file.
+
+## The steps
+
+These are single runs of `replay` at a quarter of the size (10M rows, 5.9M items), each on top of the one before, on one idle machine.
+Figures are CPU seconds.
+
+| | read and merge | compact | conflicts | µs for each item | wall |
+| --- | --- | --- | --- | --- | --- |
+| At the start, four uploads to a merge (an incremental build) | 83.6 | 43.9, both | | 21.5 | 16.9 s |
+| Buckets, resident filters, deeper abbreviations, conflicts last | 78.5 | 29.8 | 6.3 | 19.3 | 16.4 s |
+| Eight uploads of one region to a merge | 54.7 | **69.4** | 6.5 | 22.0 | 12.0 s |
+| Early compaction only of files that are mostly deletions | 54.8 | 12.5 | 6.0 | 12.3 | 10.9 s |
+| Each thread reads its own ranges | 48.6 | 10.9 | 6.4 | 11.1 | 9.1 s |
+
+The fourth step also gave the lab the node's allocator, and gave items Bloom filters.
+
+**Fewer keys gained little**, a tenth together with three other changes, although it was what we had expected to matter. A new row had 6.75 keys on average: the document, four index
+entries, an item, and for three rows in four a key under its parent. Items and children now share keys (`rocks/packed.rs`), which leaves five.
+
+- *A run of items whose overwritten ones are found dead when read* was the first idea. Removals are merge operands instead, so a bucket is
+  exact, `siding.check()` can still derive it, and nothing else had to learn of dead items.
+- *No key for a child, using the foreign key's index* was only reasoned about. A foreign key need not have an index, and a child's key and
+  the parent that it follows can differ after a merge.
+- *A bucket for each parent* gains nothing when new children have scattered parents, as they do here. A bucket is for a block of 1,024
+  parents and one of 4,096 children. The price is that moving one parent reads the lists of its 1,023 neighbours.
+
+**One merge for each crew** was the largest. Scopes used to take turns, an upload each, so that all links had something to carry. Relays have
+made that unnecessary. A crew's tablets update many of the same rows, which are now read and written once, and ten merges leave fewer files
+than twenty-two.
+
+**Then compaction took five times as long**, and RocksDB's log said why. A file with 9,000 deletions among 10,000 neighbouring keys was
+compacted at once into the tier below, which is meant for queues. But a merge that changes an indexed column has such a run for each index,
+although the deletions are a small part of that range. Each one set off a chain of compactions through the whole database. Now half of a file
+must be deletions.
+
+**Threads waited for one another.** One of them at a time merged the sorted input and cut it into chunks. Each now does that for its own
+ranges of rows. Files are cut by entries as well as bytes, since index entries are small and no cheaper.
+
+## The tablets' links were idle for the first seven seconds
+
+With the depot done in 50 s, the slowest tablet still took 64 s. A tablet of a crew of eight is owed 31 MB, which takes 50 s, and that began only when
+the first upload was whole. No saving of CPU could bring that under 60.
+
+A batch is now relayed while it arrives (`fanout/relay.rs`). The risk is that one slow or vanished uploader blocks the links of all its
+peers, since a connection carries one batch at a time. So only an upload that looks like ending within 10 s is followed, and it is abandoned
+after a pause of 3 s, or after 20 s in all. Abandoning it opens a new round, so the protocol needed no new message.
+
+*Splitting an upload into several batches* would have needed no new states. But a batch is a whole snapshot: later transactions have overwritten
+parts of earlier ones, so no prefix of it can be applied.
+
+A tablet also compacted after each of its seven merges, because they are seven seconds apart and compaction waited for three. It now waits while
+the next one is arriving.
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the final runs.
