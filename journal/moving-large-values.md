@@ -56,4 +56,25 @@ where the row lives, and whoever refers to an ordinary value that they could not
 
 ## Measurements
 
-[docs/benchmarks.md](../docs/benchmarks.md#photographs) has them.
+[docs/benchmarks.md](../docs/benchmarks.md#photographs) has the scenarios, which met their targets with the first design, so no other was built.
+
+A new depot copied 5,000 values of 40 kB over loopback in 10.6 s when each file was synced before the next slice was read, and in 6.7 s with eight synced side
+by side. With the values inside the rows, at `94e6311`, it took 8.9 s, and the sender peaked at 478 MB against 71 MB now. Each is one run at a load of over 80,
+so only the memory says much. 50,000 attachments of 2 kB took 50 s: a file for each is the cost there.
+
+## Do the tests catch a broken node?
+
+Each rule was switched off in turn, and the exchange's tests and 78 seeds of the simulation were run.
+
+| without | tests that failed | seeds that failed |
+| --- | --- | --- |
+| waiting for ordinary values | 3 | 78 |
+| the second receipt | 3 | 33 |
+| the check of scopes | 1 | 70 |
+| custody of what a scan finds | 1 | 8 |
+| keeping attachments when a scope is dropped | 1 | 0 |
+| the proof of possession | 1 | 0 |
+| keeping a batch's snapshot | 1 | 0 |
+
+The simulation has since been made to collect blobs right after a scope is dropped. It has no tablet that forges references, and no value that is rewritten
+without a pause.
