@@ -129,7 +129,13 @@ pub fn salvage(options: &Options) -> Result<()> {
         let checked = store.check(&store.snapshot(), |_| ());
         if !matches!(checked, Err(Error::Damaged(_))) {
             checked?;
-            println!("No file is damaged, and nothing was changed.");
+            match store.scrub_blobs()? {
+                0 => println!("No file is damaged, and nothing was changed."),
+                count => println!(
+                    "Every row is sound, but {count} large values are damaged. The node fetches them from any peer \
+                     that has them, and siding.check() lists them. What is left of them is in blobs/*/*.damaged."
+                ),
+            }
             return Ok(());
         }
         store.condemn()?;

@@ -51,7 +51,7 @@ pub trait BlobFetcher: Send + Sync {
     /// Called when a query has read the blob.
     fn note_read(&self, _id: BlobId) {}
 
-    /// Called when the blob has failed a check. From then on [`Blobs::has`] is false for it.
+    /// Called when a check finds the blob damaged or absent. From then on [`Blobs::has`] is false for it.
     fn note_damage(&self, _id: BlobId) {}
 
     /// Whether a blob that no row here refers to must stay all the same.
@@ -255,6 +255,9 @@ impl Blobs {
                 return Ok(true);
             }
             self.set_aside(id);
+        } else if let Some(fetcher) = self.fetcher() {
+            // Someone may have deleted the file. The fetcher knows whether it should be here.
+            fetcher.note_damage(*id);
         }
         Ok(self.recover(id)?.is_some())
     }

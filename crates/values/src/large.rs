@@ -3,8 +3,9 @@
 //! A scan gives a [`Value::Large`] for a value that is stored apart from its row. It passes through
 //! projections, sorts, joins, triggers and updates at the cost of a pointer, and is *loaded* only
 //! where something needs the bytes. It can stand in a row, in a parameter, or in a field of a record
-//! that does, and never in an array. [`Expr::eval`](crate::Expr::eval) never returns one, so no
-//! function or operator meets one.
+//! that does. The only array that can have one is the list of rows that a user's set-returning
+//! function gives. [`Expr::eval`](crate::Expr::eval) never returns one, so no function or operator
+//! meets one.
 
 use std::any::Any;
 use std::borrow::Cow;

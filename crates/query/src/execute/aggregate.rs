@@ -4,11 +4,11 @@
 use std::collections::BTreeSet;
 
 use siding_tables::Snapshot;
-use siding_values::{Accumulator, Result, Value};
+use siding_values::{Accumulator, Result, Value, load_row};
 
 use super::buffer::{Buffer, KeyTable, Memory, Reservation, restore, saved, size_of_row};
 use super::sort::compare;
-use super::{Input, Operator, Run, evaluate_into};
+use super::{Input, Operator, Run, evaluate_into, evaluate_lazily_into};
 use crate::plan::{Access, Aggregate, AggregateCall, Node, Slot, Step};
 
 /// An accumulator is asked for its size once in so many of its rows.
@@ -50,6 +50,11 @@ struct State {
 struct Held {
     all: Vec<Vec<Value>>,
     distinct: BTreeSet<Vec<Value>>,
+}
+
+/// Whether the call asks nothing of a value but whether it is NULL.
+fn only_counts(call: &AggregateCall) -> bool {
+    call.aggregate.function.name == "count" && !call.distinct && call.order.is_empty()
 }
 
 impl State {
@@ -166,7 +171,10 @@ impl<'p> Grouping<'p> {
                         .iter()
                         .map(|key| &key.expr)
                         .chain(&call.aggregate.arguments);
-                    evaluate_into(&mut self.scratch, values, frame, run)?;
+                    evaluate_lazily_into(&mut self.scratch, values, frame, run)?;
+                    if self.scratch.iter().any(Value::is_lazy) && !only_counts(call) {
+                        load_row(&mut self.scratch, run)?;
+                    }
                     state.add(call, &self.scratch, &mut self.reservation, run)?;
                 }
             }

@@ -69,7 +69,7 @@ impl<'p> Operator<'p> for ExpandSets<'p> {
                 for (set, call) in self.sets.iter_mut().zip(&self.expand.calls) {
                     let value = set.result(call, *ordinal)?;
                     found |= value.is_some();
-                    place(call, value.unwrap_or_default(), frame)?;
+                    place(call, value.unwrap_or_default(), run, frame)?;
                 }
                 if found {
                     *ordinal += 1;
@@ -93,10 +93,13 @@ impl<'p> Operator<'p> for ExpandSets<'p> {
     }
 }
 
-fn place(call: &SetCall, value: Value, frame: &mut [Value]) -> Result<()> {
+fn place(call: &SetCall, mut value: Value, run: &Run, frame: &mut [Value]) -> Result<()> {
     if !call.spread {
         frame[call.slots[0]] = value;
         return Ok(());
+    }
+    if let Value::Large(composite) = &value {
+        value = composite.load(run)?;
     }
     let Some(record) = value.as_record() else {
         call.slots

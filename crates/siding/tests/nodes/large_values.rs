@@ -102,6 +102,7 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
                  INSERT INTO audit VALUES (NEW.id, length(NEW.jpeg), NEW.jpeg IS DISTINCT FROM OLD.jpeg); RETURN NULL; END $$;
              CREATE TRIGGER stamp BEFORE UPDATE ON photos FOR EACH ROW EXECUTE FUNCTION stamp();
              CREATE TRIGGER audit AFTER UPDATE ON photos FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION audit();
+             CREATE FUNCTION all_photos() RETURNS SETOF photos LANGUAGE sql AS 'TABLE photos';
              CREATE VIEW everything AS SELECT * FROM photos",
         );
         let digests = node.rows(&format!("SELECT * FROM ({DIGESTS}) d WHERE id < 20"));
@@ -117,7 +118,7 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
             node.fails("UPDATE photos SET jpeg = jpeg || 'x'", kind.unreadable());
             node.expect("SELECT * FROM photos WHERE caption LIKE '%none'", &[]);
             node.expect(
-                "SELECT count(*), sum(length(jpeg)), max(octet_length(jpeg)) FROM everything WHERE jpeg IS NOT NULL",
+                "SELECT count(jpeg), sum(length(jpeg)), max(octet_length(jpeg)) FROM everything WHERE jpeg IS NOT NULL",
                 &["20|2000000|100000"],
             );
             node.expect(
@@ -130,12 +131,13 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
                     .len(),
                 20
             );
+            node.expect("SELECT count(caption) FROM all_photos()", &["20"]);
             let save = "UPDATE photos SET seen = 4, jpeg = $1 WHERE id = 1";
             assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
             node.run("UPDATE photos SET region = 2, id = id WHERE id > 10");
             node.run("INSERT INTO photos (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET seen = 5");
             node.run("DO $$ DECLARE p record; BEGIN FOR p IN SELECT * FROM photos FOR UPDATE LOOP PERFORM p.id; END LOOP; END $$");
-            node.run("DROP VIEW everything; ALTER TABLE photos ADD COLUMN taken date, ALTER seen TYPE numeric");
+            node.run("DROP VIEW everything; DROP FUNCTION all_photos; ALTER TABLE photos ADD COLUMN taken date, ALTER seen TYPE numeric");
             node.run("CREATE INDEX ON photos (caption)");
             node.run("DELETE FROM photos WHERE id = 20");
         });
@@ -227,7 +229,7 @@ fn only_committed_values_stay_on_disk_and_only_while_something_needs_them() {
 fn damage_is_an_error_of_the_one_value_and_the_check_finds_it() {
     for kind in KINDS {
         let fleet = fleet();
-        let node = with_photos(&fleet, kind, 2);
+        let mut node = with_photos(&fleet, kind, 2);
         flip_a_byte(&blob_files(&node)[0]);
         node.expect(
             "SELECT id, object, problem FROM siding.check() JOIN photos ON row_id = _row_id",
@@ -238,6 +240,10 @@ fn damage_is_an_error_of_the_one_value_and_the_check_finds_it() {
             kind.unreadable(),
         );
         node.run("SELECT md5(jpeg) FROM photos WHERE id = 2; UPDATE photos SET seen = 1");
+        node.stop().unwrap();
+        let printed = succeeds(&mut siding("salvage", node.data()));
+        assert_says(&printed, "1 large values are damaged");
+        node.restart().unwrap();
         node.run("UPDATE photos SET jpeg = noise(100) WHERE id = 1");
         assert_sound(&node);
     }
@@ -533,4 +539,40 @@ fn an_index_is_not_trusted_after_the_delete_of_a_row_whose_indexed_value_was_dam
     node.run("INSERT INTO reports VALUES (0, 'aaaa')");
     node.expect(lookup, &["0"]);
     node.eventually("SELECT * FROM siding.check()", &[]);
+}
+
+#[test]
+fn a_sort_that_goes_to_disk_keeps_each_large_value_with_its_row() {
+    let fleet = fleet();
+    let node = with_photos(&fleet, Kind::Ordinary, 5);
+    node.run("CREATE TABLE digests AS SELECT id, md5(jpeg) FROM photos");
+    // 100 MB of keys, of which every thousandth has a photograph.
+    node.expect(
+        "SELECT count(*) FILTER (WHERE md5(jpeg) = digests.md5), count(jpeg) FROM (
+             SELECT id, jpeg FROM generate_series(1, 5000) n LEFT JOIN photos ON n = id * 1000
+             ORDER BY repeat(md5(n::text), 640) OFFSET 0
+         ) sorted LEFT JOIN digests USING (id)",
+        &["5|5"],
+    );
+}
+
+#[test]
+fn a_value_that_has_moved_between_scopes_is_freed_everywhere_once_its_row_is_deleted() {
+    for kind in KINDS {
+        let fleet = fleet();
+        let depot = found(&fleet, &kind.schema());
+        depot.run("SELECT siding.set_scope_column('photos', 'region')");
+        let (first, _link) = enrol(&fleet, "first", &depot, &["1"]);
+        let (second, _link) = enrol(&fleet, "second", &depot, &["2"]);
+        first.run("INSERT INTO photos (id, jpeg) VALUES (1, noise(100))");
+        let digests = first.rows(DIGESTS);
+        first.eventually("SELECT siding.reached_depot()", &["t"]);
+        depot.run("UPDATE photos SET region = 2");
+        second.wait_for_sync().unwrap();
+        assert_eq!(second.rows(DIGESTS), digests);
+        second.run("DELETE FROM photos");
+        for node in [&depot, &second] {
+            wait_until(|| blob_files(node).is_empty());
+        }
+    }
 }

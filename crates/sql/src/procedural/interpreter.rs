@@ -370,7 +370,6 @@ impl<'a> Frame<'a> {
                 "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function"
             );
         }
-        let row = row.loaded(self.runner)?;
         self.budget.spend(std::slice::from_ref(&row))?;
         self.rows.push(row);
         Ok(())

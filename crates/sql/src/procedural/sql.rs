@@ -129,9 +129,8 @@ impl Script {
                 check_result(results.columns(), wanted.ty)?;
                 let mut budget = Budget::new(runner);
                 while let Some((row, columns)) = results.next_with_columns(runner)? {
-                    let value = row_as(runner, row, columns, wanted.ty)?.loaded(runner)?;
-                    budget.spend(std::slice::from_ref(&value))?;
-                    rows.push(value);
+                    budget.spend(row)?;
+                    rows.push(row_as(runner, row, columns, wanted.ty)?);
                     if !wanted.set {
                         break;
                     }
@@ -149,7 +148,7 @@ impl Script {
         Ok(if wanted.set {
             Value::array(rows)
         } else {
-            rows.pop().unwrap_or_default()
+            rows.pop().unwrap_or_default().loaded(runner)?
         })
     }
 }

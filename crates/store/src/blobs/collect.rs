@@ -84,14 +84,17 @@ impl Store {
 
     /// Reads every blob that a row refers to, so that damage is found and the blob is fetched again
     /// before it is needed. That can take hours, so it holds no snapshot meanwhile.
-    pub fn scrub_blobs(&self) -> Result<()> {
-        let mut last_checked = None;
+    /// Returns how many are damaged.
+    pub fn scrub_blobs(&self) -> Result<usize> {
+        let (mut last_checked, mut damaged) = (None, 0);
         loop {
             let Some(next) = self.snapshot().blobs(last_checked).next() else {
-                return Ok(());
+                return Ok(damaged);
             };
             let (id, _) = next?;
-            self.blobs().verify(&id)?;
+            if !self.blobs().verify(&id)? && self.blobs().is_damaged(&id) {
+                damaged += 1;
+            }
             last_checked = Some(id);
         }
     }

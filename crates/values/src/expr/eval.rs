@@ -176,7 +176,7 @@ impl Expr {
     }
 
     /// The rows of a call to a set-returning function. Rows of several columns are [`Value::Record`]s. Any other
-    /// expression gives one row.
+    /// expression gives one row. Those of a user's function may be [lazy](Value::is_lazy).
     pub fn eval_set(&self, row: &[Value], context: &dyn Context) -> Result<Rows> {
         let (function, arguments) = match &self.kind {
             ExprKind::Call {
