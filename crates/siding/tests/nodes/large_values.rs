@@ -571,7 +571,7 @@ fn a_value_that_has_moved_between_scopes_is_freed_everywhere_once_its_row_is_del
         second.wait_for_sync().unwrap();
         assert_eq!(second.rows(DIGESTS), digests);
         second.run("DELETE FROM photos");
-        for node in [&depot, &second] {
+        for node in [&depot, &first, &second] {
             wait_until(|| blob_files(node).is_empty());
         }
     }

@@ -9,7 +9,8 @@
 //!
 //! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
 //! forward the same cell produce the same row. Nothing is erased in the old scope, so a row that returns finds nothing
-//! in its way.
+//! in its way. The exception is a deleted row's references to large values: a row that has moved is
+//! never collected, so they would keep their blobs for ever.
 //!
 //! A child names its parent's row in its location. When the two differ in scope, [`drag`] writes the child's location
 //! again under the *same* version, with a rank taken from the parent's location. All nodes compute the same rank, a later
@@ -127,6 +128,13 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
     }
 
     let mut copies = Vec::new();
+    if let Some(deleted) = document.cell(ColumnId::DELETED) {
+        for cell in abandoned_references(key, document, home) {
+            // The delete goes along, or a node that has missed it could show the row without the value.
+            wanted.push((deleted, cell.scope));
+            copies.push(cell.erasure(cell.scope, &[]));
+        }
+    }
     for (cell, scope) in wanted {
         let there = document.cell_in(scope, cell.column);
         if there.is_some_and(|there| cell.compare_writes(there).is_le()) {
@@ -153,6 +161,21 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
     }
     document.join(Document::from_cells(copies));
     sources
+}
+
+/// The references to blobs that a row has left behind in other scopes than `home`, and that have
+/// been overwritten or erased since.
+fn abandoned_references(
+    key: RowKey,
+    document: &Document,
+    home: ScopeId,
+) -> impl Iterator<Item = &Cell> {
+    document.cells().iter().filter(move |cell| {
+        let is_beaten = |winner: &Cell| winner.compare_writes(cell).is_gt();
+        cell.scope != home
+            && cell.blob(key).is_some()
+            && document.cell(cell.column).is_some_and(is_beaten)
+    })
 }
 
 fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
