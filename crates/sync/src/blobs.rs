@@ -118,7 +118,11 @@ enum Event {
     /// A change that refers to blobs has become visible.
     Referenced(References),
     /// The last of the blob has come from this peer. The pin keeps it until that is recorded.
-    Arrived(BlobPin, NodeId),
+    Arrived {
+        pin: BlobPin,
+        from: NodeId,
+        had_row: bool,
+    },
     /// The blob has failed a check.
     Damaged(BlobId),
     /// A client used the blob at this time, in microseconds since 1970.

@@ -374,7 +374,12 @@ impl BlobChannel {
         match written {
             Ok(received) => {
                 if received == u64::from(read.blob.length) {
-                    state.note(Event::Arrived(pin, self.peer));
+                    let had_row = state.wants.get(&read.blob).is_some_and(|it| it.had_row());
+                    state.note(Event::Arrived {
+                        pin,
+                        from: self.peer,
+                        had_row,
+                    });
                 }
                 state.note_slice(self.id, read, received);
             }

@@ -63,9 +63,13 @@ enum Cause {
     Committed(u64),
     /// A peer's batch refers to it.
     Merged,
-    Arrived(NodeId),
     /// A peer says that it can supply it.
     Offered,
+    /// If it `had_row` and has none now, the row was deleted meanwhile, and is not yet to come.
+    Arrived {
+        from: NodeId,
+        had_row: bool,
+    },
     Other,
 }
 
@@ -172,8 +176,8 @@ impl Exchange {
                     }
                     has_overflowed |= references.has_more;
                 }
-                Event::Arrived(pin, peer) => {
-                    self.examine(chores, pin.id(), Cause::Arrived(peer))?;
+                Event::Arrived { pin, from, had_row } => {
+                    self.examine(chores, pin.id(), Cause::Arrived { from, had_row })?;
                     arrivals.push(pin);
                 }
                 Event::Damaged(id) => self.examine(chores, id, Cause::Other)?,
@@ -295,7 +299,7 @@ impl Exchange {
         if !is_keeper {
             return Ok(());
         }
-        if matches!(cause, Cause::Arrived(_)) && reference.is_some() && is_here {
+        if matches!(cause, Cause::Arrived { .. }) && reference.is_some() && is_here {
             for link in state.links.values_mut().filter(|link| link.role.is_keeper) {
                 link.send(Control::Has { blob: id, is_here });
             }
@@ -318,7 +322,11 @@ impl Exchange {
         let arrival = records::read(snapshot, &key)?;
         if is_referenced || cause == Cause::Merged {
             chores.writes.delete(key);
-        } else if let Cause::Arrived(from) = cause {
+        } else if let Cause::Arrived {
+            from,
+            had_row: false,
+        } = cause
+        {
             let at = self.wall_clock();
             chores.writes.put(key, &Arrival { at, from });
         } else if arrival.is_some_and(|arrival| self.has_expired(arrival)) {
@@ -349,7 +357,7 @@ impl Exchange {
             }),
             None if !is_here => None,
             _ => {
-                let was_fetched = matches!(cause, Cause::Arrived(_)) && known.is_none();
+                let was_fetched = matches!(cause, Cause::Arrived { .. }) && known.is_none();
                 let owed_before = known.filter(|record| record.stage == Stage::Owed);
                 Some(Record {
                     version: reference.version,

@@ -81,6 +81,11 @@ impl Waiter {
 }
 
 impl Want {
+    /// Whether a row here has referred to the blob while it was wanted.
+    pub(super) fn had_row(&self) -> bool {
+        !self.scopes.is_empty()
+    }
+
     fn fetches(&self) -> Vec<Arc<Fetch>> {
         self.waiters.iter().filter_map(Waiter::live).collect()
     }
