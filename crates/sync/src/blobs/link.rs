@@ -9,7 +9,7 @@ use siding_store::{BlobId, NodeId, ScopeSet};
 use super::Wake;
 use super::fetch::{Fetch, Priority};
 use super::message::{Control, News, Offer, Read, Role};
-use super::offers::HeldOffer;
+use super::offers::HeldOffers;
 use super::searches::Search;
 use super::window::{Departure, Window};
 
@@ -56,7 +56,7 @@ pub(super) struct Link {
 
     // Custody.
     /// What the peer has offered.
-    pub offers: BTreeMap<BlobId, HeldOffer>,
+    pub offers: HeldOffers,
     /// The blobs that it has offered or announced, and that have yet to be examined.
     pub new_offers: BTreeSet<BlobId>,
     /// What it has been offered of this node's own.
@@ -92,7 +92,7 @@ impl Link {
             relayed: BTreeMap::new(),
             news: VecDeque::new(),
             searches: BTreeMap::new(),
-            offers: BTreeMap::new(),
+            offers: HeldOffers::default(),
             new_offers: BTreeSet::new(),
             offered: BTreeMap::new(),
         }

@@ -7,9 +7,9 @@
 //! asked for only when the room is needed, so a fleet with one depot is not offered the same blobs
 //! for ever.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::{BlobId, NodeId, ScopeSet, Snapshot};
+use siding_store::{BlobId, NodeId, ScopeSet, Snapshot, Version};
 
 use super::link::{Link, LinkId};
 use super::message::{Control, Finding, MAX_HOPS, Offer, Receipt};
@@ -25,11 +25,44 @@ const OFFERS_AT_A_TIME: usize = 512;
 const MAX_HELD_OFFERS: usize = 1 << 15;
 
 /// A peer's offer.
-pub(super) struct HeldOffer {
-    pub offer: Offer,
+struct HeldOffer {
+    offer: Offer,
     is_passed_on: bool,
     /// The keepers whose plain receipts the peer has or has been sent.
     keepers: BTreeSet<NodeId>,
+}
+
+/// One peer's offers. A blob can have several, since two nodes behind that peer may have written the
+/// same bytes to the same row, and each waits for a receipt for its own version.
+#[derive(Default)]
+pub(super) struct HeldOffers(BTreeMap<(BlobId, Option<Version>), HeldOffer>);
+
+/// `None` is only ever the start of a range.
+fn key(offer: &Offer) -> (BlobId, Option<Version>) {
+    (offer.blob, Some(offer.version))
+}
+
+impl HeldOffers {
+    pub(super) fn all(&self) -> impl Iterator<Item = &Offer> {
+        self.0.values().map(|held| &held.offer)
+    }
+
+    pub(super) fn of(&self, id: BlobId) -> impl Iterator<Item = &Offer> {
+        let onwards = self.0.range((id, None)..).map(|(_, held)| &held.offer);
+        onwards.take_while(move |offer| offer.blob == id)
+    }
+
+    pub(super) fn has(&self, id: BlobId) -> bool {
+        self.of(id).next().is_some()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.0.clear();
+    }
 }
 
 /// Whether an offer that this node has should go to a peer.
@@ -88,7 +121,7 @@ impl State {
         let peer = self.links[&from].peer;
         // In a mesh the same offer comes by many ways, and only the shortest is passed on.
         let has_come_before = self.links.values().any(|link| {
-            let held = link.offers.get(&offer.blob);
+            let held = link.offers.0.get(&key(&offer));
             let earlier = held.filter(|held| held.is_passed_on && link.peer != peer);
             earlier.is_some_and(|held| {
                 let hops_left = held.offer.hops_left;
@@ -101,25 +134,26 @@ impl State {
             keepers: offer.first_keeper.into_iter().collect(),
         };
         let link = self.link(from);
-        if link.offers.len() >= MAX_HELD_OFFERS
-            && let Some((dropped, _)) = link.offers.pop_first()
+        if link.offers.0.len() >= MAX_HELD_OFFERS
+            && let Some(((dropped, _), _)) = link.offers.0.pop_first()
+            && !link.offers.has(dropped)
         {
             link.new_offers.remove(&dropped);
         }
-        link.offers.insert(offer.blob, held);
+        link.offers.0.insert(key(&offer), held);
         let is_here = offer.hops_left == MAX_HOPS;
         self.note_answer(offer.blob, from, Answer::Has { is_here });
         if self.role.is_keeper {
             self.link(from).new_offers.insert(offer.blob);
             (self.wake_tender)();
         } else {
-            self.pass_on(from, offer.blob);
+            self.pass_on(from, &offer);
         }
     }
 
     /// Passes a peer's offer on, unless that has been done.
-    fn pass_on(&mut self, from: LinkId, id: BlobId) {
-        let Some(held) = self.link(from).offers.get_mut(&id) else {
+    fn pass_on(&mut self, from: LinkId, offer: &Offer) {
+        let Some(held) = self.link(from).offers.0.get_mut(&key(offer)) else {
             return;
         };
         if std::mem::replace(&mut held.is_passed_on, true) {
@@ -144,7 +178,7 @@ impl State {
         let peer = self.links[&to].peer;
         let mut offers = Vec::new();
         for link in self.links.values().filter(|link| link.peer != peer) {
-            for held in link.offers.values().filter(|held| held.is_passed_on) {
+            for held in link.offers.0.values().filter(|held| held.is_passed_on) {
                 offers.extend(self.next_hop(held.offer));
             }
         }
@@ -171,17 +205,16 @@ impl State {
 
     /// Sends a receipt to the peers that wait for it, and forgets the offers that it settles.
     fn return_receipt(&mut self, receipt: Receipt) {
+        let key = (receipt.blob, Some(receipt.version));
         for link in self.links.values_mut() {
-            let Some(held) = link.offers.get_mut(&receipt.blob) else {
+            let Some(held) = link.offers.0.get_mut(&key) else {
                 continue;
             };
             let is_plain = receipt.finding == Finding::Stored;
-            if held.offer.version != receipt.version
-                || (is_plain && !held.keepers.insert(receipt.keeper))
-            {
+            if is_plain && !held.keepers.insert(receipt.keeper) {
                 continue;
             }
-            link.offers.remove(&receipt.blob);
+            link.offers.0.remove(&key);
             link.send(Control::Receipt(receipt));
         }
     }
@@ -193,6 +226,10 @@ impl State {
         {
             let stage = Stage::Owed;
             self.custody.set(id, Some(Record { stage, ..record }));
+            // The offer that the receipt settled may still count as made.
+            for link in self.links.values_mut() {
+                link.offered.remove(&id);
+            }
             (self.wake_tender)();
         }
     }
@@ -208,7 +245,7 @@ impl Exchange {
     ) -> Result<()> {
         let mut offers = Vec::new();
         for (link_id, link) in &self.state.lock().links {
-            offers.extend(link.offers.get(&id).map(|held| (*link_id, held.offer)));
+            offers.extend(link.offers.of(id).map(|offer| (*link_id, *offer)));
         }
         for (link, offer) in offers {
             let Some(finding) = self.finding(snapshot, &offer, reference)? else {
@@ -220,7 +257,7 @@ impl Exchange {
             let mut state = self.state.lock();
             match receipt {
                 Some(receipt) => state.return_receipt(receipt),
-                None if state.links.contains_key(&link) => state.pass_on(link, id),
+                None if state.links.contains_key(&link) => state.pass_on(link, &offer),
                 None => {}
             }
         }

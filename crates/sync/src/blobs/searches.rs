@@ -41,7 +41,7 @@ impl State {
             let holds_row = reference.scopes.iter().any(|it| link.scopes.contains(*it));
             let is_needless = is_between_keepers && link.role.is_keeper;
             let may_have = reference.author == Some(link.peer)
-                || link.offers.contains_key(&blob)
+                || link.offers.has(blob)
                 || (holds_row && link.is_hub() && !is_needless);
             may_have && link.peer != asker_id && !link.is_silent
         };

@@ -286,7 +286,7 @@ impl Exchange {
         // What a change has just brought goes ahead of what a scan may find again.
         let limit = if cause == Cause::Other { 1 } else { 2 } * MAX_WANTS;
         let is_offered =
-            cause == Cause::Offered || state.links.values().any(|it| it.offers.contains_key(&id));
+            cause == Cause::Offered || state.links.values().any(|it| it.offers.has(id));
         let has_room = is_offered || state.wants.len() < limit;
         if is_here {
             state.finish(id, None);
@@ -461,9 +461,9 @@ impl Exchange {
                 relayed.idle_reviews += u32::from(relayed.fetch.is_done());
                 relayed.idle_reviews < RELAY_LIFE_REVIEWS
             });
-            for (blob, held) in &link.offers {
-                if has_new_backup || held.offer.dropped_at.is_some() {
-                    offered.push(*blob);
+            for offer in link.offers.all() {
+                if has_new_backup || offer.dropped_at.is_some() {
+                    offered.push(offer.blob);
                 }
             }
             if !link.queue.is_empty() {

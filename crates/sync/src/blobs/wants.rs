@@ -126,8 +126,8 @@ impl Want {
         if self.fetches().iter().any(sends_rows) {
             return Some(Answer::Has { is_here: true });
         }
-        let offer = &link.offers.get(&id)?.offer;
-        let is_here = offer.hops_left == MAX_HOPS;
+        let hops_left = link.offers.of(id).map(|offer| offer.hops_left).max()?;
+        let is_here = hops_left == MAX_HOPS;
         Some(Answer::Has { is_here })
     }
 

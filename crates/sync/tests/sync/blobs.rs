@@ -428,6 +428,25 @@ fn a_query_is_served_through_depots_that_lack_the_bytes_and_fails_at_once_if_nob
 }
 
 #[test]
+fn two_authors_of_the_same_bytes_behind_one_depot_both_get_a_receipt() {
+    let mut fleet = fleet(&["all", "ab", "a", "a", "all"]);
+    fleet.configure(1, Some(0), true);
+    fleet.configure(4, Some(0), true);
+    let bytes = noise(0, MB);
+    let id = fleet.photograph(2, 'a', &bytes, ATTACHMENT);
+    fleet.pass(Duration::from_millis(1));
+    let location = Location::of(scope('a'));
+    write_photo(fleet.store(3), id.row, location, &bytes, ATTACHMENT);
+    fleet.connect(2, 1);
+    fleet.connect(3, 1);
+    fleet.connect(1, 4);
+    fleet.settle_slowly();
+    fleet.connect(4, 0);
+    fleet.settle_slowly();
+    assert!(fleet.is_delivered(2) && fleet.is_delivered(3));
+}
+
+#[test]
 fn the_author_keeps_an_attachment_until_two_keepers_have_it() {
     let mut fleet = fleet(&["all", "all", "ab", "a"]);
     fleet.configure(2, Some(0), true);
