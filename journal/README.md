@@ -32,6 +32,8 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Staging a transfer, and resuming it at the byte](resuming.md)
 - [The transport: filling a poor link](transport.md)
 - [Outages, new addresses, and keeping quiet](outages-and-quiet.md)
+- [A path without UDP](tcp-path.md)
+- [Finding a crew on a hotspot](discovery.md)
 - [A mesh that does not drown](mesh.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)

@@ -62,6 +62,8 @@ pub struct Timing {
     pub longest_unheard: Duration,
     /// How long a silent connection is kept. Its sessions hold snapshots meanwhile.
     pub longest_outage: Duration,
+    /// Whether the path holds packets back through an outage, rather than losing them.
+    pub is_reliable: bool,
 }
 
 impl Timing {
@@ -70,6 +72,7 @@ impl Timing {
         beat: Duration::from_millis(1920),
         longest_unheard: Duration::from_secs(22),
         longest_outage: Duration::from_secs(600),
+        is_reliable: false,
     };
     /// The headers are 20 bytes longer: 22 bytes a second.
     pub const UDP_IPV6: Timing = Timing {
@@ -83,6 +86,7 @@ impl Timing {
         beat: Duration::from_millis(19_200),
         longest_unheard: Duration::from_secs(15),
         longest_outage: Duration::from_secs(30),
+        is_reliable: true,
     };
 }
 
@@ -100,6 +104,7 @@ pub struct Liveness {
     /// Smoothed, or `None` before the first sample.
     round_trip: Option<Duration>,
     latest_trip: Duration,
+    shortest_trip: Duration,
     /// The last sign of life of any kind.
     heard_at: Instant,
     /// The last QUIC packet, and whether it had a good deal of data.
@@ -130,6 +135,7 @@ impl Liveness {
             contact: Contact::Heard,
             round_trip: None,
             latest_trip: Duration::ZERO,
+            shortest_trip: Duration::MAX,
             heard_at: now,
             packet_at: now,
             is_receiving: false,
@@ -183,6 +189,7 @@ impl Liveness {
 
     /// Takes in one measurement of the round trip.
     pub fn measure(&mut self, trip: Duration) {
+        self.shortest_trip = self.shortest_trip.min(trip);
         let Some(smoothed) = self.round_trip else {
             (self.round_trip, self.latest_trip) = (Some(trip), trip);
             return;
@@ -325,14 +332,25 @@ impl Liveness {
         self.silent_since.get_or_insert(now);
     }
 
+    /// The round trip that silence is judged by.
+    fn expected_trip(&self) -> Duration {
+        let measured = self.round_trip().max(self.latest_trip);
+        if !self.timing.is_reliable {
+            return measured;
+        }
+        // After an outage TCP delivers a whole window late. Believing those round trips would hide
+        // the next outage, while the kernel's back-off sleeps through the link's return.
+        measured.min(self.shortest_trip.saturating_mul(2))
+    }
+
     /// How long an answer may take before it is overdue.
     fn answer_time(&self) -> Duration {
-        self.round_trip().max(self.latest_trip).mul_f64(1.25) + SLACK
+        self.expected_trip().mul_f64(1.25) + SLACK
     }
 
     /// How long it takes to be fairly sure that probes are not being answered.
     fn probing_time(&self) -> Duration {
-        self.round_trip().max(self.latest_trip) + PROBING_TIME
+        self.expected_trip() + PROBING_TIME
     }
 
     fn next_probe(&self) -> Option<Instant> {
@@ -482,6 +500,18 @@ mod tests {
             assert_eq!(liveness.contact(), Contact::Heard);
             assert!((1_000_000..1_950_000).contains(&bytes), "{bytes}");
         }
+    }
+
+    #[test]
+    fn what_tcp_delivers_late_after_one_outage_does_not_hide_the_next() {
+        let start = Instant::now();
+        let mut liveness = dialler(Timing::TCP, start);
+        for _ in 0..50 {
+            liveness.measure(Duration::from_secs(15));
+        }
+        liveness.on_sent(start);
+        let (silent_at, _) = ignore_until(&mut liveness, Contact::Silent);
+        assert!(silent_at - start < 10 * ROUND_TRIP);
     }
 
     #[test]
