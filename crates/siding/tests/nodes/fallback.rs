@@ -1,6 +1,6 @@
 //! The choice between UDP and TCP, in network namespaces whose routers block one or the other.
 
-use siding_fleet::{Direction, Family, Node, NodeBuilder, Profile, Proxy, RoutedPath};
+use siding_fleet::{Direction, Family, Hop, Node, NodeBuilder, Profile, Proxy, RoutedPath};
 
 use crate::proxies::{TABLE, TRANSPORT, assert_syncs, exchange, insert};
 use crate::support::*;
@@ -82,6 +82,18 @@ fn udp_passes_only_small_packets() {
         exchange(&depot, &tablet, "tcp");
         path.clear_rules(direction).unwrap();
         exchange(&depot, &tablet, "udp");
+    }
+}
+
+#[test]
+fn tcp_passes_a_narrow_hop_that_swallows_large_packets() {
+    for family in [Family::V4, Family::V6] {
+        let path = RoutedPath::new().unwrap();
+        path.add_rule(Direction::Up, BLOCK_UDP).unwrap();
+        path.block_icmp().unwrap();
+        path.set_mtu(Hop::Middle, 1280).unwrap();
+        let (depot, tablet) = pair(&path, family);
+        exchange(&depot, &tablet, "tcp");
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use super::address::{HostPort, PeerAddress, Proxy, Scheme};
 use super::certificates::Certificates;
 use super::http;
-use super::socket::{Socket, Usage, buffered};
+use super::socket::{self, Socket, Usage, buffered};
 use super::tunnel::Tunnel;
 use crate::timer::{sleep, timeout};
 use crate::transport::{Dialler, Identity, Link, OtherFleet, Transport};
@@ -218,7 +218,7 @@ async fn within_limit<T>(
 
 async fn connect_once(address: SocketAddr, usage: &Usage) -> io::Result<Connected> {
     let started = Instant::now();
-    let outcome = timeout(CONNECT_LIMIT, TcpStream::connect(address)).await;
+    let outcome = timeout(CONNECT_LIMIT, socket::open(address)?.connect(address)).await;
     let took = started.elapsed();
     // On IPv6 the probes by UDP take more of the day's bytes too, and leave less for these.
     let weight = if address.is_ipv6() { 2 } else { 1 };

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::http;
-use super::socket::{Socket, buffered};
+use super::socket::{self, Socket, buffered};
 use super::tunnel::Tunnel;
 use crate::transport::{HANDSHAKE_LIMIT, Identity, Link, Listener, Transport};
 
@@ -45,10 +45,7 @@ impl TcpListener {
         identity: &Identity,
         most_sockets: usize,
     ) -> io::Result<TcpListener> {
-        let socket = match address {
-            SocketAddr::V4(_) => TcpSocket::new_v4()?,
-            SocketAddr::V6(_) => TcpSocket::new_v6()?,
-        };
+        let socket = socket::open(address)?;
         // A restarted node finds its old connections lingering. On Windows they are no obstacle,
         // and this option would let another program take the port.
         socket.set_reuseaddr(cfg!(unix))?;

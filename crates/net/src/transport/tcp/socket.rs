@@ -1,13 +1,14 @@
 //! A TCP socket that is tuned for short messages among long transfers, and counts what it costs.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::transport::DiallingBytes;
 
@@ -86,6 +87,21 @@ impl Socket {
         };
         Ok((socket, proof))
     }
+}
+
+/// A socket that can be connected or bound to `address`.
+pub(super) fn open(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    // TCP relies on ICMP to find a narrow hop, and where that is blocked it sends large segments for
+    // ever. These fit an MTU of 1280. The other end is told, and keeps to the size too.
+    #[cfg(unix)]
+    {
+        _ = socket2::SockRef::from(&socket).set_tcp_mss(1220);
+    }
+    Ok(socket)
 }
 
 /// Sets options that only help, so a kernel that refuses them is no error.

@@ -27,8 +27,8 @@ use tokio_websockets::{ClientBuilder, Limits, Message, ServerBuilder, WebSocketS
 use super::socket::Stream;
 use crate::transport::Line;
 
-/// A datagram of this MTU fills one TCP segment with the WebSocket's and TLS's headers. The stream
-/// would carry any size, so there is nothing to probe for.
+/// The stream would carry datagrams of any size, so there is nothing to probe for. Larger ones would
+/// save a little on headers, but each would keep a very slow link quiet for seconds.
 const MTU: u16 = 1440;
 const LARGEST_DATAGRAM: usize = MTU as usize;
 /// How many datagrams are read, and how many written, before other tasks have a turn.
