@@ -212,6 +212,8 @@ pub struct Controller {
     rest_rounds: u8,
     /// Rounds in a row that took far longer than any queue of ours explains.
     slow_rounds: u8,
+    /// Rounds in a row that had always more to send.
+    busy_rounds: u8,
     round: Round,
     progress: Option<Progress>,
     /// Until this much is delivered, rates reflect a sender that had run out of data.
@@ -256,6 +258,7 @@ impl Controller {
             best_rate: 0.0,
             rest_rounds: LEAST_REST,
             slow_rounds: 0,
+            busy_rounds: 0,
             round: Round::starting_at(0, 0.0),
             progress: None,
             idle_until: 0,
@@ -320,6 +323,7 @@ impl Controller {
     fn end_round(&mut self, delivered: u64, now: Timestamp, random: &mut dyn RandomGenerator) {
         let round = self.round;
         if round.busy {
+            self.busy_rounds = self.busy_rounds.saturating_add(1);
             let was_starting = matches!(self.phase, Phase::Starting { .. });
             self.rates.rotate_right(1);
             self.rates[0] = round.best_rate;
@@ -333,6 +337,7 @@ impl Controller {
                 self.notice_overflow(&round, delivered, now);
             }
         } else {
+            self.busy_rounds = 0;
             self.rates[0] = self.rates[0].max(round.best_rate);
         }
         self.notice_longer_path(round.shortest_trip);
@@ -470,7 +475,8 @@ impl Controller {
         self.has_trip_changed = !(0.9..1.1).contains(&change);
         if change > SLOW_TRIP {
             // A tablet that leaves the yard's Wi-Fi keeps its connection but not its path.
-            self.rates = [0.0; REMEMBERED_ROUNDS];
+            // Only the rates of the last rounds are of the new one.
+            self.rates[usize::from(self.busy_rounds.min(2))..].fill(0.0);
             self.start_with(shortest_trip);
             // A first window would be seconds of queue on a link that was never fast.
             let carried = self.best_rate * shortest_trip.as_secs_f64() / 4.0;

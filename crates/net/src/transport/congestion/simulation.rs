@@ -358,6 +358,15 @@ fn neither_cubic_nor_a_tablet_loses_by_coming_first() {
 }
 
 #[test]
+fn a_tablet_keeps_a_share_of_a_deep_queue_that_cubic_fills() {
+    let path = path(5000, 50, 1000, 0.0);
+    for seed in 0..12 {
+        let senders = vec![tablet(UP, 0), cubic(5)];
+        assert_each_gets(0.18, path, &simulate(path, senders, 15..60, seed));
+    }
+}
+
+#[test]
 fn a_late_tablet_shares_evenly_with_an_early_one() {
     for path in [POOR, path(5000, 50, 2000, 0.0)] {
         for seed in SEEDS {
