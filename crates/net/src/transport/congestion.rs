@@ -219,6 +219,8 @@ pub struct Controller {
     /// Until this much is delivered, rates reflect a sender that had run out of data.
     idle_until: u64,
     next_departure: Option<Timestamp>,
+    /// Whether nothing but the pace holds the next packet back.
+    awaits_pace: bool,
     overflow: OverflowDetector,
     ceiling: Option<Ceiling>,
     /// Losses before this much is delivered are of a window that has been reduced since.
@@ -263,6 +265,7 @@ impl Controller {
             progress: None,
             idle_until: 0,
             next_departure: None,
+            awaits_pace: false,
             overflow: OverflowDetector::new(),
             ceiling: None,
             excused_until: 0,
@@ -633,8 +636,15 @@ impl CongestionController for Controller {
             if out_of_data.unwrap_or(true) {
                 self.idle_until = progress.delivered + u64::from(self.in_flight - self.written_off);
             }
-            // A sender that woke late may catch up, but only by a short burst.
-            let earliest = now.checked_sub(SLACK).unwrap_or(now);
+            // A sender that woke late may catch up. Otherwise one on a busy machine would take its
+            // own stalls for a slower path, pace itself to that, and so slow down further each round.
+            let catching_up = if self.awaits_pace {
+                SLACK + self.padded_round_trip() / 2
+            } else {
+                SLACK
+            };
+            self.awaits_pace = out_of_data == Some(false) && !self.is_congestion_limited();
+            let earliest = now.checked_sub(catching_up).unwrap_or(now);
             let departure = self
                 .next_departure
                 .map_or(earliest, |next| next.max(earliest));
@@ -715,6 +725,7 @@ impl CongestionController for Controller {
             self.step_drain(sent_at, now);
         }
         self.resize_window(bytes, now);
+        self.awaits_pace &= !self.is_congestion_limited();
     }
 
     fn on_packet_lost<P: Publisher>(

@@ -220,6 +220,18 @@ impl<C: CongestionController> Sender for Flow<C> {
     }
 }
 
+/// A sender on a busy machine, which runs for 30 ms in every 80.
+struct Stalling(Box<dyn Sender>);
+
+impl Sender for Stalling {
+    fn step(&mut self, now: Duration, wires: &mut [Wire; 2], random: &mut Random) -> usize {
+        if now.as_millis() % 80 >= 30 {
+            return 0;
+        }
+        self.0.step(now, wires, random)
+    }
+}
+
 #[derive(Debug)]
 struct Outcome {
     /// What each sender delivered, as a share of what its direction can carry.
@@ -324,6 +336,14 @@ fn a_radios_losses_leave_the_link_full() {
                 &simulate(path, vec![tablet(UP, 0)], 0..60, seed),
             );
         }
+    }
+}
+
+#[test]
+fn a_sender_that_keeps_waking_late_fills_the_link() {
+    for seed in SEEDS {
+        let senders = vec![Box::new(Stalling(tablet(UP, 0))) as Box<dyn Sender>];
+        assert_each_gets(0.8, POOR, &simulate(POOR, senders, 0..30, seed));
     }
 }
 
