@@ -188,9 +188,10 @@ impl<C: CongestionController> Flow<C> {
 
     fn send(&mut self, now: Duration, wire: &mut Wire) {
         let (time, estimator) = (timestamp(now), &self.estimator);
-        let info = self
-            .controller
-            .on_packet_sent(time, BYTES, Some(false), estimator, &mut Unused);
+        let is_handshake = estimator.first_rtt_sample().is_none();
+        let info =
+            self.controller
+                .on_packet_sent(time, BYTES, Some(is_handshake), estimator, &mut Unused);
         let arrival = wire.send(now, BYTES);
         if let Some(arrival) = arrival {
             self.packets.push_back((arrival, self.next_number));
