@@ -34,6 +34,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [Outages, new addresses, and keeping quiet](outages-and-quiet.md)
 - [A path without UDP](tcp-path.md)
 - [Finding a crew on a hotspot](discovery.md)
+- [Sharing a bottleneck, and the main job through the real kernel](congestion.md)
 - [A mesh that does not drown](mesh.md)
 - [Passing a crew's work on before merging it](relays.md)
 - [Membership without agreement](membership.md)

@@ -42,7 +42,7 @@ What was tried on the way:
   cancelling out. Random gaps between probes fixed it. They cost about 2% on the first row, which we accepted because a group of
   tablets returning together is always two-way.
 
-It is not fair to Cubic on a shared, congested bottleneck: it yields only to heavy loss. That was not measured.
+That controller starved TCP and other tablets on a shared bottleneck. [congestion.md](congestion.md) has the figures, and what was added.
 
 ## Outages
 
