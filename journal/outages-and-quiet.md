@@ -57,8 +57,19 @@ rebound, so that the depot can push. The price is that a mobile radio never slee
 | Tokio's timers wake their thread at each level of the wheel: up to three times for one sleep | What an idle node waits for uses a `timerfd` (`platform.rs`), with Tokio's as the fallback. |
 | The collectors of tombstones and large values, the review of partners, visits to resting links | They wait for a change. Each run also started a thread, whose memory woke jemalloc's three more times. |
 | An audit every 15 s | Only after a change. |
-| Tries by TCP | See below. |
+| A try by TCP that was refused woke two threads about ten times, every 4 s | It stays on one thread, keeps a name's addresses for a minute, and wakes nobody if it fails as the last did. |
 | RocksDB flushes its info log every 10 s | It has no setting for that, so it stays. |
 
 A wrong guess: that an audit is needless while the *dialler* has not changed. Four simulations failed at once. A listener can be repaired by a third node without its
 heads moving, and the dialler never hears of that. The listener now keeps the last audit and looks at it again after its own changes, which costs no bytes.
+
+## What it costs
+
+The figures are in [benchmarks.md](../docs/benchmarks.md#bad-links-and-a-quiet-tablet). The router costs a transfer nothing that we could see: `goodput` with 4.3 MB up and 1.5 down on
+`poor` had a median of 7.80 s over 12 seeds, against the 7.76 s that was recorded before.
+
+Probes first left every 640 ms. That left too little of the two wake-ups for all else, so they leave every 768 ms. A tablet with two absent peers, or with a name to look up, was still at
+1.9 to 2.0 a second in its first minute, measured before its peers shared their tries by TCP. A depot is not held to the limit, and woke 3-4 times a second with four idle callers.
+
+The price is about 0.4 s more to find a link when there is no connection to resume: half a probe's interval, and its round trip. We found no way to win that back within the budget. A handshake's
+first packet is too dear to send unasked, and faster probes while there is a backlog would be faster probes all week. A real tablet is told of most returns by its system, and skips the wait.
