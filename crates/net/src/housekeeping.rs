@@ -233,10 +233,11 @@ impl Node {
             .store(peers.connections().next().is_some(), Ordering::SeqCst);
         // This must be known before a new connection's first round. A node that took itself to have
         // one peer would send its batch without offering it, and the receiver might get it twice.
-        let first = peers.connections().next().map(|connection| connection.peer);
-        let has_one_peer = peers
-            .connections()
-            .all(|connection| Some(connection.peer) == first);
+        // A lost connection counts, since it may go on at any moment.
+        let mut kept = peers.kept_connections().map(|connection| connection.peer);
+        let first = kept.next();
+        let has_one_peer = kept.all(|peer| Some(peer) == first);
+        drop(kept);
         self.replica
             .set_alone(peers.dials.len() == 1 && has_one_peer);
         drop(peers);
