@@ -89,6 +89,17 @@ impl Postgres {
         Ok(postgres)
     }
 
+    /// Keeps the sessions that start from now on, and their workers, to these cores.
+    pub fn pin(&self, cores: &[usize]) -> Result<()> {
+        let cores = Vec::from_iter(cores.iter().map(usize::to_string)).join(",");
+        let output = Command::new("taskset")
+            .args(["--cpu-list", "--pid", &cores])
+            .arg(self.process.id().to_string())
+            .output()?;
+        ensure!(output.status.success(), "could not pin PostgreSQL");
+        Ok(())
+    }
+
     /// Where clients reach it.
     pub fn address(&self) -> SocketAddr {
         self.port.address()

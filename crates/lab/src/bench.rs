@@ -43,7 +43,7 @@ pub use group::{FailoverOptions, GroupOptions, failover, shift_end, split_depots
 pub use hosts::HostOptions;
 pub use idle::idle;
 pub use kernel_path::PathFault;
-pub use local::{LocalOptions, ReadsOptions, local, reads};
+pub use local::{LocalOptions, ReadsOptions, ScanOptions, local, reads, scan};
 pub use photos::{PhotoPatchyOptions, PhotoWeekOptions, photo_patchy, photo_week};
 pub use quiet::quiet;
 pub use repair::repair;

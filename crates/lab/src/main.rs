@@ -89,6 +89,8 @@ enum Command {
     },
     /// One node against PostgreSQL 15: COPY, the application's queries and pgbench.
     Local(Scenario<LocalOptions>),
+    /// Filters and sums over more rows than a tablet's cache holds, against PostgreSQL 15.
+    Scan(Scenario<bench::ScanOptions>),
     /// Count the keys that small queries read: in large tables, of a hot row, and of a queue.
     Reads(Scenario<bench::ReadsOptions>),
     /// Run random queries and writes on a node and on PostgreSQL 15, and fail if any answer differs.
@@ -212,6 +214,7 @@ fn main() -> Result<()> {
         Command::Sweep(Scenario { options, own }) => plots::sweep(&options, &own)?,
         Command::Plot { folder } => plots::draw_all(&folder)?,
         Command::Local(Scenario { options, own }) => print!("{}", bench::local(&options, &own)?),
+        Command::Scan(Scenario { options, own }) => print!("{}", bench::scan(&options, &own)?),
         Command::Reads(Scenario { options, own }) => print!("{}", bench::reads(&options, &own)?),
         Command::Fleet(Scenario { options, own }) => print!("{}", bench::fleet(&options, &own)?),
     }

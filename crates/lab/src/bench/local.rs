@@ -4,6 +4,7 @@
 
 mod queries;
 mod reads;
+mod scan;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use super::{Options, PATIENCE, Report, site};
 use crate::harrowgate::{Dataset, Target};
 use queries::Query;
 pub use reads::{ReadsOptions, reads};
+pub use scan::{ScanOptions, scan};
 
 const PGBENCH_SCALE: u64 = 10;
 /// Each query is tried on this many keys, whose answers are compared, and then timed on fresh ones.

@@ -62,7 +62,7 @@ pub(super) fn compare(dataset: &Dataset, turns: &[u64], report: &mut Report) -> 
 }
 
 /// The crews send the statements that they sent to Siding. On one server, a later turn finds some rows deleted.
-fn work(dataset: &Dataset, server: &Postgres, turns: &[u64]) -> Result<Record> {
+pub(super) fn work(dataset: &Dataset, server: &Postgres, turns: &[u64]) -> Result<Record> {
     let progress = Progress::start("changing rows on PostgreSQL", turns.iter().sum());
     let (nothing, mut record) = (Record::default(), Record::default());
     for (turn, rows) in (0..).zip(turns) {

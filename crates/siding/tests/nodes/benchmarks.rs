@@ -301,6 +301,15 @@ fn the_application_gets_the_answers_that_postgresql_gives() {
 }
 
 #[test]
+fn scans_give_postgresqls_answers_however_the_rows_came() {
+    let own = bench::ScanOptions {
+        rounds: 1,
+        cache_mb: 16,
+    };
+    bench::scan(&options(0.005, 0.01), &own).unwrap();
+}
+
+#[test]
 fn small_queries_read_few_keys_even_of_a_hot_row_or_a_queue() {
     bench::reads(&options(0.003, 0.03), &bench::ReadsOptions { depot: false }).unwrap();
 }
