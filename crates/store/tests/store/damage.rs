@@ -356,12 +356,26 @@ fn a_spoilt_last_commit_is_damage() {
     assert!(tablet.store.needs_salvage());
 }
 
+/// A node, its rows, and the first of them as it was. Where rows lie in a file depends on the
+/// layout, so this tries one place after another until some can no longer be read.
+fn node_with_a_damaged_row() -> (Node, Vec<RowKey>, Document) {
+    for percent in (1..=15).rev() {
+        let node = Node::depot();
+        let keys = node.insert(Location::GLOBAL, 10_000);
+        let seen = node.store.snapshot().document(keys[0]).unwrap();
+        let node = node
+            .restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".sst")), percent));
+        let snapshot = node.store.snapshot();
+        if keys.iter().any(|key| snapshot.document(*key).is_err()) {
+            return (node, keys, seen);
+        }
+    }
+    panic!("no row lies in the first part of the file");
+}
+
 #[test]
 fn a_commit_that_meets_a_damaged_row_does_not_fail_the_others_of_its_group() {
-    let node = Node::depot();
-    let keys = node.insert(Location::GLOBAL, 10_000);
-    let seen = node.store.snapshot().document(keys[0]).unwrap();
-    let node = node.restart_after(|rows| spoil(&largest(rows, |name| name.ends_with(".sst")), 15));
+    let (node, keys, seen) = node_with_a_damaged_row();
     let snapshot = node.store.snapshot();
     let (damaged, sound): (Vec<&RowKey>, Vec<&RowKey>) = keys
         .iter()
