@@ -16,6 +16,7 @@ wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks
 - [What identifies a row](row-identity.md)
 - [Stamps: versions, places and wrong clocks](stamps.md)
 - [The storage engine](storage-engine.md)
+- [How rows lie on disk: packs](row-layout.md)
 - [Publishing without a stall](publishing.md)
 - [A cache of key ranges above RocksDB](page-cache.md)
 - [A row that changes scope](moves.md)

@@ -8,6 +8,7 @@ mod fleet;
 mod import;
 mod logging;
 mod memory;
+mod packing;
 mod page_cache;
 mod progress;
 mod serve;

@@ -67,6 +67,7 @@ pub fn run(settings: &Settings) -> Result<()> {
         let _ = failure.send(reason);
         stop_waiting.close();
     });
+    crate::packing::start(&store)?;
     let should_restart = damage::watch(&store, &network, signals.handle())?;
 
     let sql_address = sql_listener.local_addr()?;

@@ -11,6 +11,7 @@
 mod page;
 mod reader;
 mod space;
+mod stream;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use parking_lot::{Mutex, RwLock};
 
 use crate::bytes::{self, put_sized};
+use crate::packs::Window;
 use crate::rocks::keys;
 use page::{Key, Page};
 pub use reader::{Portion, Reader};
@@ -82,12 +84,17 @@ pub(crate) struct ChangedRanges(Vec<(Prefix, Key, Vec<u8>)>);
 impl ChangedRanges {
     #[inline]
     pub(crate) fn add(&mut self, key: &[u8]) {
-        let Some((prefix, key)) = split(key) else {
+        let Some((prefix, first)) = split(key) else {
             return;
         };
+        // A row's key may follow that of its pack, which stands for the whole window.
+        let window_end = Window::around(key).map(|window| window.last_key());
+        let last = window_end
+            .as_ref()
+            .map_or(first, |end| &end[prefix.len()..]);
         match self.0.last_mut() {
-            Some((known, _, last)) if known == prefix => key.clone_into(last),
-            _ => self.0.push((*prefix, Key::new(key), key.to_vec())),
+            Some((known, _, known_last)) if known == prefix => last.clone_into(known_last),
+            _ => self.0.push((*prefix, Key::new(first), last.to_vec())),
         }
     }
 }
@@ -122,8 +129,18 @@ impl Pages {
         }
         let (spaces, version, mut keys) =
             (self.spaces.read(), self.version() + 1, bytes::Reader(keys));
-        while let Some((prefix, key)) = keys.sized().and_then(split) {
-            if let Some(space) = spaces.get(prefix) {
+        while let Some(whole) = keys.sized()
+            && let Some((prefix, key)) = split(whole)
+        {
+            let Some(space) = spaces.get(prefix) else {
+                continue;
+            };
+            if let Some(window) = Window::of_pack(whole) {
+                let last = Key::new(&window.last_key()[prefix.len()..]);
+                self.change(space, |space| {
+                    space.change_all(&Key::new(key), &last, version)
+                });
+            } else {
                 self.change(space, |space| space.change(Key::new(key), version));
             }
         }

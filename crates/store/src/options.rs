@@ -43,6 +43,16 @@ impl Options {
         self.small_rows * 100
     }
 
+    /// So many changed rows of one window are worth making a pack for. That is 8 by default.
+    pub(crate) fn pack_rows_min(&self) -> usize {
+        (self.small_rows / 64).clamp(2, 16)
+    }
+
+    /// However small a table is, it is repacked only after this many loose writes. That is 4,096 by default.
+    pub(crate) fn repack_writes_min(&self) -> u64 {
+        self.small_rows.max(1) as u64 * 8
+    }
+
     /// What one thread may hold in memory while it sorts.
     pub(crate) fn sort_bytes(&self) -> usize {
         (self.cache_bytes / 4 / self.threads).clamp(64 << 10, 128 << 20)

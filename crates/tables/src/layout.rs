@@ -7,7 +7,9 @@
 
 use std::sync::Arc;
 
-use siding_store::{BlobRef, Blobs, CellValue, ColumnId, Document, Record, RowId};
+use siding_store::{
+    BlobRef, Blobs, CellValue, ColumnId, Document, PackedRow, Record, RowId, StoredRow,
+};
 use siding_values::cell::Shortcut;
 use siding_values::{Body, Error, Expr, ExprKind, NoSession, Result, Value, Volatility, cell};
 use smallvec::SmallVec;
@@ -15,6 +17,7 @@ use smallvec::SmallVec;
 use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Index, KeySource, Oid, Table};
 use crate::conflicts::checks::RowCheck;
+use crate::errors::from_store;
 use crate::large::{self, ByteUse, HeldBlob, Owner};
 use crate::read_marks::DroppedInput;
 use crate::renumbering::DroppedKey;
@@ -301,7 +304,7 @@ impl CellSource for Record<'_> {
             visit(column, bytes);
             Ok(())
         });
-        visited.map_err(crate::errors::from_store)
+        visited.map_err(from_store)
     }
 }
 
@@ -313,6 +316,8 @@ pub(crate) struct Decoder {
     generated: Option<Box<Generated>>,
     /// One for each of `stored`, once it has been seen that there are many rows.
     shortcuts: Vec<Shortcut>,
+    /// As many, for where each was in the last pack.
+    places_in_pack: Vec<usize>,
     rows: u8,
     /// Large values are loaded in the columns whose [`ByteUse`] is at least this.
     loads_from: ByteUse,
@@ -358,6 +363,7 @@ impl Decoder {
             stored,
             generated,
             shortcuts: Vec::new(),
+            places_in_pack: Vec::new(),
             rows: 0,
             loads_from: ByteUse::Expression,
         }
@@ -453,6 +459,44 @@ impl Decoder {
         Ok(())
     }
 
+    /// The same for a row that a scan has found.
+    #[inline(always)]
+    pub fn decode_row(&mut self, id: RowId, stored: StoredRow, row: &mut [Value]) -> Result<()> {
+        match stored {
+            StoredRow::Loose(record) => self.decode_record(id, record, row),
+            StoredRow::Packed(packed) => self.decode_packed(id, packed, row),
+        }
+    }
+
+    #[inline]
+    fn decode_packed(&mut self, id: RowId, packed: PackedRow, row: &mut [Value]) -> Result<()> {
+        if self.rows < FEW_ROWS {
+            self.warm_up();
+        }
+        if self.shortcuts.is_empty() && !self.is_empty() {
+            let record = StoredRow::Packed(packed).to_record().map_err(from_store)?;
+            return self.decode(id, &Record(&record), row);
+        }
+        let columns = self.stored.iter().zip(&self.shortcuts);
+        for ((&(wanted, position), shortcut), place) in columns.zip(&mut self.places_in_pack) {
+            let Some(bytes) = packed.value(wanted, place).map_err(from_store)? else {
+                row[position].set_to(&self.table.layout.missing[position]);
+                continue;
+            };
+            if !shortcut.read(bytes, &mut row[position]) {
+                let owner = Owner {
+                    table: &self.table,
+                    row: id,
+                    held: &[],
+                    may_fetch: true,
+                };
+                let value = self.table.columns[position].read(&owner, bytes, self.loads_from)?;
+                row[position] = value.unwrap_or_default();
+            }
+        }
+        Ok(())
+    }
+
     #[cold]
     fn warm_up(&mut self) {
         self.rows += 1;
@@ -467,6 +511,7 @@ impl Decoder {
                 None => Shortcut::new(&column.data_type),
             };
             self.shortcuts = columns.map(shortcut).collect();
+            self.places_in_pack.resize(self.shortcuts.len(), 0);
         }
     }
 

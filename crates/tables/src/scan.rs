@@ -261,11 +261,12 @@ impl Scan {
                     self.snapshot.stored.row_reader(TableId(self.table.oid))
                 });
                 match rows.next_row().map_err(from_store)? {
-                    Some((id, record)) if is_first(id) => {
-                        return decoder.decode_record(id, record, row).map(|()| Some(id));
+                    Some((id, stored)) if is_first(id) => {
+                        return decoder.decode_row(id, stored, row).map(|()| Some(id));
                     }
-                    Some((id, record)) => {
-                        scan.waiting = Some((id, RowVersion::stored(record.0.into())))
+                    Some((id, stored)) => {
+                        let record = stored.to_record().map_err(from_store)?;
+                        scan.waiting = Some((id, RowVersion::stored(record.into())))
                     }
                     None => scan.has_stored = false,
                 }

@@ -17,7 +17,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use siding_fleet::{Fleet, Usage};
-use siding_store::{Publication, Store};
+use siding_store::{Packed, Publication, Store};
 use siding_tables::Database;
 
 use super::{Options, Report, site, stopped_node};
@@ -143,6 +143,8 @@ fn merge_all(
     // A node, too, looks for conflicts only once compaction is done.
     let after_compacting = site::cpu_when_quiet(cpu)?;
     database.settle()?;
+    let after_checking = site::cpu_when_quiet(cpu)?;
+    while store.pack_rows()? != Packed::Nothing {}
     let at_end = site::cpu_when_quiet(cpu)?;
 
     report.count("uploads", uploads.len() as u64);
@@ -158,7 +160,11 @@ fn merge_all(
         "cpu to compact afterwards",
         after_compacting - after_merging,
     );
-    report.seconds("cpu to look for conflicts", at_end - after_compacting);
+    report.seconds(
+        "cpu to look for conflicts",
+        after_checking - after_compacting,
+    );
+    report.seconds("cpu to pack rows", at_end - after_checking);
     report.seconds("cpu until quiet", at_end - at_start);
     let micros = (at_end - at_start).as_secs_f64() * 1e6;
     report.add("that for each item", micros / items as f64, "µs");

@@ -11,9 +11,12 @@ use parking_lot::RwLock;
 
 use super::page::{Key, Page};
 use super::space::{CACHED_BYTES_MAX, Found, Space};
+use super::stream::{RowBatch, Stream};
 use super::{PAGE_BYTES, Pages, Prefix};
 use crate::rocks::keys;
-use crate::{Cursor, Direction, Error, Record, Result, RowId, Snapshot, TableId, prefix_end};
+use crate::{
+    Cursor, Direction, Error, Record, Result, RowId, Snapshot, StoredRow, TableId, prefix_end,
+};
 
 /// How many keys a scan first takes from RocksDB when they are not for the cache. That doubles each time.
 const FIRST_BATCH: usize = 4;
@@ -24,7 +27,13 @@ const SKIPPED_MAX: u64 = 500;
 const STREAK: u8 = 4;
 /// How far ahead a row may be to count as following.
 const NEAR: u128 = 8 * RowId::STEP;
-const ALIGNMENT: u128 = 32 * RowId::STEP;
+/// Pages start where packs do.
+const ALIGNMENT: u128 = 64 * RowId::STEP;
+/// A scan of rows that has gone through this many pages may go on past the cache.
+const LONG_SCAN_PAGES: usize = 8;
+/// A guess at what a row takes in a page, and in a block.
+const PAGE_ROW_BYTES: u64 = 128;
+const BLOCK_ROW_BYTES: u64 = 64;
 
 /// It keeps its last page, so keys that are close are found without a look into the cache.
 pub struct Reader {
@@ -32,13 +41,17 @@ pub struct Reader {
     prefix: Prefix,
     space: Arc<RwLock<Space>>,
     page: Option<Arc<Page>>,
+    /// What a long scan of rows has read past the cache. While there is one, it stands in for the page.
+    streamed: Option<Arc<RowBatch>>,
+    stream: Option<Box<Stream>>,
+    pages_turned: usize,
     /// What is left of the scan: these places in the page, and then the keys from `start` up to `end`.
     places: Range<usize>,
     start: Key,
     end: Key,
     direction: Direction,
     /// Or these, last first.
-    dealt: Vec<(Arc<Page>, Range<usize>)>,
+    dealt: Vec<(Sheet, Range<usize>)>,
     demand: Demand,
     batch: usize,
     /// The last look-up that missed, and how many before it each followed the last.
@@ -52,8 +65,14 @@ pub struct Reader {
 /// Some consecutive keys of a scan, which any reader of the same table or index can be given.
 #[derive(Clone)]
 pub struct Portion {
-    pages: Vec<(Arc<Page>, Range<usize>)>,
+    pages: Vec<(Sheet, Range<usize>)>,
     direction: Direction,
+}
+
+#[derive(Clone)]
+enum Sheet {
+    Page(Arc<Page>),
+    Streamed(Arc<RowBatch>),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -96,6 +115,9 @@ impl Reader {
             prefix,
             space: snapshot.engine().pages.space(prefix),
             page: None,
+            streamed: None,
+            stream: None,
+            pages_turned: 0,
             places: 0..0,
             start: Key::default(),
             end: Key::end(),
@@ -119,6 +141,7 @@ impl Reader {
     #[inline]
     pub fn seek(&mut self, start: &[u8], end: Option<&[u8]>, direction: Direction) {
         self.dealt.clear();
+        (self.streamed, self.stream, self.pages_turned) = (None, None, 0);
         (self.start, self.end) = (Key::new(start), end.map_or_else(Key::end, Key::new));
         (self.places, self.direction, self.demand, self.batch) =
             (0..0, direction, Demand::Range, FIRST_BATCH);
@@ -141,10 +164,14 @@ impl Reader {
                 Direction::Forward => (start..start + taken, start + taken..end),
                 Direction::Backward => (end - taken..end, start..end - taken),
             };
-            let page = self.page.clone().expect("the places are in a page");
+            let (sheet, bytes) = match (&self.streamed, &self.page) {
+                (Some(rows), _) => (Sheet::Streamed(rows.clone()), rows.loose_bytes()),
+                (None, Some(page)) => (Sheet::Page(page.clone()), page.memory_size()),
+                (None, None) => unreachable!("the places are in a page"),
+            };
             // A long value counts as many keys.
-            count = count.saturating_sub(taken.max(page.memory_size() / PAGE_BYTES * 16));
-            pages.push((page, part));
+            count = count.saturating_sub(taken.max(bytes / PAGE_BYTES * 16));
+            pages.push((sheet, part));
         }
         pages.reverse();
         Ok((!pages.is_empty()).then_some(Portion {
@@ -164,8 +191,12 @@ impl Reader {
         while self.places.is_empty() {
             if self.start < self.end {
                 self.turn_page()?;
-            } else if let Some((page, places)) = self.dealt.pop() {
-                (self.page, self.places) = (Some(page), places);
+            } else if let Some((sheet, places)) = self.dealt.pop() {
+                self.places = places;
+                match sheet {
+                    Sheet::Page(page) => (self.page, self.streamed) = (Some(page), None),
+                    Sheet::Streamed(rows) => self.streamed = Some(rows),
+                }
             } else {
                 return Ok(false);
             }
@@ -173,7 +204,7 @@ impl Reader {
         Ok(true)
     }
 
-    /// The next key and value.
+    /// The next key and value, for a reader of entries.
     #[inline(always)]
     pub fn advance(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         if self.places.is_empty() && !self.has_more()? {
@@ -191,14 +222,22 @@ impl Reader {
             .map(|(page, place)| page.entry(place)))
     }
 
-    /// [`Self::advance`] for a reader of rows.
+    /// The next row, for a reader of rows. Those are only read forwards.
     #[inline(always)]
-    pub fn next_row(&mut self) -> Result<Option<(RowId, Record<'_>)>> {
-        let Some((key, value)) = self.advance()? else {
+    pub fn next_row(&mut self) -> Result<Option<(RowId, StoredRow<'_>)>> {
+        if self.places.is_empty() && !self.has_more()? {
             return Ok(None);
-        };
+        }
+        let place = self.places.start;
+        self.places.start += 1;
+        if let Some(rows) = &self.streamed {
+            return Ok(Some(rows.row(place)));
+        }
+        let page = self.page.as_ref().expect("the places are in a page");
+        let (key, value) = page.entry(place);
         let id = key.try_into().map_err(|_| Error::damaged("a row's key"))?;
-        Ok(Some((RowId(u128::from_be_bytes(id)), Record(value))))
+        let row = StoredRow::Loose(Record(value));
+        Ok(Some((RowId(u128::from_be_bytes(id)), row)))
     }
 
     /// As [`Snapshot::with_row`]. It ends any scan.
@@ -292,6 +331,11 @@ impl Reader {
 
     /// Moves on to the next part of the scan.
     fn turn_page(&mut self) -> Result<()> {
+        self.pages_turned += 1;
+        if self.should_stream() {
+            return self.stream_on();
+        }
+        (self.streamed, self.stream) = (None, None);
         let is_forward = self.direction == Direction::Forward;
         let has_next = |page: &Arc<Page>| match is_forward {
             true => page.start <= self.start && self.start < page.end,
@@ -318,6 +362,48 @@ impl Reader {
             false if self.start < page.start => self.end = page.start.clone(),
             _ => self.end = Key::default(),
         }
+        Ok(())
+    }
+
+    /// Whether the next rows of the scan are to be read past the cache.
+    fn should_stream(&self) -> bool {
+        if self.prefix[0] != keys::DOCUMENT || self.pages_turned <= LONG_SCAN_PAGES {
+            return false;
+        }
+        // One table may take a quarter of the cache, and only while that has room to spare.
+        let deserves_pages = || self.fits(4 * PAGE_ROW_BYTES) && self.pages().is_welcoming();
+        if self.stream.is_some() {
+            return !deserves_pages();
+        }
+        let version = self.snapshot.version();
+        let found = self.space.read().find(&self.start, self.direction, version);
+        !matches!(found, Found::Page(..)) && !deserves_pages()
+    }
+
+    /// Whether the cache could hold the table, at this many bytes for each row.
+    fn fits(&self, row_bytes: u64) -> bool {
+        let [_, table @ ..] = self.prefix;
+        let rows = self.snapshot.row_count(TableId(u32::from_be_bytes(table)));
+        rows.saturating_mul(row_bytes) <= self.pages().capacity as u64
+    }
+
+    fn stream_on(&mut self) -> Result<()> {
+        // A stream that fails has lost its place, and is not kept.
+        let mut stream = self.stream.take().unwrap_or_else(|| {
+            let (start, end) = (self.stored_key(&self.start), self.stored_key(&self.end));
+            let caches_blocks = self.fits(4 * BLOCK_ROW_BYTES);
+            Box::new(Stream::new(&self.snapshot, &start, &end, caches_blocks))
+        });
+        let rows = stream.next_batch()?;
+        match rows.last_id() {
+            Some(last) => {
+                self.start = Key::after(&last.0.to_be_bytes());
+                self.stream = Some(stream);
+            }
+            None => self.end = Key::default(),
+        }
+        self.places = 0..rows.len();
+        self.streamed = Some(Arc::new(rows));
         Ok(())
     }
 

@@ -33,6 +33,9 @@ const ERASED: u64 = 1;
 const SEALED: u64 = 2;
 const SEAL_LEN: usize = 96;
 
+/// The header, the first stamp's flags, scope and writer, its position, its time, and all that follows.
+pub(crate) const STAMP_PIECES: usize = 5;
+
 type Stamp = (ScopeId, Dot, Version);
 
 impl Document {
@@ -122,6 +125,30 @@ impl<'a> Record<'a> {
         }))
     }
 
+    /// The record cut up for a pack, unless it has moved between scopes, is signed or has very many stamps.
+    pub(crate) fn pieces(self) -> Option<Pieces<'a>> {
+        let (_, stamps, _) = split(self.0)?;
+        let mut rest = self.plain_cells()?;
+        let header = &self.0[..self.0.len() - rest.0.len() - stamps.len()];
+        let (origin, stamps) = stamps.split_at_checked(17)?;
+        let position_len = 1 + stamps.iter().position(|byte| *byte < 0x80)?;
+        let (position, stamps) = stamps.split_at(position_len);
+        let (time, others) = stamps.split_at_checked(8)?;
+        let mut cells = SmallVec::<[(ColumnId, u8, &[u8]); 16]>::new();
+        while !rest.is_empty() {
+            let cell = RawCell::read(&mut rest)?;
+            let is_in_order = cells.last().is_none_or(|last| last.0 < cell.column);
+            if !is_in_order || cell.tag >= 0x80 || !cell.seal.is_empty() {
+                return None;
+            }
+            cells.push((cell.column, cell.tag as u8, cell.value));
+        }
+        Some(Pieces {
+            stamps: [header, origin, position, time, others],
+            cells,
+        })
+    }
+
     pub fn document(self) -> Result<Document> {
         Document::decode(self.0)
     }
@@ -155,6 +182,28 @@ impl<'a> Record<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// A record is its stamps' pieces end to end, and then each cell's [head](put_cell_head) and value.
+pub(crate) struct Pieces<'a> {
+    pub(crate) stamps: [&'a [u8]; STAMP_PIECES],
+    /// Each cell's column, tag and value. The columns ascend.
+    pub(crate) cells: SmallVec<[(ColumnId, u8, &'a [u8]); 16]>,
+}
+
+/// Appends what comes before the value of a cell whose tag takes one byte.
+#[inline]
+pub(crate) fn put_cell_head(out: &mut Vec<u8>, column: ColumnId, tag: u8, length: usize) {
+    let ColumnId(id) = column;
+    // As in `RawCell::read`, the usual case is written at once.
+    if (1 << 21..1 << 28).contains(&id) && length < 0x80 {
+        let [a, b, c] = [id, id >> 7, id >> 14].map(|bits| bits as u8 | 0x80);
+        out.extend_from_slice(&[a, b, c, (id >> 21) as u8, tag, length as u8]);
+    } else {
+        put_varint(out, id.into());
+        out.push(tag);
+        put_varint(out, length as u64);
     }
 }
 

@@ -7,17 +7,24 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::{Arc, Weak};
 
-use rocksdb::{DBRawIterator, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions};
+use rocksdb::{
+    DBPinnableSlice, DBRawIterator, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions,
+};
 use self_cell::self_cell;
 
 use crate::blobs::Blobs;
 use crate::bytes::Reader;
 use crate::cache;
+use crate::packs::Window;
+use crate::packs::cursor::{Found, RowMerger};
 use crate::prefix_end;
 use crate::rocks::engine::Engine;
 use crate::rocks::keys;
 use crate::rocks::packed::{Shape, Unpacker};
 use crate::{Document, Error, FleetId, Record, Result, RowId, RowKey, Schema, ScopeSet, TableId};
+
+/// How much of a file a long scan reads at once.
+const READ_AHEAD_BYTES: usize = 128 << 10;
 
 /// What a snapshot knows without reading.
 #[derive(Clone)]
@@ -252,14 +259,20 @@ impl Snapshot {
     }
 
     pub(crate) fn read<T>(&self, key: &[u8], read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
-        let found = self.engine().db.get_pinned_opt(key, &self.read_options());
-        Ok(found
-            .map_err(|error| self.engine().failure(error))?
-            .map(|bytes| read(&bytes)))
+        match Window::of_row(key) {
+            Some(window) => self.read_row(window, key, read),
+            None => Ok(self.read_key(key)?.map(|bytes| read(&bytes))),
+        }
     }
 
-    /// Calls `read` with the number and the value of each of the ascending `keys` that is there.
-    pub(crate) fn read_sorted(
+    /// The value that RocksDB has for `key`. It does not look into packs.
+    pub(crate) fn read_key(&self, key: &[u8]) -> Result<Option<DBPinnableSlice<'_>>> {
+        let found = self.engine().db.get_pinned_opt(key, &self.read_options());
+        found.map_err(|error| self.engine().failure(error))
+    }
+
+    /// Calls `read` with the number and the value of each of the ascending `keys` that RocksDB has.
+    pub(crate) fn read_sorted_keys(
         &self,
         keys: &[impl AsRef<[u8]>],
         mut read: impl FnMut(usize, &[u8]) -> Result<()>,
@@ -356,15 +369,41 @@ impl Snapshot {
         if let Some(shape) = Shape::of(&start) {
             start = shape.bucket_of(&start).to_vec();
         }
+        let mut rows = None;
+        if start.first() == Some(&keys::DOCUMENT) {
+            assert_eq!(direction, Direction::Forward, "packs are read forwards");
+            rows = Some(Box::new(RowMerger::new(&start, &end)));
+            start = RowMerger::first_key(&start);
+        }
+        let mut options = self.scan_options(start, end);
+        options.set_max_skippable_internal_keys(skipped_max);
+        Cursor {
+            unpacking,
+            rows,
+            ..self.cursor(options, direction, progress, hidden)
+        }
+    }
+
+    /// The keys that RocksDB has from `start` up to but not including `end`: packs, markers and all.
+    pub(crate) fn scan_keys(&self, start: &[u8], end: &[u8]) -> Cursor {
+        let options = self.scan_options(start, end);
+        self.cursor(options, Direction::Forward, Progress::Unstarted, 0)
+    }
+
+    /// The same for a scan that is known to be long.
+    pub(crate) fn stream_keys(&self, start: &[u8], end: &[u8], caches_blocks: bool) -> Cursor {
+        let mut options = self.scan_options(start, end);
+        options.fill_cache(caches_blocks);
+        options.set_readahead_size(READ_AHEAD_BYTES);
+        self.cursor(options, Direction::Forward, Progress::Unstarted, 0)
+    }
+
+    fn scan_options(&self, start: impl Into<Vec<u8>>, end: impl Into<Vec<u8>>) -> ReadOptions {
         let mut options = self.read_options();
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         options.set_total_order_seek(true);
-        options.set_max_skippable_internal_keys(skipped_max);
-        Cursor {
-            unpacking,
-            ..self.cursor(options, direction, progress, hidden)
-        }
+        options
     }
 
     fn cursor(
@@ -383,6 +422,7 @@ impl Snapshot {
             progress,
             hidden,
             unpacking: None,
+            rows: None,
         }
     }
 
@@ -421,6 +461,8 @@ pub struct Cursor {
     progress: Progress,
     hidden: usize,
     unpacking: Option<Box<Unpacking>>,
+    /// For a scan of visible rows.
+    rows: Option<Box<RowMerger>>,
 }
 
 /// Where a cursor is in a packed key space.
@@ -436,9 +478,50 @@ impl Cursor {
     pub fn advance(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         if self.unpacking.is_some() {
             self.next_packed()
+        } else if self.rows.is_some() {
+            self.next_row()
         } else {
-            self.next_stored()
+            let hidden = self.hidden;
+            let entry = self.next_stored()?;
+            Ok(entry.map(|(key, value)| (&key[hidden..], value)))
         }
+    }
+
+    fn next_row(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        let mut rows = self.rows.take().expect("it scans rows");
+        let found = rows.next(self);
+        self.rows = Some(rows);
+        let hidden = self.hidden;
+        let entry = match found? {
+            None => None,
+            Some((_, Found::Loose)) => self.current(),
+            Some((key, Found::Packed(number))) => {
+                let rows = self.rows.as_mut().expect("it was put back");
+                Some(rows.put_together(key, number)?)
+            }
+        };
+        Ok(entry.map(|(key, record)| (&key[hidden..], record)))
+    }
+
+    /// The whole key and the value of RocksDB's that the cursor last moved to.
+    #[inline]
+    pub(crate) fn current(&self) -> Option<(&[u8], &[u8])> {
+        self.position.borrow_dependent().item()
+    }
+
+    /// The same, after moving to the first if the cursor has yet to start.
+    pub(crate) fn peek(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+        match self.progress {
+            Progress::Started => Ok(self.current()),
+            _ => self.next_stored(),
+        }
+    }
+
+    /// Has a cursor from [`Snapshot::scan_keys`] go on from `key`.
+    pub(crate) fn seek_stored(&mut self, key: &[u8]) {
+        self.position
+            .with_dependent_mut(|_, iterator| iterator.seek(key));
+        self.progress = Progress::Placed;
     }
 
     fn next_packed(&mut self) -> Result<Option<(&[u8], &[u8])>> {
@@ -470,7 +553,7 @@ impl Cursor {
 
     /// The next key and value, as RocksDB has them.
     #[inline]
-    fn next_stored(&mut self) -> Result<Option<(&[u8], &[u8])>> {
+    pub(crate) fn next_stored(&mut self) -> Result<Option<(&[u8], &[u8])>> {
         let (progress, direction) = (self.progress, self.direction);
         self.position
             .with_dependent_mut(|_, iterator| match (progress, direction) {
@@ -489,7 +572,7 @@ impl Cursor {
                 .map_err(|error| self.position.borrow_owner().engine().failure(error));
         };
         self.progress = Progress::Started;
-        Ok(Some((&key[self.hidden..], value)))
+        Ok(Some((key, value)))
     }
 
     /// An iterator over what `decode` makes of each key and value. It ends after the first error of the scan.

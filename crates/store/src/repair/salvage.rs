@@ -232,12 +232,16 @@ fn scopes_in(old_database: &DamagedDatabase) -> Result<ScopeSet> {
 /// The scopes in which the damaged database has a readable row.
 fn scopes_of_rows(old_database: &DamagedDatabase) -> Result<ScopeSet> {
     let mut scopes = BTreeSet::new();
-    old_database.scan(keys::DOCUMENT, |_, value| {
-        if let Ok(document) = Document::decode(value) {
-            scopes.extend(document.scope());
-        }
-        Ok(())
-    })?;
+    old_database.scan_rows(
+        keys::DOCUMENT,
+        |_| Ok(true),
+        |_, value| {
+            if let Ok(document) = Document::decode(value) {
+                scopes.extend(document.scope());
+            }
+            Ok(())
+        },
+    )?;
     Ok(ScopeSet::only(scopes))
 }
 
@@ -310,8 +314,8 @@ impl Rescue<'_> {
         let mut outcome = Salvaged::default();
         let coverage = self.coverage;
         for space in [keys::DOCUMENT, keys::GRAVE] {
-            let has_news = |_: &[u8], value: &[u8]| coverage.row_has_news(value);
-            old_database.scan_for(space, has_news, |key, value| {
+            let has_news = |value: &[u8]| coverage.row_has_news(value);
+            old_database.scan_rows(space, has_news, |key, value| {
                 if let (Ok(key), Ok(document)) = (row_key(key), Document::decode(value)) {
                     outcome.rows += u64::from(self.add_row(key, &document)?);
                 }
@@ -325,7 +329,7 @@ impl Rescue<'_> {
             if self.coverage.is_news(scope, place)? {
                 let stored = [keys::DOCUMENT, keys::GRAVE]
                     .into_iter()
-                    .find_map(|space| old_database.get(&keys::row(space, key)));
+                    .find_map(|space| old_database.get_row(&keys::row(space, key)));
                 match stored.and_then(|bytes| Document::decode(&bytes).ok()) {
                     Some(document) => _ = self.add_row(key, &document)?,
                     None => outcome.unreadable += 1,

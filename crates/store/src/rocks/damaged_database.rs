@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 use rocksdb::{DB, DBRawIterator};
 use tempfile::TempDir;
 
+use crate::packs::cursor::{unpack, unpack_each};
+use crate::packs::{MARKER, Window};
 use crate::rocks::keys;
 use crate::rocks::log_files::{is_list_damaged, is_log, mended};
 use crate::rocks::packed::{Shape, Unpacker};
@@ -63,6 +65,53 @@ impl DamagedDatabase {
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.whole.as_ref()?.get(key).ok().flatten()
+    }
+
+    /// The record of the row with this key. If its loose key cannot be read, then neither can the row.
+    pub(crate) fn get_row(&self, key: &[u8]) -> Option<Vec<u8>> {
+        match self.whole.as_ref()?.get(key).ok()? {
+            Some(loose) => (loose != MARKER).then_some(loose),
+            None => {
+                let window = Window::of_row(key)?;
+                unpack(window, &self.get(window.key())?, key).ok()?
+            }
+        }
+    }
+
+    /// [`Self::scan_for`] for the records of rows, loose or packed.
+    pub(crate) fn scan_rows(
+        &self,
+        space: u8,
+        is_wanted: impl Fn(&[u8]) -> Result<bool>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let may_be_wanted = |key: &[u8], value: &[u8]| {
+            let Some(window) = Window::of_pack(key) else {
+                return is_wanted(value);
+            };
+            for (_, record) in unpack_each(window, value).unwrap_or_default() {
+                if is_wanted(&record)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        self.scan_for(space, may_be_wanted, |key, value| {
+            let Some(window) = Window::of_pack(key) else {
+                return if value == MARKER {
+                    Ok(())
+                } else {
+                    visit(key, value)
+                };
+            };
+            for (key, record) in unpack_each(window, value).unwrap_or_default() {
+                // The row may have been deleted and collected since, and must not come back.
+                if is_wanted(&record)? && self.get(&key).is_none() {
+                    visit(&key, &record)?;
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Calls `visit` with each readable key in `space` and its value, not always in order. Where damage hides which value

@@ -15,6 +15,8 @@ use tempfile::TempPath;
 use crate::Fingerprint;
 use crate::blobs::Blobs;
 use crate::cache::{ChangedKeys, ChangedRanges, Pages};
+use crate::packs::repack::{Backlog, LooseWrites};
+use crate::packs::{MARKER, Window};
 use crate::repair::salvage::LIMPING;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room};
@@ -24,7 +26,7 @@ use crate::rocks::tuning::{Metadata, Pace, caches, engine_options, table_options
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
 use crate::store::Size;
-use crate::{Error, Options, Result};
+use crate::{Error, Options, Result, Snapshot};
 
 /// With more files than this in level 0 every read is slow, so large publishes let compaction catch up first.
 const LEVEL_0_FILES_MAX: u64 = 40;
@@ -55,6 +57,7 @@ pub(crate) struct Engine {
     /// What every write fails with, if the disk was full or failing at the start.
     pub(crate) read_only: Option<Error>,
     pub(crate) pages: Pages,
+    pub(crate) backlog: Backlog,
     pub(crate) health: Health,
     pub(crate) blobs: Arc<Blobs>,
     watermark: Mutex<Watermark>,
@@ -128,6 +131,7 @@ impl Engine {
             file_options,
             read_only,
             pages,
+            backlog: Backlog::default(),
             health,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
             watermark,
@@ -173,13 +177,14 @@ impl Engine {
         let written = self.change(|db| db.write_opt(writes.batch, &options));
         self.pages.note_keys(&writes.changed);
         written?;
+        self.backlog.add(&writes.loose, Size::Small);
         self.logged_writes.store(number, Ordering::Relaxed);
         self.raise_watermark(number);
         Ok(())
     }
 
     /// Applies `files` atomically and durably. Where they overlap, later files win.
-    pub(crate) fn ingest(&self, files: &[WrittenFile]) -> Result<()> {
+    pub(crate) fn ingest(&self, files: &[WrittenFile], size: Size) -> Result<()> {
         check_room(self.db.path(), 0)?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
@@ -188,6 +193,9 @@ impl Engine {
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
         ingested?;
+        for file in files {
+            self.backlog.add(&file.loose, size);
+        }
         self.raise_watermark(0);
         Ok(())
     }
@@ -250,6 +258,13 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether more files would be far from making [`Self::throttle`] wait, with no burst of merges on.
+    pub(crate) fn has_room_for_files(&self) -> Result<bool> {
+        let files = self.db.property_int_value("rocksdb.num-files-at-level0")?;
+        let is_deferred = self.files_put_off.load(Ordering::Relaxed) > 0;
+        Ok(!is_deferred && files <= Some(LEVEL_0_FILES_MAX / 2))
+    }
+
     pub(crate) fn scratch(&self) -> PathBuf {
         self.folder.scratch()
     }
@@ -272,6 +287,7 @@ impl Engine {
             file: WrittenFile {
                 path,
                 changed: ChangedRanges::default(),
+                loose: LooseWrites::default(),
             },
         })
     }
@@ -282,11 +298,31 @@ impl Engine {
 pub(crate) struct Writes {
     batch: WriteBatch,
     changed: ChangedKeys,
+    loose: LooseWrites,
+    /// What the batch will be applied to, if that is known.
+    basis: Option<Snapshot>,
     /// The entries for each bucket of a packed space, in the order in which they were written.
     buckets: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl Writes {
+    /// For the holder of the commit lock. Knowing what is stored `now` spares most markers.
+    pub(crate) fn on_top_of(now: &Snapshot) -> Self {
+        Self {
+            basis: Some(now.clone()),
+            ..Self::default()
+        }
+    }
+
+    /// Deletes `key` even if that brings a packed row to light.
+    pub(crate) fn delete_key(&mut self, key: &[u8]) {
+        self.changed.add(key);
+        match Shape::of(key) {
+            Some(shape) => self.change_bucket(shape, key, None),
+            None => self.batch.delete(key),
+        }
+    }
+
     fn change_bucket(&mut self, shape: Shape, key: &[u8], value: Option<&[u8]>) {
         let operand = self
             .buckets
@@ -339,6 +375,7 @@ fn count_logged_writes(db: &DB) -> Result<u64> {
 impl Sink for Writes {
     fn put(&mut self, key: &[u8], value: &[u8]) {
         self.changed.add(key);
+        self.loose.add(key);
         if let Some(shape) = Shape::of(key) {
             self.change_bucket(shape, key, Some(value));
         } else if keys::is_additive(key) {
@@ -349,10 +386,14 @@ impl Sink for Writes {
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.changed.add(key);
-        match Shape::of(key) {
-            Some(shape) => self.change_bucket(shape, key, None),
-            None => self.batch.delete(key),
+        let needs_marker = match (Window::of_row(key), &self.basis) {
+            (Some(window), Some(basis)) => basis.may_have_packed(window, key),
+            (window, _) => window.is_some(),
+        };
+        if needs_marker {
+            self.put(key, MARKER);
+        } else {
+            self.delete_key(key);
         }
     }
 }
@@ -361,6 +402,7 @@ impl Sink for Writes {
 pub(crate) struct WrittenFile {
     path: TempPath,
     changed: ChangedRanges,
+    loose: LooseWrites,
 }
 
 /// One that is still being written.
@@ -391,6 +433,9 @@ impl SortedFile<'_> {
             return Ok(());
         }
         self.file.changed.add(key);
+        if value.is_some() {
+            self.file.loose.add(key);
+        }
         Ok(match value {
             Some(value) if keys::is_additive(key) => self.writer.merge(key, value),
             Some(value) => self.writer.put(key, value),

@@ -4,7 +4,8 @@
 //! key                                   value
 //! b | table | row | hash | length       is attachment  the blobs that cells refer to
 //! c | see `child`                       -              the rows that take their scope from a row; packed
-//! d | table | row                       document       visible rows
+//! d | table | row                       document       visible rows that are loose
+//! d | table | window                    pack           the other visible rows, many to a key (`packs.rs`)
 //! e | whatever the schema says          the same       index entries
 //! g | table | row                       document       graves: rows that were deleted or moved away
 //! h | scope | writer                    head

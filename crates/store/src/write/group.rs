@@ -224,7 +224,7 @@ fn write_together(
         return Ok(outcomes);
     }
 
-    let mut writes = Writes::default();
+    let mut writes = Writes::on_top_of(&now);
     let uncounted = shared.write_local(&accepted, &now, &mut writes);
     let mut rewriter = Rewriter::new(
         writes,

@@ -33,6 +33,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::crdt::location::{Sources, forward};
 use crate::gc::live_set::Sieve;
+use crate::packs::packer::Packing;
 use crate::rocks::engine::{Writes, WrittenFile};
 use crate::rocks::keys::{self, Sink};
 use crate::store::{CommitLock, Shared, Size, Terms};
@@ -300,13 +301,13 @@ impl<'a> Publisher<'a> {
         let (runs, totals) = spooled(out)?;
         self.staged.add(runs, totals);
         output.add(&mut self, &terms)?;
-        let applied = output.apply(shared);
+        let applied = output.apply(shared, self.size);
         shared.tally.lock().count(uncounted, &applied);
         applied?;
 
         let mut facts = now.facts().clone();
         facts.sequence += 1;
-        if terms.is_merge() || self.changes_schema() {
+        if (terms.is_merge() && !self.staged.plan.changes_no_row) || self.changes_schema() {
             facts.last_merge = facts.sequence;
         }
         if !self.staged.plan.censuses.is_empty() {
@@ -350,7 +351,8 @@ impl<'a> Publisher<'a> {
         }
         self.staged.plan.outdated = None;
         self.staged.basis = now;
-        self.move_children()
+        self.move_children()?;
+        self.staged.restate(self.shared, &written)
     }
 
     /// Stages the ascending `written` rows anew, a wave at a time, so that any number of them takes bounded memory.
@@ -501,19 +503,27 @@ impl Output {
         let shared = publisher.shared;
         let with_notes =
             publisher.changes_schema() || terms.wants_notes(shared.snapshot().facts().last_merge);
+        let basis = publisher.staged.basis.clone();
+        let packing = publisher.staged.packed.is_none().then_some(Packing {
+            basis: &basis,
+            may_fold: publisher.size == Size::Large,
+            rows_min: shared.options.pack_rows_min(),
+        });
         let runs = publisher.staged.take_unwritten(shared, with_notes)?;
-        match self {
-            Self::Batch(writes) => write_batch(runs, writes),
+        let packed = match self {
+            Self::Batch(writes) => write_batch(runs, packing, writes)?,
             Self::Files(files) => {
-                write_files(runs, &shared.engine, &shared.options).map(|more| files.extend(more))
+                write_files(runs, packing, &shared.engine, &shared.options, files)?
             }
-        }
+        };
+        publisher.staged.packed.get_or_insert(packed);
+        Ok(())
     }
 
-    fn apply(self, shared: &Shared) -> Result<()> {
+    fn apply(self, shared: &Shared, size: Size) -> Result<()> {
         match self {
             Self::Batch(writes) => shared.engine.write(writes),
-            Self::Files(files) => shared.engine.ingest(&files),
+            Self::Files(files) => shared.engine.ingest(&files, size),
         }
     }
 }

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::packs::Window;
+use crate::packs::packer::{Packing, pack_entries};
 use crate::read::snapshot::row_key;
 use crate::rocks::engine::{Engine, Writes, WrittenFile};
 use crate::rocks::keys::{self, Sink};
@@ -43,6 +45,8 @@ pub(crate) struct Plan {
     pub(crate) censuses: Vec<LiveSet>,
     pub(crate) mends: Option<u64>,
     pub(crate) drafted_at: Option<Snapshot>,
+    /// Whether the rows are only written again as they are, so that they get packed.
+    pub(crate) changes_no_row: bool,
 }
 
 /// Tables whose staged entries were derived under another schema than the plan's.
@@ -72,6 +76,7 @@ impl Plan {
             censuses,
             mends,
             drafted_at: None,
+            changes_no_row: false,
         }
     }
 
@@ -196,6 +201,8 @@ pub(crate) struct Staged {
     unwritten: Totals,
     /// The sums that are.
     pub(crate) totals: Totals,
+    /// The windows that the first files have packed, in order. `None` until those have been written.
+    pub(crate) packed: Option<Vec<Window>>,
 }
 
 impl Staged {
@@ -208,6 +215,7 @@ impl Staged {
             written,
             unwritten,
             totals,
+            packed: None,
         }
     }
 
@@ -267,6 +275,38 @@ impl Staged {
                 })
             });
         Ok(prepared.collect())
+    }
+
+    /// Has the next files repeat those of the ascending `written` rows that lie in packed windows, as
+    /// the runs have them or else as the basis does. `packs/packer.rs` says why.
+    pub(crate) fn restate(&mut self, shared: &Shared, written: &[RowKey]) -> Result<()> {
+        let packed = self.packed.as_deref().unwrap_or_default();
+        let is_in_packed_window = |row: &RowKey| {
+            let window = Window::of_row(&keys::row(keys::DOCUMENT, *row));
+            window.is_some_and(|window| packed.binary_search(&window).is_ok())
+        };
+        let rows = Vec::from_iter(written.iter().copied().filter(is_in_packed_window));
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut sorter = Sorter::new(shared.engine.scratch(), shared.options.sort_bytes() / 4);
+        let mut is_staged = vec![false; rows.len()];
+        self.find_documents(keys::DOCUMENT, &rows, |number, (key, record)| {
+            is_staged[number] = true;
+            match record {
+                Some(record) => sorter.put(key, record),
+                None => sorter.delete(key),
+            }
+        })?;
+        for (row, is_staged) in rows.into_iter().zip(is_staged) {
+            let key = keys::row(keys::DOCUMENT, row);
+            if !is_staged && self.basis.read(&key, |it| sorter.put(&key, it))?.is_none() {
+                sorter.delete(&key);
+            }
+        }
+        // Among the documents, these would be taken for changes that the publish makes.
+        self.runs.0[Group::Rest as usize].extend(sorter.finish()?);
+        Ok(())
     }
 
     /// Bases the plan on the schema of `now`, which has changed since the basis. The caller must stage the rows that this
@@ -365,24 +405,30 @@ pub(crate) fn child_of_any(parents: &[RowKey], key: &[u8]) -> Result<Option<RowK
     Ok(parents.binary_search(&parent).is_ok().then_some(child))
 }
 
-/// Adds `runs` to a write batch.
-pub(crate) fn write_batch(runs: Vec<&Run>, writes: &mut Writes) -> Result<()> {
-    let mut merge = Merge::new(runs, &[], None)?;
-    while let Some((key, value)) = merge.next_latest()? {
+/// Adds `runs` to a write batch, and says which windows it has packed.
+pub(crate) fn write_batch(
+    runs: Vec<&Run>,
+    packing: Option<Packing<'_>>,
+    writes: &mut Writes,
+) -> Result<Vec<Window>> {
+    pack_entries(Merge::new(runs, &[], None)?, packing, |key, value| {
         match value {
             Some(value) => writes.put(key, value),
-            None => writes.delete(key),
+            None => writes.delete_key(key),
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
-/// Turns `runs` into files that do not overlap, on up to `threads` threads.
+/// Turns `runs` into files that do not overlap, on up to `threads` threads, and says which windows
+/// it has packed.
 pub(crate) fn write_files(
     runs: Vec<&Run>,
+    packing: Option<Packing<'_>>,
     engine: &Engine,
     options: &Options,
-) -> Result<Vec<WrittenFile>> {
+    files: &mut Vec<WrittenFile>,
+) -> Result<Vec<Window>> {
     let threads = options.threads;
     let bytes: usize = runs.iter().map(|run| run.bytes).sum();
     let metadata = Metadata::for_change(bytes, options);
@@ -390,34 +436,40 @@ pub(crate) fn write_files(
         .clamp(1, threads)
         .max(bytes.div_ceil(FILE_BYTES_MAX));
     let mut starts = split_keys(&runs, parts);
-    // A bucket that was split would make two files overlap.
+    // A bucket or a window that was split would make two files overlap.
     for start in &mut starts {
         if let Some(shape) = Shape::of(start) {
             *start = shape.bucket_of(start).to_vec();
+        } else if let Some(window) = Window::of_row(start) {
+            *start = window.key().to_vec();
         }
     }
     starts.dedup();
-    let files = share_out(
+    let written = share_out(
         threads.min(starts.len()),
         (0..starts.len()).map(Ok),
         |parts| {
             let mut files = Vec::new();
             for part in parts {
-                let mut merge = Merge::new(
+                let merge = Merge::new(
                     runs.iter().copied(),
                     &starts[part],
                     starts.get(part + 1).map(Vec::as_slice),
                 )?;
                 if merge.peek().is_some() {
                     let mut file = engine.sorted_file(metadata)?;
-                    while let Some((key, value)) = merge.next_latest()? {
-                        file.add(key, value)?;
-                    }
-                    files.push(file.finish()?);
+                    let packed = pack_entries(merge, packing, |key, value| file.add(key, value))?;
+                    files.push((file.finish()?, packed));
                 }
             }
             Ok(files)
         },
     )?;
-    Ok(files.into_iter().flatten().collect())
+    let mut windows = Vec::new();
+    for (file, packed) in written.into_iter().flatten() {
+        files.push(file);
+        windows.extend(packed);
+    }
+    windows.sort_unstable();
+    Ok(windows)
 }

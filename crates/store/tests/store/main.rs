@@ -7,5 +7,6 @@ mod damage;
 mod moves;
 mod node;
 mod outbox;
+mod packs;
 mod pages;
 mod publishing;

@@ -72,7 +72,7 @@ fn rows_agree(snapshot: &Snapshot, keys: &[RowKey], random: &mut StdRng) {
                 reader
                     .next_row()
                     .unwrap()
-                    .map(|(id, record)| (id, values(record))),
+                    .map(|(id, row)| (id, values(Record(&row.to_record().unwrap())))),
                 Some((id, values(record)))
             );
         }

@@ -59,7 +59,11 @@ struct Troubles {
     clocks: bool,
     /// Connections that are lost in the middle of a frame.
     patchy: bool,
+    /// Loose rows are packed as soon as a table is due.
+    packing: bool,
 }
+
+static PACKING_STEPS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
 
 /// A call of `ask`, and the heads that both nodes must cover when it is answered.
 struct Question {
@@ -113,6 +117,7 @@ impl Simulation {
             lost_forwarding,
             clocks: false,
             patchy: false,
+            packing: false,
         };
         let (chunk_positions, small_rows) = (
             *[2, 4, 8, 32].choose(&mut random).unwrap(),
@@ -179,6 +184,27 @@ impl Simulation {
         simulation
     }
 
+    /// Any mixture, or collection, with stores that pack their loose rows.
+    fn packing(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = if seed.is_multiple_of(2) {
+            Self::collecting(seed, is_traced)
+        } else {
+            Self::mixed(seed, is_traced)
+        };
+        simulation.troubles.packing = true;
+        simulation
+    }
+
+    fn pack_rows(&self) {
+        for node in self.fleet.nodes.keys() {
+            let store = self.fleet.store(*node);
+            let before = store.snapshot().sequence();
+            while store.pack_rows().unwrap() == siding_store::Packed::Step {}
+            let steps = store.snapshot().sequence() - before;
+            PACKING_STEPS.fetch_add(steps, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
     fn trace(&self, what: impl FnOnce() -> String) {
         if self.is_traced {
             println!("{}", what());
@@ -213,6 +239,9 @@ impl Simulation {
             }
             if self.troubles.patchy {
                 self.trouble_windows();
+            }
+            if self.troubles.packing {
+                self.pack_rows();
             }
             self.undertake();
             self.steal();
@@ -793,6 +822,14 @@ fn transfers_that_resume_inside_a_frame_tear_nothing_and_end() {
     let continuations = patchy::CONTINUATIONS.load(std::sync::atomic::Ordering::Relaxed);
     println!("{continuations} frames were continued");
     assert!(continuations > 0 || seeds().len() == 1);
+}
+
+#[test]
+fn packing_rows_between_any_two_events_changes_nothing() {
+    run_seeds(Simulation::packing);
+    let steps = PACKING_STEPS.load(std::sync::atomic::Ordering::Relaxed);
+    println!("{steps} steps of packing wrote something");
+    assert!(steps > 0 || seeds().len() == 1);
 }
 
 #[test]
