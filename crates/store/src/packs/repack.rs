@@ -25,6 +25,9 @@ const ROWS_FOR_EACH_WRITE: u64 = 32;
 /// A large change has packed all that it could. What it leaves loose is scattered, and a pass finds
 /// little to do until many such changes have added up. So this many of its writes count as one.
 const LARGE_CHANGE_DISCOUNT: u64 = 8;
+/// A step writes only if it can fold one loose key for this many rows that it has looked at. Its
+/// files are mostly deletions, which set off a compaction however little they gain.
+const ROWS_FOR_EACH_FOLD: usize = 64;
 
 /// How many loose keys one write gives to each table.
 #[derive(Default)]
@@ -143,10 +146,11 @@ impl Store {
         let options = &self.shared.options;
         let end = prefix_end(&keys::table(keys::DOCUMENT, table)).expect("it starts with a letter");
         let mut cursor = self.snapshot().stream_keys(start, &end, false);
-        let (mut rows, mut rewritten) = (Vec::new(), 0);
+        let (mut rows, mut seen, mut rewritten, mut next_start) = (Vec::new(), 0, 0, None);
         while let Some(window) = cursor.peek()?.and_then(|(key, _)| Window::around(key)) {
             if rewritten >= options.medium_rows() {
-                return Ok((rows, Some(window.key().to_vec())));
+                next_start = Some(window.key().to_vec());
+                break;
             }
             let (mut wear, listed) = (Wear::default(), rows.len());
             while let Some((key, value)) = cursor.peek()?
@@ -161,6 +165,7 @@ impl Store {
                 }
                 cursor.advance()?;
             }
+            seen += wear.packed + wear.changed;
             let hides_nothing = wear.packed == 0 && wear.removed > 0;
             if hides_nothing || wear.calls_for_packing(options.pack_rows_min()) {
                 rewritten += wear.packed + wear.changed;
@@ -168,7 +173,10 @@ impl Store {
                 rows.truncate(listed);
             }
         }
-        Ok((rows, None))
+        if rows.len() * ROWS_FOR_EACH_FOLD < seen {
+            rows.clear();
+        }
+        Ok((rows, next_start))
     }
 
     /// Publishes the ascending `rows` as they are.
