@@ -40,3 +40,5 @@ ingestion, so all that had been copied in was read back from disk, a block at a 
 
 **What it costs.** The first read of a range is slower than it was, since it loads its neighbours. After a restart, the first read of a range
 with many deleted keys still steps over them, unless compaction has been there.
+
+A long scan of a table that does not fit reads past the cache. See [row-layout.md](row-layout.md).
