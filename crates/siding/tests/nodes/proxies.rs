@@ -365,7 +365,11 @@ fn a_tablet_dials_again_when_a_proxy_cuts_an_idle_connection() {
     let tablet = tablet.environment("SSL_CERT_FILE", site.with_extension("crt"));
     let tablet = tablet.start().unwrap();
     wait_until(|| tablet.log().matches("disconnected").count() >= 2);
-    exchange(&depot, &tablet, "tcp");
+    insert(&depot, 10_000);
+    insert(&tablet, 10_000);
+    assert_syncs(&depot, &tablet);
+    // The connection keeps being cut, so a second look may fall between two.
+    wait_until(|| tablet.rows(TRANSPORT) == ["tcp"]);
 }
 
 /// Stands where a reverse proxy does, after TLS has ended. It keeps what the depot sends, which has
