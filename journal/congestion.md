@@ -103,4 +103,4 @@ These are single runs at half size and a load of about 100, where the link floor
 | UDP is policed to 1 Mbit/s. The node stays on UDP, though TCP would be quicker. | 21.4 |
 | UDP is blocked, and the MTU falls to 1280 with ICMP blocked | **Never finished** |
 
-In the last, Linux sent full segments for ever, since by default it does not probe for TCP's MTU. The cure is to limit the size of our segments.
+In the last, Linux sent full segments for ever, since by default it does not probe for TCP's MTU. Our segments now fit an MTU of 1280, and that return finishes on both families.

@@ -241,3 +241,17 @@ seed that passes shows little. So the causes of 21184 and 9511 were each confirm
   collection waited for a key that an emptied tablet had merely replaced. It now takes only the key that was cloned.
 - Random migrations had stopped demanding that a listing shows a late NULL which a `USING` read. That holds again for a NULL that an `UPDATE` wrote.
   A NULL that a row was inserted with stays exempt, since it has no cell.
+
+## Faults of the network
+
+Six faults were added: new addresses and ports, blocked UDP (also on the strict node), TCP connections that hang or are reset, very slow links, and paused sync.
+Dealing them from the same pack would have made every other fault rarer, so they have threads and random numbers of their own. An open TCP path would have been a way
+round the faults of UDP, so a link passes TCP only while its UDP is blocked and for a moment after, and never while it is cut. A block counts only if TCP then carried more than a handshake.
+
+They have found nothing so far. These runs had 514 of them and 230,811 commits, on a machine with a load of 100 to 500, and so with CI's limit of 300 s.
+
+| seeds | run | outcome |
+| --- | --- | --- |
+| 100-105, 200-205, 300-313, 400-413 | All faults, 9 nodes, 40 s | No violation |
+| 500-513 | The six, with kills and partitions; 11 nodes, 40 s | No violation |
+| 600-603 | All faults, 20 nodes, 90 s | No violation. The slowest fleet agreed after 27.1 s. |
