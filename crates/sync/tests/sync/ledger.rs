@@ -314,6 +314,18 @@ impl Ledger {
         self.deleters.contains_key(key)
     }
 
+    /// Whether the part of `row` that had `write` may have been collected. A row that has moved is
+    /// collected one scope at a time, and what is left must then show the delete.
+    fn is_collected(&self, snapshot: &Snapshot, write: &Write, row: &Document) -> bool {
+        let is_part_collected = || {
+            let record = snapshot.death_record(write.scope, write.key).unwrap();
+            record.is_some() && row.cell(ColumnId::DELETED).is_some()
+        };
+        self.is_collecting
+            && self.was_deleted(&write.key)
+            && (!row.has_root() || is_part_collected())
+    }
+
     pub fn committed(&self) -> usize {
         self.transactions.len()
     }
@@ -331,9 +343,7 @@ impl Ledger {
         writes
             .map(|write| (*write, snapshot.document(write.key).unwrap()))
             .find(|(write, row)| {
-                let is_collected =
-                    self.is_collecting && self.was_deleted(&write.key) && !row.has_root();
-                !is_collected
+                !self.is_collected(snapshot, write, row)
                     && row
                         .cell(write.column)
                         .is_none_or(|cell| cell.version < write.version)
@@ -348,10 +358,9 @@ impl Ledger {
         };
         let cell = |write: &Write| rows.get(&write.key)?.cell(write.column);
         let is_behind = |write: &Write| cell(write).is_none_or(|cell| cell.version < write.version);
-        let is_gone = |key: &RowKey| {
-            self.is_collecting
-                && self.was_deleted(key)
-                && !rows.get(key).is_some_and(Document::has_root)
+        let is_gone = |write: &Write| {
+            let row = rows.get(&write.key).unwrap_or(Document::EMPTY);
+            self.is_collected(snapshot, write, row)
         };
         // The lack of a row shows its delete, so the rest of that transaction must show too.
         let is_whole = |version: &Version| {
@@ -359,14 +368,15 @@ impl Ledger {
                 .1
                 .iter()
                 .filter(counts)
-                .all(|it| !is_behind(it) || is_gone(&it.key))
+                .all(|it| !is_behind(it) || is_gone(it))
         };
-        let is_collected = |key: &RowKey| is_gone(key) && self.deleters[key].iter().any(is_whole);
+        let is_collected =
+            |write: &Write| is_gone(write) && self.deleters[&write.key].iter().any(is_whole);
         for (number, writes) in self.transactions.values() {
             let is_shown = |write: &&Write| {
                 cell(write).is_some_and(|cell| cell.version == write.version && !cell.erased)
             };
-            let is_missing = |write: &&Write| is_behind(write) && !is_collected(&write.key);
+            let is_missing = |write: &&Write| is_behind(write) && !is_collected(write);
             if let Some(shown) = writes.iter().filter(counts).find(is_shown)
                 && let Some(missing) = writes.iter().filter(counts).find(is_missing)
             {
@@ -448,8 +458,14 @@ impl Ledger {
                 );
             }
             let location = rows[&key].location().unwrap();
+            // A child that comes after its parent was collected stays where it is.
+            let is_whole = |parent: &RowKey| {
+                let record = |name| snapshot.death_record(scope(name), *parent).unwrap();
+                SCOPES.chars().all(|name| record(name).is_none())
+            };
             let parent = location
                 .parent
+                .filter(is_whole)
                 .map(|parent| snapshot.document(parent).unwrap());
             let parents = parent
                 .filter(|row| row.has_root() || !self.is_collecting)
@@ -520,7 +536,7 @@ pub fn differences(depot: &Snapshot, node: &Snapshot) -> String {
         .collect::<BTreeSet<_>>()
     {
         let [theirs, ours] =
-            [depot, node].map(|snapshot| snapshot.document(key).unwrap().into_cells());
+            [depot, node].map(|snapshot| snapshot.document(key).unwrap().into_all_cells());
         if !theirs
             .iter()
             .filter(|cell| node.holdings().contains(cell.scope))

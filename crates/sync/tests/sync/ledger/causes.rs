@@ -69,7 +69,7 @@ impl Ledger {
     pub fn find_missing_cause(&self, snapshot: &Snapshot, checked: &mut Checked) -> Option<String> {
         let rows = all_rows(snapshot);
         let is_missing = |write: &&Write| {
-            snapshot.holdings().contains(write.scope) && self.is_missing(write, &rows)
+            snapshot.holdings().contains(write.scope) && self.is_missing(snapshot, write, &rows)
         };
         for (version, (number, writes)) in &self.transactions {
             let Some(causes) = self.causes.get(version) else {
@@ -113,9 +113,9 @@ impl Ledger {
     }
 
     /// Whether `rows` have neither this write nor a later one of its cell.
-    fn is_missing(&self, write: &Write, rows: &Rows) -> bool {
+    fn is_missing(&self, snapshot: &Snapshot, write: &Write, rows: &Rows) -> bool {
         let row = rows.get(&write.key).unwrap_or(Document::EMPTY);
-        let is_collected = self.is_collecting && self.was_deleted(&write.key) && !row.has_root();
+        let is_collected = self.is_collected(snapshot, write, row);
         let cell = row.cell(write.column);
         !is_collected
             && !self.damaged.contains(&write.key)
