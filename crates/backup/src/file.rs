@@ -63,6 +63,8 @@ pub(crate) enum Record<'a> {
         id: BlobId,
         bytes: Option<Bytes<'a>>,
     },
+    /// One scope's, as an encoded [`LiveSet`](siding_store::LiveSet).
+    DeathRecords(Bytes<'a>),
 }
 
 /// Serde would write a plain slice one byte at a time.

@@ -10,7 +10,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use siding_store::{BlobId, Document, Options, Publication, RowKey, StagedBlob, Store};
+use siding_store::{BlobId, Document, LiveSet, Options, Publication, RowKey, StagedBlob, Store};
 use siding_tables::Database;
 
 use crate::file::{Bytes, Header, Reader, Record};
@@ -182,6 +182,11 @@ fn fill(
                 if blobs.len() >= BLOBS_IN_A_SYNC {
                     store.blobs().put(&std::mem::take(&mut blobs))?;
                 }
+            }
+            Record::DeathRecords(bytes) => {
+                let mut records = LiveSet::decode(bytes.0).context("the file is damaged")?;
+                records.trust();
+                publication.censuses.push(records);
             }
             Record::End => break,
         }

@@ -169,6 +169,8 @@ fn write_heads(
                 head,
             })?;
         }
+        let records = snapshot.death_records(scope)?.encode();
+        out.write(&Record::DeathRecords(Bytes(&records)))?;
     }
     Ok(())
 }

@@ -35,8 +35,8 @@ use crate::write::undecided::{Ticket, Undecided};
 use crate::write::unsynced::{Uncounted, UnsyncedCommits};
 use crate::write::write_set::LocalWrites;
 use crate::{
-    Batch, CommitHook, Error, FleetId, Head, NodeId, NodeKey, Options, Origin, Proposal, ScopeSet,
-    VersionVector, WriteSet,
+    Batch, CommitHook, Error, FleetId, Head, LiveSet, NodeId, NodeKey, Options, Origin, Proposal,
+    ScopeSet, VersionVector, WriteSet,
 };
 use crate::{
     Publication, Receipt, Result, RowId, Schema, ScopeId, Snapshot, TableId, Version, WriterId,
@@ -685,10 +685,11 @@ impl Store {
             batches,
             mut heads,
             gained,
-            censuses,
+            mut censuses,
             mends,
             local,
         } = publication;
+        censuses.sort_by_key(LiveSet::scope);
         let own = self.writers();
         heads.retain(|(_, writer), _| !own.contains(writer));
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
@@ -740,7 +741,7 @@ impl Store {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);
         }
         for census in &censuses {
-            runs.extend(census.absentees(&self.shared, &publisher.staged.basis)?);
+            runs.extend(census.stage(&self.shared, &mut publisher.staged)?);
         }
         (publisher.staged.plan.censuses, publisher.staged.plan.mends) = (censuses, mends);
         publisher.merge(&runs, Version::PENDING)?;

@@ -162,6 +162,13 @@ impl Document {
         !self.unproven.is_empty()
     }
 
+    /// The scopes of the unproven fragments, in order.
+    pub(crate) fn unproven_scopes(&self) -> Vec<ScopeId> {
+        let mut scopes = Vec::from_iter(self.unproven.iter().map(|cell| cell.scope));
+        scopes.dedup();
+        scopes
+    }
+
     /// What is left of the row without its proven fragments.
     pub(crate) fn unproven_part(&self) -> Self {
         Self::from_parts(Vec::new(), self.unproven.clone())
@@ -265,6 +272,10 @@ impl Document {
         let Some(cell) = self.cell(ColumnId::LOCATION) else {
             return false;
         };
+        // Some node has collected the row, so whatever is here of the root is only a leftover.
+        if self.has_stand_in() {
+            return false;
+        }
         let birthplace =
             Location::decode(&cell.value).map_or(cell.scope, |location| location.scope);
         cell.scope == birthplace
@@ -273,13 +284,30 @@ impl Document {
                 && self.cell(ColumnId::ROOTLESS).is_none_or(|mark| mark.erased))
     }
 
+    /// Whether the row's delete was collected, and is known here only by a death record's word.
+    pub(crate) fn has_stand_in(&self) -> bool {
+        let deleted = self.cell(ColumnId::DELETED);
+        deleted.is_some_and(|cell| cell.version == Version::STAND_IN)
+    }
+
+    /// Whether the row has ever left the scope of its insert.
+    #[inline]
+    pub(crate) fn has_moved(&self) -> bool {
+        // Links come last in a fragment.
+        self.has_fragments() || self.cells.last().is_some_and(|cell| cell.column.is_link())
+    }
+
     /// Whether the row lives, or was deleted, in a scope that this node holds.
     pub fn is_here(&self) -> bool {
         let Some(cell) = self.location_cell() else {
             return !self.is_empty();
         };
-        Location::decode(&cell.value)
-            .is_some_and(|location| self.cell_in(location.scope, cell.column).is_some())
+        let Some(home) = Location::decode(&cell.value) else {
+            return false;
+        };
+        // The location there may have been collected.
+        self.cell_in(home.scope, cell.column).is_some()
+            || self.cell_in(home.scope, ColumnId::DELETED).is_some()
     }
 
     pub fn is_deleted(&self) -> bool {

@@ -5,12 +5,12 @@
 //! that changes, for its own commits and for merges alike:
 //!
 //! - the winning location is copied into each fragment that has yet to learn that the row has left;
-//! - every winning cell is copied into the fragment where the row lives, with its version and a new place.
+//! - every winning cell is copied into the fragment where the row lives, with its version and a new place;
+//! - a delete is copied into every fragment, and erases the old values there, so that each can be collected.
 //!
 //! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
-//! forward the same cell produce the same row. Nothing is erased in the old scope, so a row that returns finds nothing
-//! in its way. The exception is a deleted row's references to large values: a row that has moved is
-//! never collected, so they would keep their blobs for ever.
+//! forward the same cell produce the same row. Nothing of a living row is erased in the old scope, so a row that returns finds nothing
+//! in its way.
 //!
 //! A child names its parent's row in its location. When the two differ in scope, [`drag`] writes the child's location
 //! again under the *same* version, with a rank taken from the parent's location. All nodes compute the same rank, a later
@@ -127,14 +127,15 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
         }
     }
 
-    let mut copies = Vec::new();
-    if let Some(deleted) = document.cell(ColumnId::DELETED) {
-        for cell in abandoned_references(key, document, home) {
-            // The delete goes along, or a node that has missed it could show the row without the value.
-            wanted.push((deleted, cell.scope));
-            copies.push(cell.erasure(cell.scope, &[]));
+    let deleted = document.cell(ColumnId::DELETED);
+    let is_deleted = deleted.is_some();
+    if let Some(deleted) = deleted {
+        for fragment in document.fragments() {
+            wanted.push((deleted, fragment[0].scope));
         }
     }
+
+    let mut copies = Vec::new();
     for (cell, scope) in wanted {
         let there = document.cell_in(scope, cell.column);
         if there.is_some_and(|there| cell.compare_writes(there).is_le()) {
@@ -146,6 +147,12 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
             ..cell.clone()
         });
         sources.extend(sources_of(document, cell));
+    }
+    if is_deleted {
+        for (erasure, winner) in erasures_of_old_values(document, home) {
+            copies.push(erasure);
+            sources.extend(sources_of(document, winner));
+        }
     }
     sources.sort_unstable();
     sources.dedup();
@@ -163,19 +170,27 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
     sources
 }
 
-/// The references to blobs that a row has left behind in other scopes than `home`, and that have
-/// been overwritten or erased since.
-fn abandoned_references(
-    key: RowKey,
-    document: &Document,
-    home: ScopeId,
-) -> impl Iterator<Item = &Cell> {
-    document.cells().iter().filter(move |cell| {
-        let is_beaten = |winner: &Cell| winner.compare_writes(cell).is_gt();
-        cell.scope != home
-            && cell.blob(key).is_some()
-            && document.cell(cell.column).is_some_and(is_beaten)
-    })
+/// For each value that a deleted row has left outside `home`, and whose column's winner is erased: an
+/// erasure of that value, and the winner.
+fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cell)> {
+    let mut erasures = Vec::new();
+    for old in document.cells() {
+        if old.scope == home || old.erased || !old.column.is_user() {
+            continue;
+        }
+        let Some(winner) = document.cell(old.column).filter(|winner| winner.erased) else {
+            continue;
+        };
+        // An erased key keeps its value, but a scope must not learn one that it never had.
+        let keep = [old.column];
+        let keep = if winner.value == old.value {
+            &keep[..]
+        } else {
+            &[]
+        };
+        erasures.push((winner.erasure(old.scope, keep), winner));
+    }
+    erasures
 }
 
 fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {

@@ -161,7 +161,7 @@ pub(crate) fn is_forged(key: RowKey, cell: &Cell) -> bool {
 ///
 /// A row that was born in the global scope has been on every node, so there is nobody to keep out.
 /// The node's own tables have ids that say nothing, and their rows are never forwarded.
-fn needs_no_link(key: RowKey, scope: ScopeId) -> bool {
+pub(crate) fn needs_no_link(key: RowKey, scope: ScopeId) -> bool {
     key.table < TableId::FIRST_USER
         || key.row.is_born_in(scope)
         || key.row.is_born_in(ScopeId::GLOBAL)
@@ -254,7 +254,9 @@ impl Document {
     /// Whether the row's cells may be copied into `scope`. Otherwise a tablet could put its rows
     /// into any scope by saying that they have gone there.
     pub(crate) fn may_enter(&self, scope: ScopeId) -> bool {
-        self.location_cell_in(scope).is_some() || self.proof_of(scope).is_some()
+        // The location there may have been collected.
+        let has_died_there = self.cell_in(scope, ColumnId::DELETED).is_some();
+        self.location_cell_in(scope).is_some() || has_died_there || self.proof_of(scope).is_some()
     }
 }
 

@@ -5,7 +5,7 @@
 //! is gone. And it has digests of the writes that the delete saw, so that only the late ones are listed.
 //!
 //! Nothing is erased, because the root may only have been lost on one node. Whoever has the row alive then takes the mark
-//! back for good, since a row that has moved is not collected.
+//! back for good, since a row that has moved is never taken for collected without a death record.
 
 use crate::{
     Cell, CellValue, ColumnId, Document, Dot, HybridTimestamp, Location, ScopeId, Version, WriterId,
@@ -14,8 +14,12 @@ use crate::{
 /// Each beats those before it.
 #[derive(Clone, Copy, PartialEq)]
 enum Word {
+    /// From a node that has a death record of which it is not certain (`gc/deaths.rs`).
+    Hearsay = 1,
+    /// From a node that has the root, against hearsay. That node may itself have missed the delete.
+    Denied,
     /// From a node that has only the late writes and the copies.
-    Inferred = 1,
+    Inferred,
     /// From a node that had the row.
     Known,
     TakenBack,
@@ -27,7 +31,10 @@ fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
         time: HybridTimestamp::at(word as u64),
         author: WriterId::MIN,
     };
-    let (column, erased) = (ColumnId::ROOTLESS, word == Word::TakenBack);
+    let (column, erased) = (
+        ColumnId::ROOTLESS,
+        matches!(word, Word::Denied | Word::TakenBack),
+    );
     Cell {
         scope,
         column,
@@ -37,6 +44,16 @@ fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
         value: digests,
         seal: None,
     }
+}
+
+/// Whether `cell` is a mark that says `word`.
+fn says(cell: &Cell, word: Word) -> bool {
+    cell.version.time == HybridTimestamp::at(word as u64)
+}
+
+/// The mark that hides a row in `scope` until a node that has its root denies it.
+pub(crate) fn hearsay(scope: ScopeId, insert: Version) -> Cell {
+    mark(scope, Word::Hearsay, insert.digest()[..].into())
 }
 
 /// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
@@ -61,11 +78,18 @@ pub(crate) fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]
 /// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that comes
 /// with any census that would take the root away.
 pub(crate) fn word_on_root(document: &Document) -> Option<Cell> {
+    // The delete says all that a mark could, and knows better which writes it saw.
+    if document.cell(ColumnId::DELETED).is_some() {
+        return None;
+    }
     let birthplace = Location::decode(document.value(ColumnId::LOCATION)?)?.scope;
-    match (
-        document.cell_in(birthplace, ColumnId::LOCATION),
-        document.cell_in(birthplace, ColumnId::ROOTLESS),
-    ) {
+    let is_hearsay = |cell: &Cell| says(cell, Word::Hearsay);
+    let word = document.cell_in(birthplace, ColumnId::ROOTLESS);
+    let word = word.filter(|word| !is_hearsay(word) && !says(word, Word::Denied));
+    match (document.cell_in(birthplace, ColumnId::LOCATION), word) {
+        (Some(_), None) if document.cell(ColumnId::ROOTLESS).is_some_and(is_hearsay) => {
+            Some(mark(birthplace, Word::Denied, CellValue::new()))
+        }
         (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => Some(mark(
             birthplace,
             Word::Inferred,

@@ -117,6 +117,13 @@ impl Version {
         author: WriterId::MIN,
     };
 
+    /// That of a stand-in for a delete (`gc/deaths.rs`). All nodes write the same, and any real
+    /// delete beats it.
+    pub(crate) const STAND_IN: Self = Self {
+        time: HybridTimestamp::at(1),
+        author: WriterId::MIN,
+    };
+
     /// How often a value can be converted and still be traced to its write.
     const CONVERSIONS_MAX: i128 = 8;
 

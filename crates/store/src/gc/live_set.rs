@@ -10,6 +10,9 @@
 //! some are later writes               those stay, and the row's key is announced again so that they are listed with it
 //! ```
 //!
+//! That does not do for a row that has moved, so the live set also has the sender's death records
+//! (`gc/deaths.rs`).
+//!
 //! What that node sends does no harm either. Its later writes come without the row's [root](Document::has_root), which
 //! shows them to be of a deleted row. The root itself is behind our heads, and a [`Sieve`] holds it back.
 
@@ -19,14 +22,17 @@ use std::collections::hash_map::Entry;
 use roaring::RoaringTreemap;
 
 use crate::bytes::{Reader, put_varint};
-use crate::crdt::provenance::{is_forged, unsigned_link};
+use crate::crdt::provenance::{is_forged, needs_no_link, unsigned_link};
 use crate::crdt::rootless::epitaph;
+use crate::gc::deaths::{self, DeathRecords};
 use crate::gc::tombstone;
 use crate::read::ranges::decode_head;
 use crate::rocks::keys;
 use crate::store::Shared;
 use crate::write::changes::Changes;
+use crate::write::rewrite::Totals;
 use crate::write::run::Run;
+use crate::write::staged::{Spool, Staged};
 use crate::{
     Cell, ColumnId, Document, Dot, Horizon, Location, Result, RowKey, Schema, ScopeId, Seq,
     Snapshot,
@@ -38,6 +44,9 @@ use crate::{TableId, WriterId};
 pub struct LiveSet {
     scope: ScopeId,
     writers: BTreeMap<WriterId, Survivors>,
+    deaths: DeathRecords,
+    /// Not sent. Whether the sender's word is as good as this node's own.
+    is_trusted: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -73,13 +82,32 @@ impl Snapshot {
                 },
             );
         }
-        Ok(LiveSet { scope, writers })
+        Ok(LiveSet {
+            writers,
+            ..self.death_records(scope)?
+        })
+    }
+
+    /// A live set with nothing but the death records, which is all that an empty store needs of one.
+    pub fn death_records(&self, scope: ScopeId) -> Result<LiveSet> {
+        Ok(LiveSet {
+            scope,
+            writers: BTreeMap::new(),
+            deaths: DeathRecords::read(self, scope)?,
+            is_trusted: false,
+        })
     }
 }
 
 impl LiveSet {
     pub fn scope(&self) -> ScopeId {
         self.scope
+    }
+
+    /// Takes in that it comes from a depot's own store or from a backup, so that its death records
+    /// are believed.
+    pub fn trust(&mut self) {
+        self.is_trusted = true;
     }
 
     /// About the memory that it takes.
@@ -90,15 +118,18 @@ impl LiveSet {
                 let lists = size_of_val(&it.undecided[..]) + it.positions.serialized_size();
                 4 * size_of::<Survivors>() + lists
             })
-            .sum()
+            .sum::<usize>()
+            + self.deaths.bytes()
     }
 
     /// ```text
-    /// | scope: 8 | (writer: 8 | head: varint | horizon: 2 varints | count | undecided: varint ... |
+    /// | scope: 8 | death records |
+    ///  (writer: 8 | head: varint | horizon: 2 varints | count | undecided: varint ... |
     ///               positions: a Roaring bitmap)* |
     /// ```
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = self.scope.0.to_be_bytes().to_vec();
+        self.deaths.encode(&mut bytes);
         for (writer, survivors) in &self.writers {
             bytes.extend_from_slice(&writer.0.to_be_bytes());
             put_varint(&mut bytes, survivors.head);
@@ -119,6 +150,7 @@ impl LiveSet {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut reader, mut writers) = (Reader(bytes), BTreeMap::new());
         let scope = ScopeId(reader.u64()?);
+        let deaths = DeathRecords::decode(&mut reader)?;
         while !reader.is_empty() {
             let (writer, head) = (WriterId(reader.u64()?), reader.varint()?);
             let horizon = Horizon {
@@ -140,7 +172,12 @@ impl LiveSet {
                 },
             );
         }
-        Some(Self { scope, writers })
+        Some(Self {
+            scope,
+            writers,
+            deaths,
+            is_trusted: false,
+        })
     }
 
     /// The receiver lacks the same tombstones as the sender, so it takes these on.
@@ -151,9 +188,22 @@ impl LiveSet {
             .map(|(writer, it)| (*writer, it.horizon))
     }
 
-    /// An empty change for each row of `ours` that the sender may have collected, so that a publish looks at it.
-    pub(crate) fn absentees(&self, shared: &Shared, ours: &Snapshot) -> Result<Vec<Run>> {
-        let mut changes = Changes::new(shared);
+    /// Stages the death records that are news. Returns an empty change for each of our rows that
+    /// the sender may have collected, so that the merge looks at it.
+    pub(crate) fn stage(&self, shared: &Shared, staged: &mut Staged) -> Result<Vec<Run>> {
+        let (ours, mut changes) = (staged.basis.clone(), Changes::new(shared));
+        let mut records = Spool::new(shared);
+        for (key, is_sender_certain) in self.deaths.iter() {
+            let is_certain = is_sender_certain && self.is_believed(key);
+            let known = ours.death_record(self.scope, key)?;
+            if known < Some(is_certain) {
+                deaths::write_record(&mut records, self.scope, key, is_certain);
+            }
+            if known != Some(true) {
+                changes.add(key, Document::default())?;
+            }
+        }
+        staged.add(records.finish()?, Totals::default());
         for item in ours.item_keys(self.scope, Dot::MIN..=Dot::MAX) {
             let (place, key) = item?;
             if self
@@ -167,6 +217,40 @@ impl LiveSet {
         changes.into_runs()
     }
 
+    /// Whether the sender's word is enough that the row is dead, whatever is here of it.
+    fn is_believed(&self, key: RowKey) -> bool {
+        self.is_trusted || needs_no_link(key, self.scope)
+    }
+
+    /// Whether the sender has a death record of the row that counts, and if so, whether this node
+    /// keeps it as certain. `document` has the whole batch merged in.
+    fn reports_death(&self, key: RowKey, document: &Document) -> Option<bool> {
+        let is_sender_certain = self.deaths.find(key)?;
+        if is_sender_certain && self.is_believed(key) {
+            return Some(true);
+        }
+        // A node that holds a scope where the row has lived could as well have deleted it.
+        let is_senders_to_say = is_sender_certain && document.proof_of(self.scope).is_some();
+        // A record that it only passes on may be a thief's, but then it would still have the row.
+        let root = document.cell_in(self.scope, ColumnId::LOCATION);
+        let is_gone_there = root.is_some_and(|root| self.has_collected(root));
+        (is_senders_to_say || is_gone_there).then_some(false)
+    }
+
+    /// Takes from a dead row the cells in this scope that the sender has collected, and returns them.
+    fn take_collected(&self, key: RowKey, document: &mut Document) -> Document {
+        let is_deleted = document.cell_in(self.scope, ColumnId::DELETED).is_some();
+        if is_deleted && tombstone::is_tombstone_in(key, document, self.scope) {
+            return Document::default();
+        }
+        let is_gone = |cell: &Cell| cell.scope == self.scope && self.lacks(cell.place);
+        let gone = Vec::from_iter(document.cells().iter().filter(|it| is_gone(it)).cloned());
+        if !gone.is_empty() {
+            document.retain(|cell| !is_gone(cell));
+        }
+        Document::from_cells(gone)
+    }
+
     /// Whether the sender covers this place and has no item there.
     fn lacks(&self, Dot { writer, position }: Dot) -> bool {
         self.writers
@@ -176,12 +260,12 @@ impl LiveSet {
 
     /// Takes from `document`, which has the whole batch merged in, what the sender has collected. Tells whether there
     /// was any.
-    pub(crate) fn apply(&self, key: RowKey, document: &mut Document, schema: &dyn Schema) -> bool {
+    fn apply(&self, key: RowKey, document: &mut Document, schema: &dyn Schema) -> bool {
         let root = document.cell_in(self.scope, ColumnId::LOCATION);
         if key.table < TableId::FIRST_USER || root.is_some_and(|root| !self.has_collected(root)) {
             return false;
         }
-        // A row is never collected in a scope that it has moved to, so the sender has lost this one.
+        // A row that is collected where it has moved to leaves a death record, so the sender has lost this one.
         let birthplace = root.and_then(|root| Location::decode(&root.value));
         if birthplace.is_some_and(|birthplace| birthplace.scope != self.scope) {
             return false;
@@ -217,6 +301,68 @@ impl LiveSet {
         placer.is_some_and(|it| position <= it.horizon.position)
             || author.is_some_and(|it| it.horizon.has_outlived(root, &it.undecided))
     }
+}
+
+/// Takes from `document`, which has the whole batch merged in, what the senders of `live_sets` have
+/// collected. They are in the order of their scopes. Tells whether that changed it, and leaves its
+/// fragments reviewed.
+pub(crate) fn apply(
+    live_sets: &[LiveSet],
+    key: RowKey,
+    document: &mut Document,
+    schema: &dyn Schema,
+) -> bool {
+    let mut concerned = live_sets;
+    let mut reports = Vec::new();
+    if document.has_moved() {
+        for live_set in live_sets {
+            if let Some(is_certain) = live_set.reports_death(key, document) {
+                reports.push((live_set, is_certain));
+            }
+        }
+    } else if let Some(scope) = document.cells().first().map(|cell| cell.scope) {
+        // A depot's first copy has hundreds, and only one scope's can concern this row.
+        let start = live_sets.partition_point(|it| it.scope < scope);
+        concerned = &live_sets[start..live_sets.partition_point(|it| it.scope <= scope)];
+    } else {
+        return false;
+    }
+    let mut has_changed = !reports.is_empty() && bury(&reports, key, document, schema);
+    for live_set in concerned {
+        let has_reported = reports.iter().any(|(it, _)| std::ptr::eq(*it, live_set));
+        if !has_reported && live_set.apply(key, document, schema) {
+            has_changed = true;
+            document.review_fragments(key);
+        }
+    }
+    has_changed
+}
+
+/// Deals with a row that has moved, and that each of `reports` says is dead. With each is whether
+/// this node keeps that record as certain.
+fn bury(
+    reports: &[(&LiveSet, bool)],
+    key: RowKey,
+    document: &mut Document,
+    schema: &dyn Schema,
+) -> bool {
+    let (mut words, mut has_changed) = (Document::default(), false);
+    for (live_set, _) in reports {
+        let gone = live_set.take_collected(key, document);
+        if !gone.is_empty() {
+            let key_columns = schema.key_columns(key.table);
+            words.join(deaths::last_words(&gone, live_set.scope, &key_columns));
+            has_changed = true;
+        }
+    }
+    // A record that is not certain becomes so when the new tombstone is collected.
+    let is_recorded = reports.iter().all(|(_, is_certain)| *is_certain);
+    if !is_recorded || document.all_cells().next().is_some() {
+        document.join(words);
+        document.review_fragments(key);
+        has_changed |= deaths::ensure_deleted(document);
+    }
+    has_changed
 }
 
 /// Holds back forged cells, and the old cells of collected rows. A batch can have the latter if it
@@ -264,12 +410,13 @@ impl<'a> Sieve<'a> {
         }
         // What follows writes cells of its own, and must not do so on an unproven fragment's word.
         change.review_fragments_with(key, stored);
-        stored.discard_premature_cells(change, |cell| self.is_new(cell))?;
+        if !deaths::has_late_writes(self.snapshot, key, stored, change)? {
+            stored.discard_premature_cells(change, |cell| self.is_new(cell))?;
+        }
         if let Some(compared) = self.open_since
             && !change.has_root()
-            && tombstone::scope_of(key, stored).is_some()
         {
-            self.overrule(stored, change, compared)?;
+            self.overrule(key, stored, change, compared)?;
         }
         if change.cell(ColumnId::RELOCATION).is_some() {
             self.replace_root(key, stored, change)?;
@@ -316,10 +463,19 @@ impl<'a> Sieve<'a> {
     /// The peer has late writes that lost to cells of the tombstone `stored`, and has collected those.
     /// No item of the tombstone is at the places that differ, so repair would never send it. This
     /// announces the winners again.
-    fn overrule(&self, stored: &Document, change: &mut Document, compared: u64) -> Result<()> {
+    fn overrule(
+        &self,
+        key: RowKey,
+        stored: &Document,
+        change: &mut Document,
+        compared: u64,
+    ) -> Result<()> {
         let mut again = Vec::new();
-        for late in change.columns() {
-            let ours = stored.cell(late.column);
+        for late in change.cells().iter().filter(|cell| cell.column.is_user()) {
+            if !tombstone::is_tombstone_in(key, stored, late.scope) {
+                continue;
+            }
+            let ours = stored.cell_in(late.scope, late.column);
             let Some(ours) = ours.filter(|ours| ours.version >= late.version) else {
                 continue;
             };
@@ -371,7 +527,10 @@ impl<'a> Sieve<'a> {
         };
         gone.retain(|cell| !cell.column.is_user() || !is_still_here(cell));
         let key_columns = self.snapshot.schema().key_columns(key.table);
-        change.join(epitaph(&gone, change, &key_columns));
+        match gone.scope().filter(|_| gone.has_moved()) {
+            Some(home) => change.join(deaths::last_words(&gone, home, &key_columns)),
+            None => change.join(epitaph(&gone, change, &key_columns)),
+        };
         Ok(())
     }
 

@@ -8,6 +8,9 @@
 //! So collecting is safe at any time. Waiting until every node has the tombstone, which is for sync to see to, only
 //! saves the cost of a live set.
 //!
+//! A row that has moved is a tombstone in each of its scopes, and is collected in each by itself. That
+//! leaves a death record (`gc/deaths.rs`).
+//!
 //! Each scope has a list of its tombstones, so collecting reads no other scope's, and no grave that
 //! has to stay. A tombstone is read once for the [`Cutoff`] that it is in, and once to be removed.
 //! If it came while an earlier cutoff was waiting, it is passed over once before that.
@@ -15,9 +18,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::crdt::document::find;
 use crate::crdt::fingerprint::Set;
+use crate::gc::deaths;
 use crate::read::snapshot::row_key;
 use crate::rocks::engine::Writes;
 use crate::rocks::keys;
@@ -25,8 +30,8 @@ use crate::store::Size;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
 use crate::{
-    Cell, ColumnId, Document, Dot, Fingerprint, Horizon, Result, RowKey, ScopeId, Seq, Snapshot,
-    Store,
+    Cell, ColumnId, Document, Dot, Fingerprint, Horizon, Location, Result, RowKey, ScopeId, Seq,
+    Snapshot, Store,
 };
 use crate::{TableId, WriterId};
 
@@ -48,33 +53,43 @@ impl Cutoff {
     }
 }
 
-/// The scope of the row, if it is a tombstone.
-pub(crate) fn scope_of(key: RowKey, document: &Document) -> Option<ScopeId> {
-    let scope = document.cells().first()?.scope;
-    (!document.has_fragments() && is_tombstone_in(key, document, scope)).then_some(scope)
-}
-
-/// The same, if it can be collected. One without its root stays: the root may have been lost here, and the horizon
-/// would then not cover it.
-pub(crate) fn awaiting(key: RowKey, document: &Document) -> Option<ScopeId> {
-    scope_of(key, document).filter(|_| document.has_root())
+/// The scopes in which the row is a tombstone that can be collected.
+pub(crate) fn awaiting(key: RowKey, document: &Document) -> SmallVec<[ScopeId; 2]> {
+    let mut scopes = SmallVec::new();
+    // This runs for every row that is written, and nearly all stop here.
+    if find(document.cells(), ColumnId::DELETED).is_none() {
+        return scopes;
+    }
+    // Whichever fragment goes first, those that are left must still say that the row is deleted.
+    let is_told = |fragment| find(fragment, ColumnId::DELETED).is_some();
+    if !document.fragments().all(is_told) {
+        return scopes;
+    }
+    for fragment in document.fragments() {
+        // Without its root it stays: that may have been lost here, and the horizon would then not
+        // cover it. A stand-in comes from a death record, which needs no horizon.
+        let has_root = match document.has_moved() {
+            true => find(fragment, ColumnId::LOCATION).is_some() || document.has_stand_in(),
+            false => document.has_root() || document.has_stand_in(),
+        };
+        if has_root && is_tombstone_in(key, document, fragment[0].scope) {
+            scopes.push(fragment[0].scope);
+        }
+    }
+    scopes
 }
 
 /// Whether the row's cells in `scope` are left out of its fingerprint, which must not depend on any other scope.
 pub(crate) fn is_tombstone_in(key: RowKey, document: &Document, scope: ScopeId) -> bool {
+    let fragment = document.fragment(scope);
+    let is_deleted = find(fragment, ColumnId::DELETED).is_some();
     let must_stay = |cell: &Cell| match cell.column {
         // An insert that another node has announced for its author can come again from the author, at a place of its own.
-        ColumnId::LOCATION => cell.version.author != cell.place.writer,
-        // A row that has moved can be moved again by a node that missed the delete, into a scope that cannot tell.
-        column if column.is_link() => true,
+        ColumnId::LOCATION => !is_deleted || cell.is_adopted_root(),
         // An update that lost to the delete is listed until it is dismissed.
         column => column.is_user() && !cell.erased,
     };
-    let fragment = document.fragment(scope);
-    key.table >= TableId::FIRST_USER
-        && (find(fragment, ColumnId::DELETED).is_some()
-            || find(fragment, ColumnId::LOCATION).is_none())
-        && !fragment.iter().any(must_stay)
+    key.table >= TableId::FIRST_USER && !fragment.iter().any(must_stay)
 }
 
 impl Snapshot {
@@ -91,7 +106,7 @@ impl Snapshot {
         let mut cutoff = Cutoff::default();
         self.visit_tombstones(scope, |tombstones| {
             for (_, document) in tombstones {
-                for cell in document.cells() {
+                for cell in document.fragment(scope) {
                     cutoff.extend(cell.place);
                 }
             }
@@ -134,14 +149,23 @@ impl Snapshot {
     }
 }
 
-fn is_due(cutoffs: &BTreeMap<ScopeId, Cutoff>, key: RowKey, document: &Document) -> bool {
-    let cutoff = awaiting(key, document).and_then(|scope| cutoffs.get(&scope));
-    cutoff.is_some_and(|cutoff| {
-        document
-            .cells()
-            .iter()
-            .all(|cell| cutoff.includes(cell.place))
-    })
+fn is_due(scope: ScopeId, cutoff: &Cutoff, key: RowKey, document: &Document) -> bool {
+    let mut cells = document.fragment(scope).iter();
+    awaiting(key, document).contains(&scope) && cells.all(|cell| cutoff.includes(cell.place))
+}
+
+/// What the horizon of its writer must come to before `cell` is removed.
+fn horizon_of(cell: &Cell) -> Horizon {
+    let is_insert = cell.column == ColumnId::LOCATION
+        && Location::decode(&cell.value).is_some_and(|birth| birth.scope == cell.scope);
+    Horizon {
+        position: cell.place.position,
+        inserted: if is_insert {
+            cell.version.time.micros
+        } else {
+            0
+        },
+    }
 }
 
 /// What one call of [`Store::collect`] did.
@@ -157,18 +181,18 @@ impl Store {
     /// Removes the tombstones that `cutoffs` mark off, while commits go on.
     pub fn collect(&self, cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<Sweep> {
         let (snapshot, mut sweep) = (self.snapshot(), Sweep::default());
-        for scope in cutoffs.keys() {
-            snapshot.visit_tombstones(*scope, |tombstones| {
+        for (&scope, cutoff) in cutoffs {
+            snapshot.visit_tombstones(scope, |tombstones| {
                 let mut due = Vec::new();
                 for (key, document) in tombstones {
-                    if is_due(cutoffs, key, &document) {
+                    if is_due(scope, cutoff, key, &document) {
                         due.push(key);
                     } else {
                         sweep.passed_over += 1;
                     }
                 }
                 if !due.is_empty() {
-                    sweep.collected += self.collect_rows(&due, cutoffs)?;
+                    sweep.collected += self.collect_rows(scope, cutoff, &due)?;
                     self.shared.announce();
                 }
                 Ok(())
@@ -178,7 +202,7 @@ impl Store {
     }
 
     /// A publish can only take in that a row has grown, so this waits until none is under way.
-    fn collect_rows(&self, rows: &[RowKey], cutoffs: &BTreeMap<ScopeId, Cutoff>) -> Result<u64> {
+    fn collect_rows(&self, scope: ScopeId, cutoff: &Cutoff, rows: &[RowKey]) -> Result<u64> {
         let shared = &self.shared;
         let (_turns, lock) = shared.lock_all();
         let now = shared.snapshot();
@@ -187,32 +211,20 @@ impl Store {
         // They are read again, since a late update may have come.
         for (key, document) in rows.iter().zip(now.documents(rows)?) {
             let document = document?;
-            if is_due(cutoffs, *key, &document) {
-                out.row(&**now.schema(), *key, &document, &document.unproven_part());
-                for Cell {
-                    scope,
-                    column,
-                    version,
-                    place,
-                    ..
-                } in document.cells()
-                {
-                    let inserted = if *column == ColumnId::LOCATION {
-                        version.time.micros
-                    } else {
-                        0
-                    };
-                    placer.raise_horizon(
-                        *scope,
-                        place.writer,
-                        Horizon {
-                            position: place.position,
-                            inserted,
-                        },
-                    );
-                }
-                count += 1;
+            if !is_due(scope, cutoff, *key, &document) {
+                continue;
             }
+            let mut rest = document.clone();
+            rest.retain(|cell| cell.scope != scope);
+            rest.review_fragments(*key);
+            out.row(&**now.schema(), *key, &document, &rest);
+            for cell in document.fragment(scope) {
+                placer.raise_horizon(scope, cell.place.writer, horizon_of(cell));
+            }
+            if document.has_moved() || document.has_stand_in() {
+                deaths::write_record(&mut out.sink, scope, *key, true);
+            }
+            count += 1;
         }
         let heads = placer.write(&now, &mut out)?;
         let (mut writes, totals) = out.finish();

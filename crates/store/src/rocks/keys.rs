@@ -20,6 +20,7 @@
 //! u | +                                 summary        the same; counts the writes to the log
 //! u | =                                 summary        how many there had been by the last of them
 //! w | table | row                       -              rows that have lived in another scope
+//! x | scope | table | row               is certain     death records: rows that had moved, and were collected
 //! ```
 //!
 //! Integers are big-endian, so keys sort as their parts do. Graves are apart so that a scan never wades through them.
@@ -43,6 +44,7 @@ pub(crate) const OUTBOX: u8 = b'o';
 pub(crate) const SUMMARY: u8 = b's';
 pub(crate) const TABLE_SIZE: u8 = b't';
 pub(crate) const WANDERER: u8 = b'w';
+pub(crate) const DEATH_RECORD: u8 = b'x';
 
 pub(crate) const ROW_ID_LEN: usize = 16;
 pub(crate) const ITEM_LEN: usize = 25;
@@ -193,6 +195,15 @@ pub(crate) fn tombstone(scope: ScopeId, key: RowKey) -> [u8; 29] {
 /// What the keys of all tombstones in `scope` start with.
 pub(crate) fn tombstones(scope: ScopeId) -> [u8; 9] {
     join(TOMBSTONE, &[&scope.0.to_be_bytes()])
+}
+
+pub(crate) fn death_record(scope: ScopeId, key: RowKey) -> [u8; 29] {
+    join(DEATH_RECORD, &[&scope.0.to_be_bytes(), &key.to_bytes()])
+}
+
+/// What the keys of all death records in `scope` start with.
+pub(crate) fn death_records(scope: ScopeId) -> [u8; 9] {
+    join(DEATH_RECORD, &[&scope.0.to_be_bytes()])
 }
 
 pub(crate) fn note(number: u64) -> [u8; 9] {

@@ -186,8 +186,13 @@ impl<'a, S: Sink> Rewriter<'a, S> {
         let wanderer = |row: &Document| has_wandered(row).then(|| keys::row(keys::WANDERER, key));
         self.totals.has_wanderers |= wanderer(new).is_some();
         self.mark(wanderer(old), wanderer(new));
-        let tombstone = |row| Some(keys::tombstone(tombstone::awaiting(key, row)?, key));
-        self.mark(tombstone(old), tombstone(new));
+        let (were, are) = (tombstone::awaiting(key, old), tombstone::awaiting(key, new));
+        for scope in were.iter().filter(|scope| !are.contains(scope)) {
+            self.sink.delete(&keys::tombstone(*scope, key));
+        }
+        for scope in are.iter().filter(|scope| !were.contains(scope)) {
+            self.sink.put(&keys::tombstone(*scope, key), &[]);
+        }
 
         derive_references(key, old, new, &mut self.sink);
         match self.rehearsals.iter().find_map(|it| it.find(key, old, new)) {
@@ -200,7 +205,7 @@ impl<'a, S: Sink> Rewriter<'a, S> {
     pub(crate) fn sums(&mut self, key: RowKey, old: &Document, new: &Document) {
         for (document, other, is_added) in [(old, new, false), (new, old, true)] {
             let signed = |summary: Fingerprint| if is_added { summary } else { -summary };
-            if let Some(scope) = tombstone::awaiting(key, document) {
+            for scope in tombstone::awaiting(key, document) {
                 self.totals.add(
                     Set::Tombstones,
                     scope,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crate::packs::Window;
 use crate::packs::packer::{Packing, pack_entries};
+use crate::gc::live_set;
 use crate::read::snapshot::row_key;
 use crate::rocks::engine::{Engine, Writes, WrittenFile};
 use crate::rocks::keys::{self, Sink};
@@ -86,11 +87,8 @@ impl Plan {
         let is_lost = self.lost.contains(&key);
         let mut has_shrunk = document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
         document.review_fragments(key);
-        for census in &self.censuses {
-            if census.apply(key, document, &*self.schema) {
-                has_shrunk = true;
-                document.review_fragments(key);
-            }
+        if !self.censuses.is_empty() {
+            has_shrunk |= live_set::apply(&self.censuses, key, document, &*self.schema);
         }
         has_shrunk
     }
