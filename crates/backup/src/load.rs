@@ -184,8 +184,7 @@ fn fill(
                 }
             }
             Record::DeathRecords(bytes) => {
-                let mut records = LiveSet::decode(bytes.0).context("the file is damaged")?;
-                records.trust();
+                let records = LiveSet::decode(bytes.0).context("the file is damaged")?;
                 publication.censuses.push(records);
             }
             Record::End => break,

@@ -162,13 +162,6 @@ impl Document {
         !self.unproven.is_empty()
     }
 
-    /// The scopes of the unproven fragments, in order.
-    pub(crate) fn unproven_scopes(&self) -> Vec<ScopeId> {
-        let mut scopes = Vec::from_iter(self.unproven.iter().map(|cell| cell.scope));
-        scopes.dedup();
-        scopes
-    }
-
     /// What is left of the row without its proven fragments.
     pub(crate) fn unproven_part(&self) -> Self {
         Self::from_parts(Vec::new(), self.unproven.clone())
@@ -293,8 +286,13 @@ impl Document {
     /// Whether the row has ever left the scope of its insert.
     #[inline]
     pub(crate) fn has_moved(&self) -> bool {
-        // Links come last in a fragment.
-        self.has_fragments() || self.cells.last().is_some_and(|cell| cell.column.is_link())
+        // The root comes first in a fragment, and links last. Either may have been collected.
+        let is_copied_root = |cell: &Cell| {
+            cell.column == ColumnId::LOCATION && !cell.value.ends_with(&cell.scope.0.to_be_bytes())
+        };
+        self.has_fragments()
+            || self.cells.first().is_some_and(is_copied_root)
+            || self.cells.last().is_some_and(|cell| cell.column.is_link())
     }
 
     /// Whether the row lives, or was deleted, in a scope that this node holds.

@@ -6,7 +6,7 @@
 //!
 //! - the winning location is copied into each fragment that has yet to learn that the row has left;
 //! - every winning cell is copied into the fragment where the row lives, with its version and a new place;
-//! - a delete is copied into every fragment, and erases the old values there, so that each can be collected.
+//! - a delete is copied into every fragment, and erases the old values there, so that none outlives the row.
 //!
 //! So a late edit or delete in the old scope reaches the new one through any node that holds both, and two nodes that
 //! forward the same cell produce the same row. Nothing of a living row is erased in the old scope, so a row that returns finds nothing
@@ -18,7 +18,7 @@
 
 use smallvec::SmallVec;
 
-use crate::crdt::provenance::{Link, Mover};
+use crate::crdt::provenance::{Link, Mover, needs_no_link};
 use crate::crdt::rootless::word_on_root;
 use crate::{
     Cell, CellValue, ColumnId, Document, Dot, RowKey, ScopeId, ScopeSet, TableId, Version,
@@ -107,7 +107,12 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
     // Each cell that belongs in another fragment too, with that fragment.
     let mut wanted = Vec::<(&Cell, ScopeId)>::new();
     let mut informed = Vec::new();
-    if holdings.contains(home) && document.may_enter(home) {
+    // A tombstone that may have been collected is made again only to list a late write.
+    let may_be_collected = !document.has_fragment(home)
+        && needs_no_link(key, home)
+        && document.cell(ColumnId::DELETED).is_some()
+        && document.columns().all(|cell| cell.erased);
+    if holdings.contains(home) && document.may_enter(home) && !may_be_collected {
         informed.push(home);
         for cell in document.winners() {
             // A copy must not stand in for a root that was collected.

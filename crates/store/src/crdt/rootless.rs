@@ -14,12 +14,8 @@ use crate::{
 /// Each beats those before it.
 #[derive(Clone, Copy, PartialEq)]
 enum Word {
-    /// From a node that has a death record of which it is not certain (`gc/deaths.rs`).
-    Hearsay = 1,
-    /// From a node that has the root, against hearsay. That node may itself have missed the delete.
-    Denied,
     /// From a node that has only the late writes and the copies.
-    Inferred,
+    Inferred = 1,
     /// From a node that had the row.
     Known,
     TakenBack,
@@ -31,10 +27,7 @@ fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
         time: HybridTimestamp::at(word as u64),
         author: WriterId::MIN,
     };
-    let (column, erased) = (
-        ColumnId::ROOTLESS,
-        matches!(word, Word::Denied | Word::TakenBack),
-    );
+    let (column, erased) = (ColumnId::ROOTLESS, word == Word::TakenBack);
     Cell {
         scope,
         column,
@@ -44,16 +37,6 @@ fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
         value: digests,
         seal: None,
     }
-}
-
-/// Whether `cell` is a mark that says `word`.
-fn says(cell: &Cell, word: Word) -> bool {
-    cell.version.time == HybridTimestamp::at(word as u64)
-}
-
-/// The mark that hides a row in `scope` until a node that has its root denies it.
-pub(crate) fn hearsay(scope: ScopeId, insert: Version) -> Cell {
-    mark(scope, Word::Hearsay, insert.digest()[..].into())
 }
 
 /// What to announce of a collected row that was `gone`, so that its `late` writes are listed rightly and with its key.
@@ -83,13 +66,10 @@ pub(crate) fn word_on_root(document: &Document) -> Option<Cell> {
         return None;
     }
     let birthplace = Location::decode(document.value(ColumnId::LOCATION)?)?.scope;
-    let is_hearsay = |cell: &Cell| says(cell, Word::Hearsay);
-    let word = document.cell_in(birthplace, ColumnId::ROOTLESS);
-    let word = word.filter(|word| !is_hearsay(word) && !says(word, Word::Denied));
-    match (document.cell_in(birthplace, ColumnId::LOCATION), word) {
-        (Some(_), None) if document.cell(ColumnId::ROOTLESS).is_some_and(is_hearsay) => {
-            Some(mark(birthplace, Word::Denied, CellValue::new()))
-        }
+    match (
+        document.cell_in(birthplace, ColumnId::LOCATION),
+        document.cell_in(birthplace, ColumnId::ROOTLESS),
+    ) {
         (None, None) if document.cells().iter().any(|cell| cell.scope == birthplace) => Some(mark(
             birthplace,
             Word::Inferred,

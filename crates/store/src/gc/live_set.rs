@@ -22,12 +22,12 @@ use std::collections::hash_map::Entry;
 use roaring::RoaringTreemap;
 
 use crate::bytes::{Reader, put_varint};
-use crate::crdt::provenance::{is_forged, needs_no_link, unsigned_link};
+use crate::crdt::provenance::{is_forged, unsigned_link};
 use crate::crdt::rootless::epitaph;
 use crate::gc::deaths::{self, DeathRecords};
 use crate::gc::tombstone;
 use crate::read::ranges::decode_head;
-use crate::rocks::keys;
+use crate::rocks::keys::{self, Sink};
 use crate::store::Shared;
 use crate::write::changes::Changes;
 use crate::write::rewrite::Totals;
@@ -45,8 +45,6 @@ pub struct LiveSet {
     scope: ScopeId,
     writers: BTreeMap<WriterId, Survivors>,
     deaths: DeathRecords,
-    /// Not sent. Whether the sender's word is as good as this node's own.
-    is_trusted: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -94,7 +92,6 @@ impl Snapshot {
             scope,
             writers: BTreeMap::new(),
             deaths: DeathRecords::read(self, scope)?,
-            is_trusted: false,
         })
     }
 }
@@ -102,12 +99,6 @@ impl Snapshot {
 impl LiveSet {
     pub fn scope(&self) -> ScopeId {
         self.scope
-    }
-
-    /// Takes in that it comes from a depot's own store or from a backup, so that its death records
-    /// are believed.
-    pub fn trust(&mut self) {
-        self.is_trusted = true;
     }
 
     /// About the memory that it takes.
@@ -150,7 +141,7 @@ impl LiveSet {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut reader, mut writers) = (Reader(bytes), BTreeMap::new());
         let scope = ScopeId(reader.u64()?);
-        let deaths = DeathRecords::decode(&mut reader)?;
+        let deaths = DeathRecords::decode(&mut reader, scope)?;
         while !reader.is_empty() {
             let (writer, head) = (WriterId(reader.u64()?), reader.varint()?);
             let horizon = Horizon {
@@ -176,7 +167,6 @@ impl LiveSet {
             scope,
             writers,
             deaths,
-            is_trusted: false,
         })
     }
 
@@ -193,13 +183,9 @@ impl LiveSet {
     pub(crate) fn stage(&self, shared: &Shared, staged: &mut Staged) -> Result<Vec<Run>> {
         let (ours, mut changes) = (staged.basis.clone(), Changes::new(shared));
         let mut records = Spool::new(shared);
-        for (key, is_sender_certain) in self.deaths.iter() {
-            let is_certain = is_sender_certain && self.is_believed(key);
-            let known = ours.death_record(self.scope, key)?;
-            if known < Some(is_certain) {
-                deaths::write_record(&mut records, self.scope, key, is_certain);
-            }
-            if known != Some(true) {
+        for key in self.deaths.iter() {
+            if !ours.has_death_record(self.scope, key)? {
+                records.put(&keys::death_record(self.scope, key), &[]);
                 changes.add(key, Document::default())?;
             }
         }
@@ -215,26 +201,6 @@ impl LiveSet {
             }
         }
         changes.into_runs()
-    }
-
-    /// Whether the sender's word is enough that the row is dead, whatever is here of it.
-    fn is_believed(&self, key: RowKey) -> bool {
-        self.is_trusted || needs_no_link(key, self.scope)
-    }
-
-    /// Whether the sender has a death record of the row that counts, and if so, whether this node
-    /// keeps it as certain. `document` has the whole batch merged in.
-    fn reports_death(&self, key: RowKey, document: &Document) -> Option<bool> {
-        let is_sender_certain = self.deaths.find(key)?;
-        if is_sender_certain && self.is_believed(key) {
-            return Some(true);
-        }
-        // A node that holds a scope where the row has lived could as well have deleted it.
-        let is_senders_to_say = is_sender_certain && document.proof_of(self.scope).is_some();
-        // A record that it only passes on may be a thief's, but then it would still have the row.
-        let root = document.cell_in(self.scope, ColumnId::LOCATION);
-        let is_gone_there = root.is_some_and(|root| self.has_collected(root));
-        (is_senders_to_say || is_gone_there).then_some(false)
     }
 
     /// Takes from a dead row the cells in this scope that the sender has collected, and returns them.
@@ -315,11 +281,7 @@ pub(crate) fn apply(
     let mut concerned = live_sets;
     let mut reports = Vec::new();
     if document.has_moved() {
-        for live_set in live_sets {
-            if let Some(is_certain) = live_set.reports_death(key, document) {
-                reports.push((live_set, is_certain));
-            }
-        }
+        reports.extend(live_sets.iter().filter(|it| it.deaths.contains(key)));
     } else if let Some(scope) = document.cells().first().map(|cell| cell.scope) {
         // A depot's first copy has hundreds, and only one scope's can concern this row.
         let start = live_sets.partition_point(|it| it.scope < scope);
@@ -329,7 +291,7 @@ pub(crate) fn apply(
     }
     let mut has_changed = !reports.is_empty() && bury(&reports, key, document, schema);
     for live_set in concerned {
-        let has_reported = reports.iter().any(|(it, _)| std::ptr::eq(*it, live_set));
+        let has_reported = live_set.deaths.contains(key) && !reports.is_empty();
         if !has_reported && live_set.apply(key, document, schema) {
             has_changed = true;
             document.review_fragments(key);
@@ -338,16 +300,10 @@ pub(crate) fn apply(
     has_changed
 }
 
-/// Deals with a row that has moved, and that each of `reports` says is dead. With each is whether
-/// this node keeps that record as certain.
-fn bury(
-    reports: &[(&LiveSet, bool)],
-    key: RowKey,
-    document: &mut Document,
-    schema: &dyn Schema,
-) -> bool {
+/// Deals with a row that has moved, and of which each of `reports` has a death record.
+fn bury(reports: &[&LiveSet], key: RowKey, document: &mut Document, schema: &dyn Schema) -> bool {
     let (mut words, mut has_changed) = (Document::default(), false);
-    for (live_set, _) in reports {
+    for live_set in reports {
         let gone = live_set.take_collected(key, document);
         if !gone.is_empty() {
             let key_columns = schema.key_columns(key.table);
@@ -355,13 +311,22 @@ fn bury(
             has_changed = true;
         }
     }
-    // A record that is not certain becomes so when the new tombstone is collected.
-    let is_recorded = reports.iter().all(|(_, is_certain)| *is_certain);
-    if !is_recorded || document.all_cells().next().is_some() {
+    // Nothing need be announced if the row is gone, or if what is left knows that it is deleted and
+    // has no write to list.
+    let is_settled = document.cell(ColumnId::DELETED).is_some()
+        && document
+            .cells()
+            .iter()
+            .all(|cell| cell.erased || !cell.column.is_user());
+    if !document.is_empty() && !is_settled {
         document.join(words);
-        document.review_fragments(key);
+        let is_reported = |home: &ScopeId| reports.iter().any(|it| it.scope == *home);
+        if let Some(home) = deaths::lost_home(document).filter(is_reported) {
+            has_changed |= deaths::reopen(document, home);
+        }
         has_changed |= deaths::ensure_deleted(document);
     }
+    document.review_fragments(key);
     has_changed
 }
 
@@ -410,9 +375,7 @@ impl<'a> Sieve<'a> {
         }
         // What follows writes cells of its own, and must not do so on an unproven fragment's word.
         change.review_fragments_with(key, stored);
-        if !deaths::has_late_writes(self.snapshot, key, stored, change)? {
-            stored.discard_premature_cells(change, |cell| self.is_new(cell))?;
-        }
+        stored.discard_premature_cells(change, |cell| self.is_new(cell))?;
         if let Some(compared) = self.open_since
             && !change.has_root()
         {
@@ -553,6 +516,7 @@ impl<'a> Sieve<'a> {
         let birthplace =
             Location::decode(&copy.value).map_or(copy.scope, |location| location.scope);
         if change.cell_in(birthplace, ColumnId::LOCATION).is_none()
+            && change.cell(ColumnId::DELETED).is_none()
             && self.head(birthplace, copy.version.author)?.1.inserted >= copy.version.time.micros
         {
             change.join_cell(unsigned_link(birthplace, copy.scope));
@@ -587,6 +551,7 @@ impl<'a> Sieve<'a> {
             .is_none();
         if returns
             && is_unsaid
+            && joined.cell(ColumnId::DELETED).is_none()
             && self.head(home, copy.version.author)?.1.inserted < copy.version.time.micros
         {
             change.join_cell(Cell {

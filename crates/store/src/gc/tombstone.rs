@@ -8,8 +8,8 @@
 //! So collecting is safe at any time. Waiting until every node has the tombstone, which is for sync to see to, only
 //! saves the cost of a live set.
 //!
-//! A row that has moved is a tombstone in each of its scopes, and is collected in each by itself. That
-//! leaves a death record (`gc/deaths.rs`).
+//! A row that has moved is collected one scope at a time, and only where its id proves that it has
+//! lived. That leaves a death record (`gc/deaths.rs`).
 //!
 //! Each scope has a list of its tombstones, so collecting reads no other scope's, and no grave that
 //! has to stay. A tombstone is read once for the [`Cutoff`] that it is in, and once to be removed.
@@ -22,10 +22,10 @@ use smallvec::SmallVec;
 
 use crate::crdt::document::find;
 use crate::crdt::fingerprint::Set;
-use crate::gc::deaths;
+use crate::crdt::provenance::needs_no_link;
 use crate::read::snapshot::row_key;
 use crate::rocks::engine::Writes;
-use crate::rocks::keys;
+use crate::rocks::keys::{self, Sink};
 use crate::store::Size;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
@@ -72,8 +72,9 @@ pub(crate) fn awaiting(key: RowKey, document: &Document) -> SmallVec<[ScopeId; 2
             true => find(fragment, ColumnId::LOCATION).is_some() || document.has_stand_in(),
             false => document.has_root() || document.has_stand_in(),
         };
-        if has_root && is_tombstone_in(key, document, fragment[0].scope) {
-            scopes.push(fragment[0].scope);
+        let scope = fragment[0].scope;
+        if has_root && needs_no_link(key, scope) && is_tombstone_in(key, document, scope) {
+            scopes.push(scope);
         }
     }
     scopes
@@ -85,7 +86,9 @@ pub(crate) fn is_tombstone_in(key: RowKey, document: &Document, scope: ScopeId) 
     let is_deleted = find(fragment, ColumnId::DELETED).is_some();
     let must_stay = |cell: &Cell| match cell.column {
         // An insert that another node has announced for its author can come again from the author, at a place of its own.
-        ColumnId::LOCATION => !is_deleted || cell.is_adopted_root(),
+        ColumnId::LOCATION => !is_deleted || cell.is_adopted_root() || !needs_no_link(key, scope),
+        // Nothing but the signed move could prove to others that the row has died here.
+        column if column.is_link() => !needs_no_link(key, scope),
         // An update that lost to the delete is listed until it is dismissed.
         column => column.is_user() && !cell.erased,
     };
@@ -222,7 +225,7 @@ impl Store {
                 placer.raise_horizon(scope, cell.place.writer, horizon_of(cell));
             }
             if document.has_moved() || document.has_stand_in() {
-                deaths::write_record(&mut out.sink, scope, *key, true);
+                out.sink.put(&keys::death_record(scope, *key), &[]);
             }
             count += 1;
         }

@@ -20,7 +20,7 @@
 //! u | +                                 summary        the same; counts the writes to the log
 //! u | =                                 summary        how many there had been by the last of them
 //! w | table | row                       -              rows that have lived in another scope
-//! x | scope | table | row               is certain     death records: rows that had moved, and were collected
+//! x | scope | table | row               -              death records: rows that had moved, and were collected
 //! ```
 //!
 //! Integers are big-endian, so keys sort as their parts do. Graves are apart so that a scan never wades through them.

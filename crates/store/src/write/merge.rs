@@ -32,7 +32,6 @@ use std::time::Instant;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::crdt::location::{Sources, forward};
-use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
 use crate::gc::live_set::Sieve;
 use crate::packs::packer::Packing;
@@ -47,7 +46,7 @@ use crate::write::rewrite::{Rewriter, Totals};
 use crate::write::round::{Follow, Round, Waves};
 use crate::write::run::{Merge, Run, split_keys};
 use crate::write::staged::{Plan, Spool, Spooled, Staged, Stale, write_batch, write_files};
-use crate::{Document, Dot, NodeKey, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
+use crate::{Document, Dot, Receipt, Result, RowId, RowKey, Snapshot, TableId, Version};
 
 /// Ranges of equal size can take very different times, so each thread gets many small ones.
 const RANGES_FOR_EACH_THREAD: usize = 16;
@@ -194,14 +193,7 @@ impl<'a> Publisher<'a> {
                     if let Some(rows) = &rows {
                         rows.lock().extend(changes.iter().map(|(key, _)| *key));
                     }
-                    merge_chunk(
-                        staged,
-                        &shared.key,
-                        changes,
-                        &placer,
-                        &mut out,
-                        &mut to_follow,
-                    )?;
+                    merge_chunk(staged, changes, &placer, &mut out, &mut to_follow)?;
                 }
             }
             Ok((spooled(out)?, to_follow))
@@ -558,7 +550,6 @@ pub(crate) fn spooled(out: Rewriter<'_, Spool>) -> Result<(Spooled, Totals)> {
 
 fn merge_chunk(
     Staged { plan, basis, .. }: &Staged,
-    node_key: &NodeKey,
     changes: ChangeList,
     placer: &Mutex<&mut Placer>,
     out: &mut Rewriter<'_, Spool>,
@@ -574,18 +565,13 @@ fn merge_chunk(
         Ok(())
     };
     let (mut unplaced, mut bytes) = (Vec::new(), 0);
-    let mover = Mover {
-        key: node_key,
-        fleet: basis.fleet(),
-        holdings: &plan.holdings,
-    };
     let mut sieve = Sieve::new(basis, plan.mends, plan.drafted_at.as_ref());
     for ((key, mut change), old) in changes.into_iter().zip(stored) {
         let old = old?;
         let mut new = old.clone();
         sieve.sift(key, &mut new, &mut change)?;
         if new.join(change) | plan.strip(key, &mut new) {
-            keep_dead(basis, mover, key, &mut new)?;
+            keep_dead(basis, key, &mut new)?;
             let sources = forward(key, &mut new, &plan.holdings);
             if sources.is_empty() && new.all_cells().all(|cell| cell.place != Dot::PENDING) {
                 // At once, while the row is in the processor's cache.

@@ -130,14 +130,14 @@ impl<'a> Round<'a> {
 
     /// Merges `change` into the row `key`.
     fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
-        let (now, mover, holdings) = (self.now, self.mover(), self.holdings());
+        let (now, holdings) = (self.now, self.holdings());
         let document = &mut self.load(key)?.new;
         let location = document
             .location_cell()
             .map(|cell| (cell.version, cell.value.clone()));
         document.join(change);
         document.review_fragments(key);
-        keep_dead(now, mover, key, document)?;
+        keep_dead(now, key, document)?;
         let sources = forward(key, document, holdings);
         placer.place(document, &sources)?;
         if location
@@ -193,7 +193,11 @@ impl<'a> Round<'a> {
         bytes += self.read(Vec::from_iter(
             children.iter().filter_map(|key| parent_of(self.peek(*key))),
         ))?;
-        let mover = self.mover();
+        let mover = Mover {
+            key: self.key,
+            fleet: self.now.fleet(),
+            holdings: self.holdings(),
+        };
         for &key in children {
             let child = self.peek(key);
             let dragged = parent_of(child)
@@ -287,14 +291,6 @@ impl<'a> Round<'a> {
     /// About how much memory the round's rows take.
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    fn mover(&self) -> Mover<'a> {
-        Mover {
-            key: self.key,
-            fleet: self.now.fleet(),
-            holdings: self.holdings(),
-        }
     }
 
     fn holdings(&self) -> &'a ScopeSet {

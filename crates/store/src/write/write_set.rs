@@ -321,12 +321,6 @@ impl WriteSet {
             return Ok(());
         }
         let key_columns = self.drafted_at.schema().key_columns(key.table);
-        // The proof that the row lived there has gone with it.
-        if let Some(home) = seen.scope()
-            && let Some(link) = seen.proof_of(home)
-        {
-            self.add(key, Document::from_cells(vec![link.to_cell(home)]))?;
-        }
         self.delete(key, seen, &key_columns)
     }
 

@@ -35,8 +35,6 @@ pub(crate) struct Checker<'a> {
     store: &'a Store,
     manifest: &'a Manifest,
     trust: Trust<'a>,
-    /// Whether the frames are from a depot's own store.
-    is_from_depot: bool,
 }
 
 impl<'a> Checker<'a> {
@@ -45,8 +43,7 @@ impl<'a> Checker<'a> {
         authority: &'a dyn Authority,
         transfer: &'a TransferHandle,
     ) -> Self {
-        let is_from_depot = !transfer.manifest.is_relayed && is_depot(authority, &transfer.peer);
-        let trust = if is_from_depot {
+        let trust = if !transfer.manifest.is_relayed && is_depot(authority, &transfer.peer) {
             Trust::Depot
         } else {
             Trust::None(authority, transfer.peer)
@@ -55,7 +52,6 @@ impl<'a> Checker<'a> {
             store,
             manifest: &transfer.manifest,
             trust,
-            is_from_depot,
         }
     }
 
@@ -207,8 +203,6 @@ impl Payload {
             store,
             manifest,
             trust: Trust::Staged,
-            // Only its items are used.
-            is_from_depot: false,
         };
         let file = self.file.as_ref().expect("its items were shelved there");
         let (_, mut records) = file.read().ok_or_else(cut_short)?;
@@ -248,10 +242,7 @@ impl Payload {
         for (_, part) in manifest.between(start, end) {
             addition.positions = addition.positions.saturating_add(part.len());
         }
-        for mut live_set in frame.live_sets {
-            if checker.is_from_depot {
-                live_set.trust();
-            }
+        for live_set in frame.live_sets {
             self.add_live_set(manifest, live_set, &mut addition)?;
         }
         for (span, head) in manifest.begun_between(start, end).zip(frame.heads) {

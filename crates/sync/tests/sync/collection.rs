@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{ColumnId, Location, RowKey};
+use siding_store::{ColumnId, Dot, Location, RowKey};
 
 use crate::fleet::{Fleet, Tuning, VALUE, scope};
 use crate::ledger::lost_updates;
@@ -430,4 +430,96 @@ fn a_commit_that_waits_through_a_census_hides_no_earlier_update() {
             [EARLIER, LATER]
         );
     }
+}
+
+/// How many items a node has in a scope.
+fn items(fleet: &Fleet, node: usize, name: char) -> usize {
+    let snapshot = fleet.store(node).snapshot();
+    snapshot.item_keys(scope(name), Dot::MIN..=Dot::MAX).count()
+}
+
+#[test]
+fn a_deleted_row_that_has_moved_is_collected_where_it_was_born_and_keeps_no_value_elsewhere() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "b", "c"]);
+    _ = [1, 2, 3].map(|tablet| fleet.connect(tablet, 0));
+    let key = fleet.insert(0, "a", 1)[0];
+    relocate(&mut fleet, 0, key, 'b');
+    relocate(&mut fleet, 0, key, 'c');
+    fleet.settle();
+    delete(&mut fleet, 3, &[key]);
+    collect(&mut fleet, SECOND);
+
+    assert_eq!((items(&fleet, 0, 'a'), items(&fleet, 1, 'a')), (0, 0));
+    let row = |node| fleet.store(node).snapshot().document(key).unwrap();
+    assert!(row(1).is_empty());
+    for node in [0, 2, 3] {
+        let row = row(node);
+        let mut values = row.cells().iter().filter(|cell| cell.column.is_user());
+        assert!(row.is_deleted() && values.all(|cell| cell.erased));
+    }
+}
+
+#[test]
+fn a_row_that_was_born_in_the_global_scope_is_collected_everywhere_and_no_late_move_revives_it() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "b", "ab"]);
+    let key = fleet.insert(0, "*", 1)[0];
+    relocate(&mut fleet, 0, key, 'a');
+    fleet.sync(2, 0);
+    relocate(&mut fleet, 0, key, 'b');
+    delete(&mut fleet, 0, &[key]);
+    fleet.sync(1, 0);
+    for node in 0..2 {
+        collect_hastily(&fleet, node);
+        assert!(
+            fleet
+                .store(node)
+                .snapshot()
+                .document(key)
+                .unwrap()
+                .is_empty()
+        );
+    }
+
+    relocate(&mut fleet, 2, key, 'b');
+    fleet.sync(2, 1);
+    let row = fleet.store(1).snapshot().document(key).unwrap();
+    assert!(row.cell(ColumnId::LOCATION).is_some() && row.is_deleted());
+    _ = [1, 2].map(|tablet| fleet.connect(tablet, 0));
+    collect(&mut fleet, SECOND);
+    assert!((0..3).all(|node| fleet.rows(node) == 0));
+}
+
+#[test]
+fn a_restored_depot_learns_from_the_old_scope_alone_that_a_row_has_died_in_the_new() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a"]);
+    let key = fleet.insert(0, "a", 1)[0];
+    relocate(&mut fleet, 0, key, 'b');
+    fleet.update(0, &[key], b"seen by the delete");
+    fleet.sync(1, 0);
+    let deleter = 0;
+    fleet.restart(deleter);
+    delete(&mut fleet, deleter, &[key]);
+    fleet.sync(2, deleter);
+    collect_hastily(&fleet, 2);
+    fleet.stop(deleter);
+
+    fleet.connect(2, 1);
+    fleet.settle();
+    let awaited = fleet.nodes[&1].replica.awaited(&fleet.id(2));
+    release(fleet.store(1), &awaited);
+    fleet.settle();
+    assert_eq!(fleet.rows(1), 0);
+}
+
+#[test]
+fn a_first_copy_writes_nothing_for_a_collected_row_that_had_returned_to_its_first_scope() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all"]);
+    let key = fleet.insert(0, "a", 1)[0];
+    relocate(&mut fleet, 0, key, 'b');
+    relocate(&mut fleet, 0, key, 'a');
+    delete(&mut fleet, 0, &[key]);
+    collect_hastily(&fleet, 0);
+    let heads = fleet.heads(0);
+    fleet.sync(1, 0);
+    assert_eq!((fleet.heads(1), items(&fleet, 1, 'a')), (heads, 0));
 }

@@ -318,8 +318,8 @@ impl Ledger {
     /// collected one scope at a time, and what is left must then show the delete.
     fn is_collected(&self, snapshot: &Snapshot, write: &Write, row: &Document) -> bool {
         let is_part_collected = || {
-            let record = snapshot.death_record(write.scope, write.key).unwrap();
-            record.is_some() && row.cell(ColumnId::DELETED).is_some()
+            let has_record = snapshot.has_death_record(write.scope, write.key).unwrap();
+            has_record && row.cell(ColumnId::DELETED).is_some()
         };
         self.is_collecting
             && self.was_deleted(&write.key)
@@ -460,8 +460,8 @@ impl Ledger {
             let location = rows[&key].location().unwrap();
             // A child that comes after its parent was collected stays where it is.
             let is_whole = |parent: &RowKey| {
-                let record = |name| snapshot.death_record(scope(name), *parent).unwrap();
-                SCOPES.chars().all(|name| record(name).is_none())
+                let has_record = |name| snapshot.has_death_record(scope(name), *parent).unwrap();
+                !SCOPES.chars().any(has_record)
             };
             let parent = location
                 .parent

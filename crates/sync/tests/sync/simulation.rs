@@ -8,6 +8,7 @@
 //! ```
 
 mod clocks;
+mod moved;
 mod patchy;
 mod photos;
 mod restored;

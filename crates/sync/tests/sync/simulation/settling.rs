@@ -100,7 +100,7 @@ impl Simulation {
         self.check_whole(node);
     }
 
-    fn collect_at_once(&mut self, node: usize) {
+    pub(super) fn collect_at_once(&mut self, node: usize) {
         let store = self.fleet.store(node);
         let count = store
             .collect(&store.snapshot().cutoffs().unwrap())
@@ -113,7 +113,7 @@ impl Simulation {
 
     /// Syncs `node` for a while with all of `peers` at once, so that their batches may be published
     /// together. Strict mode's messages get no turn, so copies stay.
-    fn meet(&mut self, node: usize, peers: &[usize]) {
+    pub(super) fn meet(&mut self, node: usize, peers: &[usize]) {
         for &peer in peers {
             if peer != node {
                 self.connect_to(node, peer);
