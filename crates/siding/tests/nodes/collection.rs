@@ -1,6 +1,7 @@
 //! Collecting tombstones: who holds it up, and what happens to a node that missed the deletes.
 
 use siding_fleet::{Fleet, Link, Node};
+use siding_lab::bench::stopped_node::with_store;
 
 use crate::copied_folders::copy;
 use crate::support::*;
@@ -174,4 +175,46 @@ fn an_update_that_commits_after_its_row_was_collected_is_listed() {
         ],
     );
     assert_identical(&[&depot, &slow], &[NOTES]);
+}
+
+/// Each row here refers to one in another scope, so the tablet takes it for an orphan.
+#[test]
+fn a_tablet_forgets_the_suspects_among_deleted_rows_although_nobody_reads_its_conflicts() {
+    const ROWS: usize = 500;
+
+    let fleet = fleet();
+    let depot = depot(&fleet);
+    depot.run(
+        "CREATE TABLE visits (id bigserial PRIMARY KEY, region int NOT NULL, defect bigint REFERENCES defects);
+         SELECT siding.set_scope_column('visits', 'region')",
+    );
+    let (mut tablet, _link) = tablet(&fleet, "tablet", &depot, depot.invite(&["1"]).unwrap());
+    depot.run(&format!(
+        "INSERT INTO defects (region, note) SELECT 2, 'far' FROM generate_series(1, {ROWS});
+         INSERT INTO visits (region, defect) SELECT 1, id FROM defects WHERE note = 'far'"
+    ));
+    tablet.wait_for_sync().unwrap();
+    wait_for_suspects(&mut tablet, ROWS);
+    depot.run("DELETE FROM visits");
+    tablet.wait_for_sync().unwrap();
+    wait_for_suspects(&mut tablet, 0);
+}
+
+/// Counts them with the node stopped, since a query of the conflicts would have them reviewed.
+fn wait_for_suspects(node: &mut Node, expected: usize) {
+    let mut count = 0;
+    for seconds in [1, 2, 4, 8, 16] {
+        std::thread::sleep(std::time::Duration::from_secs(seconds));
+        node.stop().unwrap();
+        let read = |store: &std::sync::Arc<siding_store::Store>| {
+            let suspects = store.snapshot().locals(b"suspect/");
+            Ok(suspects.decoded(|_, _| Ok(())).count())
+        };
+        count = with_store(node.data(), read).unwrap();
+        node.restart().unwrap();
+        if count == expected {
+            break;
+        }
+    }
+    assert_eq!(count, expected);
 }

@@ -150,6 +150,10 @@ pub(crate) fn engine_options(settings: &Options, cache: &Cache) -> Result<rocksd
     // Every commit adds to its scope's top summary; without a limit, reading that would add up all of them.
     options.set_max_successive_merges(32);
 
+    // By default the MANIFEST grows to 1 GB on a node that is never restarted. RocksDB raises this
+    // limit by itself for a database with many files.
+    options.set_max_manifest_file_size(1 << 20);
+
     options.set_log_level(rocksdb::LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);

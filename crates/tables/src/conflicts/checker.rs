@@ -8,7 +8,7 @@
 //! a request for a loan of serial values, for which a statement may be waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -30,6 +30,8 @@ use crate::snapshot::Snapshot;
 
 /// What the local keys of suspects start with. The rest is the suspect.
 const SUSPECTS: &[u8] = b"suspect/";
+/// So few suspects cost too little to be worth a review that no reader has asked for.
+const UNREVIEWED_SUSPECTS_MAX: usize = 256;
 
 /// How long notes are left to gather, so that a stream of small merges does not cost a write each.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -60,8 +62,10 @@ struct Work {
     bell: Arc<Bell>,
     interrupt: Arc<Interrupt>,
     interpreter: OnceLock<Arc<dyn Interpreter>>,
-    /// Set by a reader that found a suspect innocent.
+    /// Set by a reader that found a suspect innocent, and when the suspects have doubled.
     should_review: AtomicBool,
+    /// How many suspects the last review of them all had to keep.
+    guilty_count: AtomicUsize,
     /// Set by a reader that had to go through notes itself.
     should_hurry: AtomicBool,
     /// Held for a round.
@@ -112,6 +116,7 @@ impl Checker {
             interrupt,
             interpreter,
             should_review,
+            guilty_count: AtomicUsize::new(0),
             should_hurry,
             turn,
             settling,
@@ -335,11 +340,13 @@ impl Work {
     /// Forgets the suspects that are innocent. One that becomes guilty again can only do so by a merge, which notes it.
     ///
     /// An orphan that takes its scope from its parent is always looked at, since any write may have given it a new
-    /// parent to follow. The others are only if `all` says so.
+    /// parent to follow. The others are only if `all` says so. Nobody may ever read the conflicts of a
+    /// tablet, and every round goes through the suspects, so the next does once they have doubled.
     fn review(&self, all: bool) -> Result<()> {
         let snapshot = self.snapshot();
         let (upkeep, mut draft) = (self.upkeep(&snapshot), self.store.draft(&snapshot.stored));
         draft.skip_gate();
+        let mut kept = 0;
         for suspect in suspects(&snapshot.stored) {
             let suspect = suspect?;
             let follower = upkeep.as_ref().zip(suspect.follower(snapshot.catalog()));
@@ -351,7 +358,15 @@ impl Work {
                     .into_iter()
                     .try_for_each(|(upkeep, key)| upkeep.settle(key, &mut draft))?;
                 draft.delete_local(&local_key(&suspect));
+            } else {
+                kept += 1;
             }
+        }
+        if all {
+            self.guilty_count.store(kept, Ordering::Relaxed);
+        } else if kept > 2 * self.guilty_count.load(Ordering::Relaxed) + UNREVIEWED_SUSPECTS_MAX {
+            self.should_review.store(true, Ordering::Relaxed);
+            self.bell.ring();
         }
         self.store.commit(draft).map(drop).map_err(from_store)
     }
