@@ -14,7 +14,7 @@ come back from old backups, from revocation and as clones, so no acknowledgement
 
 1. **A tombstone is in no fingerprint.** So nodes that collect at different moments have nothing to repair.
 2. **A node that covers a delete does not show the row.** Whoever collects raises the *horizon* in the heads concerned. A batch that
-   starts below a horizon would have had those tombstones, so it brings a *census* instead, and the receiver drops the rows in the same
+   starts below a horizon would have had those tombstones, so it brings a *live set* instead, and the receiver drops the rows in the same
    publish and takes the horizons on. By induction that holds along any chain of peers, and no transaction is torn.
 3. **Nothing brings the row's root back.** The root is the location cell of the insert, which nothing overwrites. It is behind the heads of
    anyone who collected it, and such cells are taken only from a repair. A repair needs equal heads, so by 2 its sender has no such row.
@@ -23,12 +23,12 @@ come back from old backups, from revocation and as clones, so no acknowledgement
 For 4, a move had to stop overwriting the insert's location, and now has a cell of its own. We first meant to add a birth cell to every row,
 which would have cost each insert a cell.
 
-Safety does not rest on acknowledgements, so they need no signatures, and a lie costs a census. That is what lets them be cheap.
+Safety does not rest on acknowledgements, so they need no signatures, and a lie costs a live set. That is what lets them be cheap.
 
 ## Acknowledgements
 
 As rows, they would put 3,040 writes into the global scope for each round, and each would go to 3,040 nodes. As positions for each writer,
-they would be thousands of numbers for each node. Instead a scope has numbered roll calls (`roll_call.rs`), which are epochs as in epoch-based
+they would be thousands of numbers for each node. Instead a scope has numbered GC epochs (`gc/epoch.rs`), as in epoch-based
 reclamation of memory. An answer is 8 bytes, travels behind the rows and only towards the depots, and is not in any fingerprint. A tablet pays
 under 400 bytes for a whole collection however many others there are, and nothing when nothing was deleted.
 
@@ -36,7 +36,7 @@ under 400 bytes for a whole collection however many others there are, and nothin
 
 **Problem.** In fault seed 40142 a node began on its last tombstones so late that it missed the limit of 60 s, with about 600,000 in the fleet.
 The collector rested for twice as long as its last step had taken. That counted the removal of every tombstone, each wait for a large merge, and
-any time for which the process was paused. A depot also started no roll call meanwhile. The run's logs were not at hand, so we cannot prove that this was its
+any time for which the process was paused. A depot also started no GC epoch meanwhile. The run's logs were not at hand, so we cannot prove that this was its
 cause. But a lone node shows the same every time, if 500 rows are deleted while it collects 599,500:
 
 | seconds, with a step every 200 ms on a very busy machine | the 599,500 took | the 500 then took |
@@ -54,7 +54,7 @@ The rest is needed, since each collection reads every deleted row. A depot can h
 | Rest by CPU time (reasoned) | It leaves out the waits, and still puts off new tombstones because old ones were many. |
 | **Rest for the rows that were read and had to stay** | Only that work is ever repeated. It is a count, so load and pauses do not stretch it, and a test can check it. |
 
-The two scans of one collection took 0.8 µs for each of 300,000 rows, and the rest is 2 µs. Roll calls go on during it.
+The two scans of one collection took 0.8 µs for each of 300,000 rows, and the rest is 2 µs. GC epochs go on during it.
 
 ## Copies that are settled late
 
@@ -62,12 +62,12 @@ The two scans of one collection took 0.8 µs for each of 300,000 rows, and the r
 simulation, and the runs that were then written for that corner, found two faults.
 
 **An insert was split between two places.** Of two announcements of one write, the root kept the author's, but the other cells kept the greater place.
-A settler that got the author's insert together with a census dropped the root, and took its own values for late writes. Its census then showed an item at
+A settler that got the author's insert together with a live set dropped the root, and took its own values for late writes. Its live set then showed an item at
 the place where a third node had the *root*, so that node kept the row. Every cell now keeps its author's place, and an insert stays whole. Without
 that, 38 of 200 such runs fail.
 
 That was not the whole of it. In seed 231691 the author's root came from one peer, whose other cells were erased, and the erasures were left to another
-peer, which had collected them. So a census now also drops every cell that has the insert's version.
+peer, which had collected them. So a live set now also drops every cell that has the insert's version.
 
 **A transaction that had been passed over was taken for collected.** Whether an announced insert is that of a collected row is told by its time: the
 writer's horizon has the time of the latest insert that was collected. But strict commits overlap, so a writer can commit a later one and be destroyed
@@ -104,12 +104,12 @@ broken one at a time, and seeds 0 to 47 run again:
 | broken | seeds that fail |
 | --- | --- |
 | an update that lost to a delete keeps its grave | 37 |
-| a census is sent | 28 |
+| a live set is sent | 28 |
 | collecting raises the horizon | 28 |
-| the receiver of a census takes on its horizons | 27 |
-| a census spares later writes | 20 |
+| the receiver of a live set takes on its horizons | 27 |
+| a live set spares later writes | 20 |
 | a copy of the root does not count where the real one should be | 11 |
-| roll calls wait until the peer shows the rows | 7 |
+| GC epochs wait until the peer shows the rows | 7 |
 | old cells of collected rows are held back | 6 |
 | a call waits for every answer | 5 |
 | a hand-over is not trusted as a repair is | 2 |
@@ -127,16 +127,16 @@ The simulation found these, in this order. Each number is a seed of the version 
 - **Repair never ended** (727). One node had collected a row and then got a late write that another's tombstone beats. No item of the
   tombstone was at the place that differed. Its holder now announces the winning cells again.
 - **Nor did it when two deletes raced** (944), and only the erased cells of the later one arrived.
-- **A tablet showed a row that its depot did not** (529). A late move came from a node that gave the scope up, and so never got a census.
+- **A tablet showed a row that its depot did not** (529). A late move came from a node that gave the scope up, and so never got a live set.
 - **Live rows were deleted** (850, 981), twice. At first a node deleted a collected row afresh, in order to list its late writes or to hide a
-  late move, and then did so only after a roll call. Both mistook a row that one node had lost for a collected one. Now nothing is ever erased
+  late move, and then did so only after a GC epoch. Both mistook a row that one node had lost for a collected one. Now nothing is ever erased
   on the strength of an absence. The key is announced again, with a mark that the root is gone, and whoever has the root takes the mark back.
 - **A released half of a move brought a row back** (2818), because the copy of the root passed for the real one.
 - **A move that was being committed while its row was collected left no link** (205), and depots took it for smuggling.
 - **Settling a strict copy brought its row back** (1755), after the writer's own insert had been deleted and collected. A horizon now has the
   time of the latest insert that was collected, and another node's announcement of an earlier one is dropped.
 - **Released rows vanished** (15508, 17125). Their inserts were lost for good, and the missing roots were taken for collected ones.
-- **A node that regained a scope never answered its roll call** (17648), since it had nothing to say of it when the round began.
+- **A node that regained a scope never answered its GC epoch** (17648), since it had nothing to say of it when the round began.
 
 A test that was written for something else showed that a node which had lost a row, and then collected its delete, had a horizon that did
 not cover the root. And reading showed that a salvage on top of a stale copy vouched for rows whose deletes it had collected.
@@ -144,13 +144,13 @@ not cover the root. And reading showed that a salvage on top of a stale copy vou
 The soak run found that a large publish could not catch up with 2,000 rows a second of other changes, which had nothing to do with collection
 but stopped it: each such row was looked up in every sorted run. A filter now spares those that are in none.
 
-The fault run found two wrong entries in `siding.conflicts`, both where the stale node never got its census: a salvaged update had no key, and a
+The fault run found two wrong entries in `siding.conflicts`, both where the stale node never got its live set: a salvaged update had no key, and a
 child that had only followed its parent was listed with all that the move had copied.
 
 A later fault run found the same for a strict commit whose row was collected while it waited at the gate. A draft looked for collected rows only when it
 was begun. The commit now keeps that snapshot, and takes the key from it when it is written. Our first mend counted all that the commit had seen as
 seen by the delete, which hid other lost updates in 4 of 1,500 runs with late settling.
 
-**What remains.** A census cannot tell a collected row from one that the sender has lost through a bug, since damage leaves no holes. The
+**What remains.** A live set cannot tell a collected row from one that the sender has lost through a bug, since damage leaves no holes. The
 receiver drops such a row, and repair brings it back from any node that was not behind. It is lost if there is no such node.
 

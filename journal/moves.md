@@ -13,7 +13,7 @@ A move writes one cell, the location (apart from the insert's, for the sake of [
 every node, for commits and merges alike. Returning, racing moves and a move against a delete need no code of their own.
 
 **What it costs.** The old scope keeps the values that the row had when it left, invisible to queries. They are values that the
-scope was entitled to, but they take space.
+scope was entitled to, but they take space until the row is deleted, which [erases them](collection.md#rows-that-have-moved).
 
 **Scoping a table that has rows** would that way leave all of it on every tablet, and was refused at first. Deleting and inserting the rows
 again would lose offline edits and leave as many graves. So this one kind of move does erase, which is safe because the copies in the new

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Stdio;
 
 use siding_fleet::{Fleet, Node, wait_until};
+use siding_lab::bench::stopped_node::with_store;
 
 use crate::support::*;
 
@@ -367,4 +368,52 @@ fn a_damaged_file_or_a_restore_that_is_cut_short_never_makes_a_node() {
     );
     restore(&file, &folder);
     assert_identical(&[&depot, &fleet.node("restored").start().unwrap()], QUERIES);
+}
+
+#[test]
+fn a_deleted_row_that_had_moved_stays_deleted_through_old_and_new_backups() {
+    let fleet = fleet();
+    let node = |name| fleet.node(name).arguments(["--collect-every-ms", "50"]);
+    let mut depot = node("depot").start().unwrap();
+    depot.run(SCOPED_SCHEMA);
+    depot.run(
+        "INSERT INTO defects (region, note) SELECT 1, 'old' FROM generate_series(1, 100);
+         INSERT INTO readings (defect, value) SELECT id, 1 FROM defects",
+    );
+    let tablet = node("tablet").join(depot.invite(&["1", "3"]).unwrap());
+    let mut tablet = tablet.peer(depot.sync_address()).start().unwrap();
+    tablet.wait_for_sync().unwrap();
+    let [old, new] = ["old", "new"].map(|name| fleet.folder().join(name));
+    succeeds(siding("backup", tablet.data()).arg(&old));
+    depot.run("UPDATE defects SET region = 2");
+    depot.run("DELETE FROM readings; DELETE FROM defects");
+    tablet.wait_for_sync().unwrap();
+    for node in [&depot, &tablet] {
+        node.eventually("TABLE siding.collection", &[]);
+    }
+    succeeds(siding("backup", depot.data()).arg(&new));
+
+    for (node, file) in [(&mut depot, &new), (&mut tablet, &old)] {
+        node.kill();
+        fs::remove_dir_all(node.data()).unwrap();
+        restore(file, node.data());
+    }
+    let count_records = |store: &std::sync::Arc<siding_store::Store>| {
+        let (snapshot, mut count) = (store.snapshot(), 0);
+        for found in snapshot.all_documents() {
+            let birthplace = siding_store::ScopeId::named("1");
+            count += u32::from(snapshot.has_death_record(birthplace, found?.0)?);
+        }
+        Ok(count)
+    };
+    assert_eq!(with_store(depot.data(), count_records).unwrap(), 200);
+
+    tablet.restart().unwrap();
+    tablet.run("UPDATE defects SET region = 3 WHERE id <= 50");
+    depot.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    for node in [&depot, &tablet] {
+        node.expect("SELECT id FROM defects UNION SELECT id FROM readings", &[]);
+        assert_sound(node);
+    }
 }

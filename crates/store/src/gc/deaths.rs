@@ -160,13 +160,19 @@ pub(crate) fn reopen(document: &mut Document, home: ScopeId) -> bool {
     document.join_cell(stand_in(home, seen))
 }
 
-/// Keeps a row that has just been merged dead, if this node has a record of it.
-pub(crate) fn keep_dead(snapshot: &Snapshot, key: RowKey, document: &mut Document) -> Result<()> {
+/// Keeps a row that has just been merged dead, if this node has a record of it. `holdings` are the
+/// node's scopes once the merge is applied.
+pub(crate) fn keep_dead(
+    snapshot: &Snapshot,
+    holdings: &ScopeSet,
+    key: RowKey,
+    document: &mut Document,
+) -> Result<()> {
     if key.table < TableId::FIRST_USER || !document.has_moved() {
         return Ok(());
     }
     if let Some(home) = lost_home(document)
-        && snapshot.holdings().contains(home)
+        && holdings.contains(home)
         && snapshot.has_death_record(home, key)?
     {
         reopen(document, home);
@@ -174,7 +180,7 @@ pub(crate) fn keep_dead(snapshot: &Snapshot, key: RowKey, document: &mut Documen
     if document.cell(ColumnId::DELETED).is_some() {
         return Ok(());
     }
-    for scope in scopes_to_ask(document, snapshot.holdings()) {
+    for scope in scopes_to_ask(document, holdings) {
         if needs_no_link(key, scope) && snapshot.has_death_record(scope, key)? {
             ensure_deleted(document);
             break;

@@ -571,7 +571,7 @@ fn merge_chunk(
         let mut new = old.clone();
         sieve.sift(key, &mut new, &mut change)?;
         if new.join(change) | plan.strip(key, &mut new) {
-            keep_dead(basis, key, &mut new)?;
+            keep_dead(basis, &plan.holdings, key, &mut new)?;
             let sources = forward(key, &mut new, &plan.holdings);
             if sources.is_empty() && new.all_cells().all(|cell| cell.place != Dot::PENDING) {
                 // At once, while the row is in the processor's cache.

@@ -137,7 +137,7 @@ impl<'a> Round<'a> {
             .map(|cell| (cell.version, cell.value.clone()));
         document.join(change);
         document.review_fragments(key);
-        keep_dead(now, key, document)?;
+        keep_dead(now, holdings, key, document)?;
         let sources = forward(key, document, holdings);
         placer.place(document, &sources)?;
         if location

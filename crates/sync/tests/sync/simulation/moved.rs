@@ -56,6 +56,13 @@ impl Simulation {
 }
 
 #[test]
+fn the_runs_that_once_failed_pass() {
+    for seed in [6000100, 6000137, 6000155, 6000506, 6000914] {
+        Simulation::moving(seed, false).run_moving();
+    }
+}
+
+#[test]
 fn rows_that_have_moved_stay_deleted_whatever_old_disks_do_to_them() {
     run_seeds_with(Simulation::moving, Simulation::run_moving);
 }
