@@ -185,7 +185,7 @@ fn fill(
             }
             Record::DeathRecords(bytes) => {
                 let records = LiveSet::decode(bytes.0).context("the file is damaged")?;
-                publication.censuses.push(records);
+                publication.live_sets.push(records);
             }
             Record::End => break,
         }

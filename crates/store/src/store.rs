@@ -685,11 +685,11 @@ impl Store {
             batches,
             mut heads,
             gained,
-            mut censuses,
+            mut live_sets,
             mends,
             local,
         } = publication;
-        censuses.sort_by_key(LiveSet::scope);
+        live_sets.sort_by_key(LiveSet::scope);
         let own = self.writers();
         heads.retain(|(_, writer), _| !own.contains(writer));
         let mut scopes: BTreeSet<_> = heads.keys().map(|(scope, _)| *scope).collect();
@@ -707,7 +707,7 @@ impl Store {
             .into_iter()
             .map(|batch| batch.changes)
             .collect::<Vec<_>>();
-        let is_plain = gained.is_none() && censuses.is_empty();
+        let is_plain = gained.is_none() && live_sets.is_empty();
         if is_plain
             && size <= self.shared.options.small_rows
             && changes.iter().all(Changes::are_small)
@@ -740,10 +740,10 @@ impl Store {
         if let Some(gained) = gained {
             publisher.staged.plan.holdings = publisher.staged.plan.holdings.union(&gained);
         }
-        for census in &censuses {
-            runs.extend(census.stage(&self.shared, &mut publisher.staged)?);
+        for live_set in &live_sets {
+            runs.extend(live_set.stage(&self.shared, &mut publisher.staged)?);
         }
-        (publisher.staged.plan.censuses, publisher.staged.plan.mends) = (censuses, mends);
+        (publisher.staged.plan.live_sets, publisher.staged.plan.mends) = (live_sets, mends);
         publisher.merge(&runs, Version::PENDING)?;
         drop(runs);
         publisher.finish(terms, |_, _| Ok(())).map(drop)

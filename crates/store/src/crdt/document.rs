@@ -68,7 +68,7 @@ impl Cell {
 
     /// Two nodes may announce the same write. Everybody keeps the author's own announcement, and
     /// otherwise the place settles it. So an insert's cells stay at one place with its root, which
-    /// is how a census tells that they were collected with it.
+    /// is how a live set tells that they were collected with it.
     fn beats(&self, other: &Self) -> bool {
         let standing = |cell: &Self| (cell.is_placed_by_author(), cell.place);
         self.compare_writes(other)

@@ -59,7 +59,7 @@ pub(crate) fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]
 }
 
 /// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that comes
-/// with any census that would take the root away.
+/// with any live set that would take the root away.
 pub(crate) fn word_on_root(document: &Document) -> Option<Cell> {
     // The delete says all that a mark could, and knows better which writes it saw.
     if document.cell(ColumnId::DELETED).is_some() {

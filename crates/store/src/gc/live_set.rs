@@ -2,7 +2,7 @@
 //!
 //! Such a node cannot be sent the tombstones. It is sent a [`LiveSet`] in their stead, with the batch that would have
 //! had them: the sender's heads, and the places of all items that it still has. Once the batch is merged, a cell that
-//! the heads cover and the census lacks cannot have been overwritten, since its successor would have replaced it. So
+//! the heads cover and the live set lacks cannot have been overwritten, since its successor would have replaced it. So
 //! its row was collected.
 //!
 //! ```text
@@ -57,7 +57,7 @@ struct Survivors {
 
 impl Snapshot {
     /// It reads the key of every item in the scope, but no row.
-    pub fn census(&self, scope: ScopeId) -> Result<LiveSet> {
+    pub fn live_set(&self, scope: ScopeId) -> Result<LiveSet> {
         let (mut writers, mut items) = (
             BTreeMap::new(),
             self.item_keys(scope, Dot::MIN..=Dot::MAX).peekable(),
@@ -475,7 +475,7 @@ impl<'a> Sieve<'a> {
         let Some(then) = self.drafted_at else {
             return Ok(());
         };
-        // A census has announced the key already if it left anything.
+        // A live set has announced the key already if it left anything.
         if stored.cell(ColumnId::ROOTLESS).is_some() || change.cell(ColumnId::DELETED).is_some() {
             return Ok(());
         }

@@ -271,7 +271,7 @@ impl Rescue<'_> {
     }
 
     /// The copy may be from a peer that missed deletes which the damaged database had collected. Its heads would then vouch
-    /// that those rows are alive, and it cannot give a census. Without them, the next peer that knows better sends one.
+    /// that those rows are alive, and it cannot give a live set. Without them, the next peer that knows better sends one.
     fn leave_out_collected_heads(&mut self) -> Result<()> {
         let copied = self.snapshot.scopes()?;
         for ((scope, writer), head) in self.heads.clone() {

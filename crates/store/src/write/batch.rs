@@ -138,7 +138,7 @@ pub struct Publication {
     /// Scopes that the node holds from now on, besides those that it has.
     pub gained: Option<ScopeSet>,
     /// Those that came with the batches, in place of tombstones that their senders have collected.
-    pub censuses: Vec<LiveSet>,
+    pub live_sets: Vec<LiveSet>,
     /// For a repair, the sequence of the snapshot whose heads the sender was found to have too.
     pub mends: Option<u64>,
     pub(crate) local: LocalWrites,

@@ -285,9 +285,9 @@ impl<'a> Publisher<'a> {
         );
         terms.begin(&mut placer);
         let reach = placer.end_transaction(&now, &self.staged.plan.holdings)?;
-        for census in &self.staged.plan.censuses {
-            census.horizons().for_each(|(writer, horizon)| {
-                placer.raise_horizon(census.scope(), writer, horizon)
+        for live_set in &self.staged.plan.live_sets {
+            live_set.horizons().for_each(|(writer, horizon)| {
+                placer.raise_horizon(live_set.scope(), writer, horizon)
             });
         }
         let heads = placer.write(&now, &mut out)?;
@@ -311,7 +311,7 @@ impl<'a> Publisher<'a> {
         if (terms.is_merge() && !self.staged.plan.changes_no_row) || self.changes_schema() {
             facts.last_merge = facts.sequence;
         }
-        if !self.staged.plan.censuses.is_empty() {
+        if !self.staged.plan.live_sets.is_empty() {
             facts.last_collection = facts.sequence;
         }
         (facts.schema, facts.holdings) = (

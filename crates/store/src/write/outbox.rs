@@ -285,7 +285,7 @@ impl Snapshot {
         };
         for row in self.documents(&footprint.written.decode().ok_or_else(damaged)?)? {
             let row = row?;
-            // Only a census can tell the peer of a row that has been collected.
+            // Only a live set can tell the peer of a row that has been collected.
             if !row.has_root() {
                 return Ok(None);
             }

@@ -43,7 +43,7 @@ pub(crate) struct Plan {
     /// Rows that are taken away altogether.
     pub(crate) lost: BTreeSet<RowKey>,
     /// As in a [`Publication`](crate::Publication).
-    pub(crate) censuses: Vec<LiveSet>,
+    pub(crate) live_sets: Vec<LiveSet>,
     pub(crate) mends: Option<u64>,
     pub(crate) drafted_at: Option<Snapshot>,
     /// Whether the rows are only written again as they are, so that they get packed.
@@ -66,7 +66,7 @@ impl Plan {
     /// The plan that changes nothing.
     pub(crate) fn keeping(now: &Snapshot) -> Self {
         let (schema, holdings) = (now.schema().clone(), now.holdings().clone());
-        let (lost, censuses, mends) = Default::default();
+        let (lost, live_sets, mends) = Default::default();
         Self {
             schema,
             stale: Stale::Tables(Vec::new()),
@@ -74,7 +74,7 @@ impl Plan {
             outdated: None,
             holdings,
             lost,
-            censuses,
+            live_sets,
             mends,
             drafted_at: None,
             changes_no_row: false,
@@ -87,8 +87,8 @@ impl Plan {
         let is_lost = self.lost.contains(&key);
         let mut has_shrunk = document.retain(|cell| !is_lost && self.holdings.contains(cell.scope));
         document.review_fragments(key);
-        if !self.censuses.is_empty() {
-            has_shrunk |= live_set::apply(&self.censuses, key, document, &*self.schema);
+        if !self.live_sets.is_empty() {
+            has_shrunk |= live_set::apply(&self.live_sets, key, document, &*self.schema);
         }
         has_shrunk
     }

@@ -561,7 +561,7 @@ fn what_a_thief_has_left_for_a_row_does_not_count_when_the_row_comes_to_its_scop
 }
 
 #[test]
-fn a_census_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
+fn a_live_set_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
     let depot = Node::depot();
     let [tablet, mate] = [(); 2].map(|()| Node::new(ScopeSet::only([B]), 512));
     let key = depot.insert(Location::of(A), 1)[0];
@@ -575,8 +575,8 @@ fn a_census_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
 
     let mut publication = tablet.fetch(&mate);
     publication
-        .censuses
-        .push(mate.store.snapshot().census(B).unwrap());
+        .live_sets
+        .push(mate.store.snapshot().live_set(B).unwrap());
     tablet.store.publish(publication).unwrap();
     assert_eq!(tablet.rows(), depot.rows());
 }

@@ -63,7 +63,7 @@ pub(crate) fn merge(
             continue;
         }
         joined.batches.push(rows.items);
-        joined.censuses.append(&mut rows.live_sets);
+        joined.live_sets.append(&mut rows.live_sets);
         for (lane, head) in rows.heads {
             match joined.heads.get_mut(&lane) {
                 Some(known) => _ = known.join(&head),
@@ -75,7 +75,7 @@ pub(crate) fn merge(
         steps.insert(0, joined);
     }
     for step in steps {
-        let is_behind_heads = step.heads.is_empty() || !step.censuses.is_empty();
+        let is_behind_heads = step.heads.is_empty() || !step.live_sets.is_empty();
         store.publish(step)?;
         if is_behind_heads {
             history_changed();

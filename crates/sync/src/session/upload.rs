@@ -226,7 +226,7 @@ impl Cut {
             .collect::<Result<Vec<_>>>()?;
         let collected_in = manifest.collected_in.iter().filter(|_| self.is_first);
         let live_sets = collected_in
-            .map(|scope| snapshot.census(*scope))
+            .map(|scope| snapshot.live_set(*scope))
             .collect::<Result<Vec<_>, _>>()?;
         let reach_unless_last = (!(is_done && self.ends)).then_some(reach);
         let encode = |beginning| {

@@ -241,7 +241,7 @@ fn nodes_that_collect_at_different_moments_have_nothing_to_repair() {
 }
 
 #[test]
-fn a_census_takes_about_a_bit_for_each_row_that_was_ever_written() {
+fn a_live_set_takes_about_a_bit_for_each_row_that_was_ever_written() {
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "a"]);
     let keys = fleet.insert(0, "a", 60_000);
     fleet.sync(1, 0);
@@ -398,7 +398,7 @@ fn an_update_whose_row_is_collected_while_it_waits_is_listed_with_the_key() {
 
 /// The waiting commit saw an earlier update, and the delete did not.
 #[test]
-fn a_commit_that_waits_through_a_census_hides_no_earlier_update() {
+fn a_commit_that_waits_through_a_live_set_hides_no_earlier_update() {
     const EARLIER: ColumnId = ColumnId(VALUE.0 + 1);
     const LATER: ColumnId = ColumnId(VALUE.0 + 2);
 

@@ -50,7 +50,7 @@ fn settle_copies(fleet: &Fleet) {
     }
 }
 
-/// The keeper gets the writer's own insert and the census that says it is gone in one step. Its
+/// The keeper gets the writer's own insert and the live set that says it is gone in one step. Its
 /// copy's values once outlived that step, and made the row look alive to whoever had the copy too.
 #[test]
 fn a_copy_that_is_settled_after_its_row_was_collected_does_not_bring_it_back() {
