@@ -286,12 +286,16 @@ impl Document {
     /// Whether the row has ever left the scope of its insert.
     #[inline]
     pub(crate) fn has_moved(&self) -> bool {
-        // The root comes first in a fragment, and links last. Either may have been collected.
-        let is_copied_root = |cell: &Cell| {
-            cell.column == ColumnId::LOCATION && !cell.value.ends_with(&cell.scope.0.to_be_bytes())
+        // Locations come first in a fragment, and links last. Any may have been collected.
+        let mut own_cells = self
+            .cells
+            .iter()
+            .take_while(|cell| cell.column <= ColumnId::RELOCATION);
+        let is_elsewhere = |cell: &Cell| {
+            cell.column.is_location() && !cell.value.ends_with(&cell.scope.0.to_be_bytes())
         };
         self.has_fragments()
-            || self.cells.first().is_some_and(is_copied_root)
+            || own_cells.any(is_elsewhere)
             || self.cells.last().is_some_and(|cell| cell.column.is_link())
     }
 

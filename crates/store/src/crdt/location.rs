@@ -175,25 +175,22 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
     sources
 }
 
-/// For each value that a deleted row has left outside `home`, and whose column's winner is erased: an
-/// erasure of that value, and the winner.
+/// For each value that a deleted row has left outside `home`, and that has been overwritten or erased
+/// since: an erasure of that value, and the cell that beats it.
 fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cell)> {
     let mut erasures = Vec::new();
     for old in document.cells() {
         if old.scope == home || old.erased || !old.column.is_user() {
             continue;
         }
-        let Some(winner) = document.cell(old.column).filter(|winner| winner.erased) else {
+        let winner = document.cell(old.column).unwrap_or(old);
+        if winner.compare_writes(old).is_le() {
             continue;
-        };
-        // An erased key keeps its value, but a scope must not learn one that it never had.
-        let keep = [old.column];
-        let keep = if winner.value == old.value {
-            &keep[..]
-        } else {
-            &[]
-        };
-        erasures.push((winner.erasure(old.scope, keep), winner));
+        }
+        // An erased key keeps its value, so that a late write is listed with it.
+        let is_key = winner.erased && winner.value == old.value;
+        let keep = if is_key { &[old.column][..] } else { &[] };
+        erasures.push((old.erasure(old.scope, keep), winner));
     }
     erasures
 }

@@ -115,7 +115,7 @@ impl LiveSet {
 
     /// ```text
     /// | scope: 8 | death records |
-    ///  (writer: 8 | head: varint | horizon: 2 varints | count | undecided: varint ... |
+    ///              (writer: 8 | head: varint | horizon: 2 varints | count | undecided: varint ... |
     ///               positions: a Roaring bitmap)* |
     /// ```
     pub fn encode(&self) -> Vec<u8> {
@@ -231,7 +231,8 @@ impl LiveSet {
         if key.table < TableId::FIRST_USER || root.is_some_and(|root| !self.has_collected(root)) {
             return false;
         }
-        // A row that is collected where it has moved to leaves a death record, so the sender has lost this one.
+        // A row that is collected where it has moved to leaves a death record, so the sender has
+        // lost this one.
         let birthplace = root.and_then(|root| Location::decode(&root.value));
         if birthplace.is_some_and(|birthplace| birthplace.scope != self.scope) {
             return false;
@@ -435,7 +436,8 @@ impl<'a> Sieve<'a> {
     ) -> Result<()> {
         let mut again = Vec::new();
         for late in change.cells().iter().filter(|cell| cell.column.is_user()) {
-            if !tombstone::is_tombstone_in(key, stored, late.scope) {
+            // An erasure puts nothing into the peer's fingerprint.
+            if late.erased || !tombstone::is_tombstone_in(key, stored, late.scope) {
                 continue;
             }
             let ours = stored.cell_in(late.scope, late.column);

@@ -68,12 +68,9 @@ pub(crate) fn awaiting(key: RowKey, document: &Document) -> SmallVec<[ScopeId; 2
     for fragment in document.fragments() {
         // Without its root it stays: that may have been lost here, and the horizon would then not
         // cover it. A stand-in comes from a death record, which needs no horizon.
-        let has_root = match document.has_moved() {
-            true => find(fragment, ColumnId::LOCATION).is_some() || document.has_stand_in(),
-            false => document.has_root() || document.has_stand_in(),
-        };
+        let is_covered = find(fragment, ColumnId::LOCATION).is_some() || document.has_stand_in();
         let scope = fragment[0].scope;
-        if has_root && needs_no_link(key, scope) && is_tombstone_in(key, document, scope) {
+        if is_covered && needs_no_link(key, scope) && is_tombstone_in(key, document, scope) {
             scopes.push(scope);
         }
     }
