@@ -32,7 +32,7 @@ they would be thousands of numbers for each node. Instead a scope has numbered G
 reclamation of memory. An answer is 8 bytes, travels behind the rows and only towards the depots, and is not in any fingerprint. A tablet pays
 under 400 bytes for a whole collection however many others there are, and nothing when nothing was deleted.
 
-## Resting
+## Reading only what can go
 
 **Problem.** In fault seed 40142 a node began on its last tombstones so late that it missed the limit of 60 s, with about 600,000 in the fleet.
 The collector rested for twice as long as its last step had taken. That counted the removal of every tombstone, each wait for a large merge, and
@@ -46,15 +46,48 @@ cause. But a lone node shows the same every time, if 500 rows are deleted while 
 | before, paused for 10 s in the middle | 13.7 | 28.5 |
 | after, paused for 10 s in the middle | 13.9 | 0.9 |
 
-The rest is needed, since each collection reads every deleted row. A depot can have millions that wait for an absent tablet, while other scopes fall due every few seconds.
+The rest was needed because each collection read every deleted row. A depot can have millions that wait for an absent tablet, or stay for good, while other
+scopes fall due every few seconds. So the collector then rested for 2 µs for each row that it had read and had to leave. That bounded the waste, and still made
+collection slower with the years.
 
 | option | |
 | --- | --- |
-| No rest, or a capped one (reasoned) | Such a depot would keep a core busy reading the same rows. |
-| Rest by CPU time (reasoned) | It leaves out the waits, and still puts off new tombstones because old ones were many. |
-| **Rest for the rows that were read and had to stay** | Only that work is ever repeated. It is a count, so load and pauses do not stretch it, and a test can check it. |
+| Rest for the rows that had to stay | Built, and replaced. |
+| Tombstones in a key space of their own (reasoned) | Every look-up of a missing row would try a third place. |
+| A list in the order of places, read up to the cutoff (reasoned) | A tombstone has several places, and its rows would be read in no order. |
+| **A list of each scope's tombstones** | Chosen. It is one key for each tombstone, none of which is read more than three times. The rest is gone. |
 
-The two scans of one collection took 0.8 µs for each of 300,000 rows, and the rest is 2 µs. GC epochs go on during it.
+## Rows that have moved
+
+**Problem.** Such a row was never collected, and kept its values in every scope that it had left. After 45 weeks of `aged` at a tenth of its size, a depot had
+36,600 graves, nearly all of them such rows, at 280 bytes each without their items. A living row takes about 135 with its indexes.
+
+**Something must stay for each.** A move copies the root. So if an old disk moves the row again, a node that holds only the new scope gets a whole row, and only
+a memory of that very row can tell it from an honest move. We call that memory a *death record*.
+
+| option | |
+| --- | --- |
+| No record; a depot marks the row when it sees the late move (reasoned) | Until then, tablets that saw the row die would show it again. |
+| A depot marks all fragments in one transaction, so that they go together (reasoned) | A depot that is lost with half of it would hold tablets back for the sake of housekeeping. |
+| A record in every scope | Built, in the commit "Collect every fragment of a deleted row that has moved". See below. |
+| The same, with the signed move in each record (reasoned) | Half of a fragment's bytes, and a first copy's live sets would outgrow their frame. |
+| Lists of records, which a depot signs and which replicate as rows (reasoned) | It would remove the rest. One row's merge would then depend on another. |
+| **A record only where the row's id proves the scope** | Chosen. Elsewhere the fragment stays, without its values. |
+
+**Why not in every scope.** A record has no signature, and a thief could send one for each id that it can guess, to take effect when that row is handed to its
+scope. So a tablet's word counted only for a row that had provably lived there, and otherwise hid the row until a depot denied it. That passed most seeds. But a
+node that has missed both a move and the delete, and catches up from a tablet, has no such proof. It showed the rest of the deleting transaction with the row
+still alive, in about one seed in a thousand (5000984, 5001911). To believe the tablet there would let a thief hide other scopes' rows. A record for the scope of the insert has no
+such problem, since any member of that scope could have deleted the row.
+
+**What the simulation found** in the design that stayed. `simulation/moved.rs` has runs with many moves, restores and hasty collections.
+
+- A tablet looked for records in all its scopes but the global one (5000102), and a node that had gained the scope of the insert looked only there (5000401).
+- A late write was not listed, because its row's new scope had been collected, and giving a table scopes signs no move (5000044, 6000002, 6100905).
+- A mark guessed which writes the delete had seen, although the delete itself was there, and hid a lost update (5000066).
+- A fragment whose link had been collected passed for a row that had never moved (6000100).
+- A stand-in was written into a scope that was being dropped (6000914).
+- Repair raised the version of an erasure each time that an old disk came back (6100965).
 
 ## Copies that are settled late
 
@@ -87,8 +120,7 @@ A *refused* transaction is not named, since there is no limit to how many those 
 
 ## What is not collected
 
-- **Graves of rows that have moved.** A stale node can move such a row again, into a scope whose nodes have no root to miss. They also keep
-  the values that the row had when it left a scope.
+- **A deleted row's fragments in the scopes that it was moved to**, and its death record where it was born. A living row keeps its old values in each scope that it has left.
 - **What is left of late writes** to collected rows once they are dismissed, and of inserts that `siding.settle` or a salvage announced for
   their author. These are rare.
 - **A retired writer's head**, of about 130 bytes. Its items, tombstones and summaries all go. We could not remove the head without losing

@@ -79,8 +79,8 @@ The collector lists the files and asks each live snapshot about those that the n
 cheaper on a depot with millions, but a crash and a failed commit leave files that no queue has, so the listing is needed anyway. It is spaced to take
 at most a two-hundredth of the time, or once an hour.
 
-**A wrong guess:** we thought that a deleted row's references would go with its tombstone. A row that has moved is never collected, and keeps its old
-cells in the scope that it left, so a deleted photograph stayed on every depot for ever. A delete now erases those references too. An overwrite does not,
+**A wrong guess:** we thought that a deleted row's references would go with its tombstone. A row that has moved kept its old
+cells in the scope that it left, so a deleted photograph stayed on every depot for ever. A delete now erases [all such values](collection.md#rows-that-have-moved). An overwrite does not,
 since a node that had missed it could show the row without the value.
 
 ## An index on a damaged value

@@ -5,8 +5,6 @@
 //! then takes the whole week back with deletes, inserts and updates of its own. So the tables end
 //! as they began, and both fleets can run the very same `return`.
 
-use std::time::Instant;
-
 use anyhow::{Result, ensure};
 use siding_fleet::{Node, Profile, wait_until};
 
@@ -87,9 +85,7 @@ fn run(options: &Options, own: &AgedOptions, weeks: u64) -> Result<Report> {
     report.count("rows handed over, without their children", moved);
 
     // Both fleets begin with empty caches. `soak` shows what a long run does to memory.
-    let began = Instant::now();
     restart_collecting_every(&mut site, "5000")?;
-    report.seconds("restarting both", began.elapsed());
     for (name, node) in [("tablet", &site.tablets[0].node), ("depot", &site.depot)] {
         site::settle(node)?;
         report.megabytes(format!("{name} disk"), site::folder_bytes(node.data()));
