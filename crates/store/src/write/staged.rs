@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::gc::live_set;
 use crate::packs::Window;
 use crate::packs::packer::{Packing, pack_entries};
-use crate::gc::live_set;
 use crate::read::snapshot::row_key;
 use crate::rocks::engine::{Engine, Writes, WrittenFile};
 use crate::rocks::keys::{self, Sink};
