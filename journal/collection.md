@@ -118,6 +118,19 @@ new writers, so that each writer's times only grow. With both fixes, seeds 0 to 
 
 A *refused* transaction is not named, since there is no limit to how many those are. If its copy is settled all the same, its inserts can still be dropped.
 
+On the design that stayed, 3,100 new seeds of five kinds of run passed, 1,200 of them with many moves.
+
+## What else grew
+
+Counting the keys of each kind while `aged` ran showed two more things.
+
+- **Suspects.** A tablet takes a row that refers to another scope for an orphan, and looked at it again only when somebody read `siding.conflicts`. Its local keys grew from
+  7,600 to 24,100 between weeks 14 and 45, and every round of the checker goes through the suspects. They are now all reviewed whenever they have doubled.
+- **RocksDB's MANIFEST** grew by 228 kB in 24 minutes of `soak`, and by default starts afresh only at 1 GB. It now does so at 1 MB, or more if there are many files.
+
+**A depot's memory** was not leaking: it levels off after about 20 minutes of `soak`. With two arenas for jemalloc in place of 32 it was about a fifth lower in one
+run, so some of the slow rise is fragmentation. We left that setting, since we did not measure what it costs large merges.
+
 ## What is not collected
 
 - **A deleted row's fragments in the scopes that it was moved to**, and its death record where it was born. A living row keeps its old values in each scope that it has left.
@@ -126,7 +139,8 @@ A *refused* transaction is not named, since there is no limit to how many those 
 - **A retired writer's head**, of about 130 bytes. Its items, tombstones and summaries all go. We could not remove the head without losing
   writes. Two old folders can each have a writer that the fleet has no head for: one whose rows were all deleted and whose head was removed,
   and one that was started from a copy and has never synced. Nothing in the folders tells them apart, so the fleet must remember each writer
-  and its last position, or go by age. Ten bytes would do for that, but only if relays were believed without the writer's signature.
+  and its last position, or go by age. Ten bytes would do for that, but only if relays were believed without the writer's signature. A depot's took 109 bytes each on disk in
+  `aged`. They cost a reconnection next to nothing (`idle` has 100,000), but a start reads them all, and a first copy checks each one's signature.
 
 ## Can the simulation fail?
 
