@@ -505,7 +505,7 @@ impl Inbox {
             is_waiting_of(peer, transfer) && (is_later || !transfer.has_last_frame)
         };
         let in_vain = self.transfers.iter().filter(|it| is_in_vain(it));
-        let bytes = in_vain.map(|transfer| transfer.bytes).sum();
+        let bytes = in_vain.map(Transfer::bytes_with_blobs).sum();
         self.discard_where(is_in_vain);
         bytes
     }

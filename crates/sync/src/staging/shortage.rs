@@ -148,7 +148,7 @@ impl Shortages {
             batches.push(Unfitting {
                 peer: transfer.peer,
                 id: Some(transfer.id),
-                lost_bytes: transfer.bytes,
+                lost_bytes: transfer.bytes_with_blobs(),
             });
         }
         let mut shortages = self.0.lock();

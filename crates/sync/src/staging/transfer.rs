@@ -367,11 +367,16 @@ impl Transfer {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
     }
 
+    /// About the room that it takes on the disk, with all of its large values.
+    pub(crate) fn bytes_with_blobs(&self) -> u64 {
+        self.bytes + self.uncounted_bytes
+    }
+
     /// About how many of its rows have come, counting large values as parts of their rows.
     pub(crate) fn rows_done(&self) -> u64 {
         let fetches = self.requirements.blobs.iter();
         let missing: u64 = fetches.map(|fetch| fetch.missing_bytes()).sum();
-        let share_missing = missing as f64 / (self.bytes + self.uncounted_bytes).max(1) as f64;
+        let share_missing = missing as f64 / self.bytes_with_blobs().max(1) as f64;
         let rows_missing = (self.positions_done as f64 * share_missing).ceil() as u64;
         self.positions_done.saturating_sub(rows_missing)
     }
