@@ -89,6 +89,12 @@ Index entries are derived inside the write, which cannot fail. We first meant a 
 same blob and can never finish, and the row cannot even be deleted. Taking it for NULL and going on leaves wrong entries. So the write also leaves a mark,
 and scans build a marked index in memory until the entries have been derived again (`tables/src/unreadable.rs`).
 
+## An index that races with `set_attachment`
+
+A merge must derive the same on every node, so it takes such a column's attachments for NULL. At first queries did too, which was a wrong answer, and `siding.dismiss`
+would have made that NULL permanent. Now only merges do. A query reads the bytes, and builds the index in memory as it does a marked one. Leaving the index out of the
+table would be quicker (reasoned), but a unique one would silently stop being enforced, and nobody could drop it by name.
+
 ## Backups
 
 Only reasoned:

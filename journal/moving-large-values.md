@@ -44,6 +44,17 @@ question spreads as a tree, with an id, so that no two nodes wait for each other
 can still be written there, so a tablet that had learnt the hash of a later value could refer to it in its own scope. Hence an attachment goes only to the scope
 where the row lives, and whoever refers to an ordinary value that they could not have read must supply a slice of it.
 
+**An attachment without a row has a keep file.** Custody by default needs a row. Once the scope was dropped, only a record in the database kept the bytes, and
+damage could take that record. So the record is also written to a file in `blobs/kept/` before the scope goes, and the collector heeds the file's mere existence.
+Keeping every unreferenced blob after a salvage would lose nothing either, but without the write's version and dot such a blob could never be released.
+
+**The list of losses stays on every node, and decides nothing.** In the depots' own scope no tablet could forge or read it, but a tablet could then not list the lost
+attachments of its own rows. In the row's scope it would have to follow the row's moves, and the tablets of that scope could still lie. A test shows that a faked or
+hidden entry costs no bytes. An entry under a wrong name could never be taken back, and is now ignored.
+
+**A damaged ordinary value still holds up its node,** which now says so. Turning its reference into an attachment would let the rest through, but only a `bytea` that
+no index or check reads can be one. A receiver that applied the batch without the value would break the promise that a row is never shown without it.
+
 ## What went wrong
 
 - **The chunk cache.** The simulation found this in 7 of its first 78 seeds. A cached chunk may have cells that have since been overwritten, which was harmless until

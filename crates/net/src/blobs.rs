@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use siding_store::{BlobFetcher, BlobId, NodeId};
-use siding_sync::blobs::{BlobChannel, Failure, Fetch, MAX_BLOB_FRAME_BYTES};
+use siding_sync::blobs::{BlobChannel, Failure, Fetch, MAX_BLOB_FRAME_BYTES, Patience};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::SyncMode;
@@ -16,8 +16,6 @@ use crate::peer::connection::{Connection, Ending};
 use crate::signal::Signal;
 use crate::transport::{BlobLanes, FrameReader, FrameWriter};
 
-/// A query fails when none of its blob has come for this long.
-const PATIENCE: Duration = Duration::from_secs(30);
 /// How soon a waiting query notices that it was cancelled.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
 /// The chores rest this long between turns, so that many blobs share one commit of their records.
@@ -217,13 +215,13 @@ impl Node {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<bool, String> {
         let exchange = self.replica.blobs();
-        let (mut progress, mut progress_at) = (exchange.progress(fetch), Instant::now());
-        let mut has_begun = false;
+        let mut patience = Patience::new(exchange, fetch, Instant::now());
         loop {
             let seen = signal.count();
             // Once bytes have come, an outage is waited out. This is looked at first, since a fetch
             // that is done has no suppliers.
-            let has_hope = has_begun || self.is_connected_to_any(&exchange.suppliers(fetch));
+            let has_hope =
+                patience.has_begun() || self.is_connected_to_any(&exchange.suppliers(fetch));
             match fetch.failure() {
                 None if fetch.is_done() => return Ok(true),
                 None if has_hope => {}
@@ -233,13 +231,8 @@ impl Node {
             if is_cancelled() || self.is_stopping.load(Ordering::Relaxed) {
                 return Err("the wait for it was cut short".to_owned());
             }
-            let latest = exchange.progress(fetch);
-            if latest != progress {
-                progress = latest;
-                progress_at = Instant::now();
-                has_begun = true;
-            } else if progress_at.elapsed() >= PATIENCE {
-                return Err(format!("no peer has sent any of it for {PATIENCE:?}"));
+            if let Err(stalled) = patience.check(exchange, fetch, Instant::now()) {
+                return Err(stalled.to_string());
             }
             signal.wait(seen, CANCEL_INTERVAL);
         }

@@ -9,6 +9,7 @@
 //! blobs/3f/<row>-<hash>-<length>            whole and durable
 //! blobs/3f/<row>-<hash>-<length>.partial    the verified front of one that a peer is sending
 //! blobs/3f/<row>-<hash>-<length>.damaged    failed a check, and is kept until there is a sound copy
+//! blobs/kept/<row>-<hash>-<length>.kept     keeps a blob whose row has gone: see `kept.rs`
 //! scratch/blob-*                            written by a transaction that has not committed
 //! ```
 //!
@@ -17,12 +18,13 @@
 
 mod collect;
 mod file;
+mod kept;
 mod lost;
 mod receive;
 mod reference;
 mod stage;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -92,6 +94,8 @@ pub struct Blobs {
     not_yet_durable: Mutex<HashSet<BlobId>>,
     /// The directories whose own names are known to be durable.
     durable_directories: Mutex<HashSet<PathBuf>>,
+    /// See [`Blobs::note_unsendable`].
+    unsendable: Mutex<BTreeSet<BlobId>>,
     receive_locks: [Mutex<()>; RECEIVE_LOCKS],
     /// Every snapshot that may still be in use, since each keeps the blobs that it refers to.
     snapshots: Mutex<Vec<WeakSnapshot>>,
@@ -138,6 +142,7 @@ impl Blobs {
             pins: Mutex::default(),
             not_yet_durable: Mutex::default(),
             durable_directories: Mutex::default(),
+            unsendable: Mutex::default(),
             receive_locks: std::array::from_fn(|_| Mutex::default()),
             snapshots: Mutex::default(),
             fetcher: RwLock::default(),
@@ -267,6 +272,19 @@ impl Blobs {
         self.path(id, Form::Damaged).exists() && !self.has(id)
     }
 
+    /// Takes in that a peer has asked for an ordinary value which is damaged or gone. It cannot
+    /// apply this node's batches without it, so it asks again after a restart.
+    pub fn note_unsendable(&self, id: BlobId) {
+        self.unsendable.lock().insert(id);
+    }
+
+    /// The blobs that were noted as unsendable, and of which no sound copy has come since.
+    pub fn unsendable(&self) -> Vec<BlobId> {
+        let mut unsendable = self.unsendable.lock();
+        unsendable.retain(|id| !self.has(id));
+        unsendable.iter().copied().collect()
+    }
+
     /// Removes the blob's bytes unless it is pinned, and tells whether it did. The caller has made
     /// sure that other nodes have them.
     pub fn evict(&self, id: &BlobId) -> Result<bool> {
@@ -276,7 +294,7 @@ impl Blobs {
     /// The same if `may_go` agrees. No commit that writes the blob can finish while that is asked.
     pub fn evict_if(&self, id: &BlobId, may_go: &dyn Fn() -> bool) -> Result<bool> {
         let pins = self.pins.lock();
-        if pins.contains_key(id) || !may_go() {
+        if pins.contains_key(id) || self.is_kept(id) || !may_go() {
             return Ok(false);
         }
         for form in Form::ALL {

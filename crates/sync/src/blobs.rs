@@ -49,7 +49,7 @@ use siding_store::{BlobId, BlobPin, Blobs, NodeId, References, Store};
 
 pub use channel::{BlobChannel, LastSlice};
 pub use custody::Undelivered;
-pub use fetch::{Failure, Fetch};
+pub use fetch::{Failure, Fetch, Patience, Stalled};
 pub use message::MAX_BLOB_FRAME_BYTES;
 pub(crate) use message::check_frame;
 pub use records::note_backed_up;

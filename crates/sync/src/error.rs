@@ -39,7 +39,9 @@ pub enum Error {
     OverQuota(u64),
     /// The peer keeps referring to a large value that it does not supply.
     #[error(
-        "the peer's changes refer to the large value {0}, which it does not supply; if its file is damaged there, update or delete that row there"
+        "no changes can be taken from the sender, since it does not supply a large value of the row with _row_id {row}, in the table with OID {table}; on the sender, see siding.conflicts, and overwrite that value or delete the row",
+        row = as_uuid(.0.row.row),
+        table = .0.row.table.0
     )]
     BlobWithheld(siding_store::BlobId),
     /// This node's own store has failed.
@@ -56,6 +58,15 @@ impl Error {
             _ => None,
         }
     }
+}
+
+/// A row's id as SQL shows it.
+fn as_uuid(row: siding_store::RowId) -> String {
+    let mut text = format!("{:032x}", row.0);
+    for position in [20, 16, 12, 8] {
+        text.insert(position, '-');
+    }
+    text
 }
 
 impl From<io::Error> for Error {

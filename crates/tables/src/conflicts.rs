@@ -36,6 +36,9 @@ use crate::snapshot::Snapshot;
 /// The store's table of `incomplete` entries that were dismissed, by their row ids.
 pub(crate) const DISMISSED_RELEASES: TableId = TableId(16);
 
+/// What the entry of an ordinary large value says when it holds up this node's batches.
+const UNSENDABLE_HINT: &str = "This value is damaged on this node, and peers that lack it can take none of this node's changes. Overwrite the value or delete the row.";
+
 /// One row of `siding.conflicts`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Conflict {
@@ -81,8 +84,14 @@ impl Snapshot {
             describer.add_flaws(key?)?;
         }
 
+        let unsendable = self.stored.blob_store().unsendable();
+        for id in &unsendable {
+            describer.add_lost_value(*id, Some(UNSENDABLE_HINT))?;
+        }
         for loss in lost_values(&self.stored)? {
-            describer.add_lost_value(loss)?;
+            if !unsendable.contains(&loss) {
+                describer.add_lost_value(loss, None)?;
+            }
         }
 
         let mut conflicts = describer.conflicts;

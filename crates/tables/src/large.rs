@@ -283,6 +283,26 @@ impl Snapshot {
 }
 
 impl Table {
+    /// Whether the stored entries of the index at `place` may have NULL for an attachment.
+    pub(crate) fn is_index_contested(&self, place: usize) -> bool {
+        let reads_contested = |position: &usize| {
+            let column = &self.columns[*position];
+            match &column.generated {
+                Some(generated) => {
+                    let inputs = generated.bound.columns();
+                    inputs
+                        .iter()
+                        .any(|input| self.columns[*input].is_contested())
+                }
+                None => column.is_contested(),
+            }
+        };
+        self.layout.indexes[place]
+            .inputs
+            .iter()
+            .any(reads_contested)
+    }
+
     pub(crate) fn blobs(&self) -> &Arc<Blobs> {
         let blobs = self.layout.blobs.as_ref();
         blobs.expect("a catalog with tables belongs to a store")
@@ -294,11 +314,32 @@ impl Column {
     ///
     /// It is false for an attachment column only if another node has meanwhile changed its type, or
     /// indexed it. Nothing that a merge derives may depend on which bytes a node happens to have,
-    /// so its attachments then read as NULL and are listed, until that is undone.
+    /// so a merge then takes its attachments for NULL and lists them, until that is undone. See
+    /// [`Column::is_contested`] for queries.
     pub(crate) fn may_lack_bytes(&self) -> bool {
         self.data_type.base().is(&Type::BYTEA)
             && self.storage.byte_use == ByteUse::None
             && self.generated.is_none()
+    }
+
+    /// Whether this is an attachment column whose bytes an index, a check or a generated column
+    /// needs, which only a race between nodes can bring about. Queries still get the bytes, so they
+    /// must not trust what merges have derived from the column.
+    pub(crate) fn is_contested(&self) -> bool {
+        self.is_attachment
+            && self.data_type.base().is(&Type::BYTEA)
+            && self.storage.byte_use != ByteUse::None
+            && self.generated.is_none()
+    }
+
+    /// Whether a query can read this cell, although a merge takes it for NULL.
+    pub(crate) fn is_contested_attachment(&self, bytes: &[u8]) -> bool {
+        self.is_contested()
+            && BlobRef::decode(bytes).is_some_and(|reference| {
+                reference.is_attachment
+                    && self.reads_as_written(reference, bytes)
+                    && cell::surely_fits(tag_of(bytes), 0, &Type::BYTEA)
+            })
     }
 
     /// Appends the cell for a value that a statement writes. If it is large, its bytes go to a blob
@@ -354,7 +395,10 @@ impl Column {
     ) -> Result<Option<Value>> {
         let (named, _) = cell::split_conversion(bytes);
         let is_as_written = self.reads_as_written(reference, bytes);
-        if reference.is_attachment && !(is_as_written && self.fits_attachment(bytes)) {
+        if reference.is_attachment
+            && !(is_as_written && self.fits_attachment(bytes))
+            && !(owner.may_fetch && self.is_contested_attachment(bytes))
+        {
             return Ok(None);
         }
         let value = owner.lazy_value(reference, bytes, &self.data_type);

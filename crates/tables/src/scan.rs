@@ -441,6 +441,7 @@ impl IndexScan {
             // The value may have been fetched again since the checker last looked.
             database.checker.review_suspects();
         }
+        let is_marked = is_marked || table.is_index_contested(place);
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
         } else if !is_marked && stored_signature() == Some(table.layout.indexes[place].signature) {

@@ -216,6 +216,46 @@ fn photographs_reach_a_depot_through_a_regional_one_after_their_scope_is_gone() 
 }
 
 #[test]
+fn photographs_whose_scope_is_gone_outlive_their_authors_database() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (mut tablet, link) = tablet_in_rows_mode(&fleet, &depot, &["1", "2"]);
+    let digests = take_photos(&tablet, 2);
+    tablet.wait_for_sync().unwrap();
+    depot.run("SELECT siding.set_scopes('tablet', ARRAY['2'])");
+    tablet.eventually("SELECT count(*) FROM photos", &["0"]);
+    link.cut();
+    // After a restart the database has a table file, whose loss it notices.
+    tablet.stop().unwrap();
+    tablet.restart().unwrap();
+    tablet.kill();
+    for entry in fs::read_dir(tablet.data().join("rows")).unwrap() {
+        let file = entry.unwrap().path();
+        if file.extension() == Some("sst".as_ref()) || file.extension() == Some("log".as_ref()) {
+            fs::remove_file(file).unwrap();
+        }
+    }
+    depot.run("SELECT siding.set_sync_mode('rows')");
+
+    link.heal();
+    tablet.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    depot.expect(LOCAL_COUNT, &["0"]);
+    assert_says(
+        &succeeds(&mut siding("status", tablet.data())),
+        "2 on no depot",
+    );
+    tablet.expect(REACHED, &["f"]);
+    for node in [&depot, &tablet] {
+        node.run("SELECT siding.set_sync_mode('all')");
+    }
+    tablet.eventually(REACHED, &["t"]);
+    depot.expect(LOCAL_COUNT, &["2"]);
+    assert_eq!(depot.rows(DIGESTS), digests);
+    assert!(tablet.data().join("salvaged-1").exists());
+}
+
+#[test]
 fn a_revoked_tablets_photographs_are_listed_until_it_joins_again() {
     let fleet = fleet();
     let depot = depot_with_attachments(&fleet);

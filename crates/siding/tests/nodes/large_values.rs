@@ -488,6 +488,70 @@ fn an_index_that_races_with_the_rule_lists_the_attachments_until_it_is_dropped()
 }
 
 #[test]
+fn attachments_are_read_rightly_whatever_raced_with_the_rule() {
+    for race in [
+        "CREATE UNIQUE INDEX ON photos (md5(jpeg))",
+        "ALTER TABLE photos ADD CHECK (get_byte(jpeg, 0) >= 0)",
+        "ALTER TABLE photos ADD digest text GENERATED ALWAYS AS (md5(jpeg)) STORED",
+    ] {
+        let fleet = fleet();
+        let depot = with_photos(&fleet, Kind::Ordinary, 2);
+        let digests = depot.rows(DIGESTS);
+        let digest = depot.rows("SELECT md5(jpeg) FROM photos WHERE id = 2");
+        let (other, link) = enrol(&fleet, "other", &depot, &[]);
+        link.cut();
+        depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
+        other.run(race);
+        link.heal();
+        other.wait_for_sync().unwrap();
+        // It starts without the bytes.
+        let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+
+        depot.run("UPDATE photos SET seen = 1");
+        depot.expect("SELECT siding.dismiss(_row_id) FROM photos", &["f"; 2]);
+        let lookup = format!("SELECT id FROM photos WHERE md5(jpeg) = '{}'", digest[0]);
+        for node in [&depot, &other, &tablet] {
+            node.expect("SELECT jpeg IS NULL FROM photos", &["f"; 2]);
+            node.expect(&lookup, &["2"]);
+            assert_eq!(node.rows(DIGESTS), digests, "{race}");
+        }
+        if race.contains("UNIQUE") {
+            let copy = "INSERT INTO photos (id, jpeg) SELECT 3, jpeg FROM photos WHERE id = 1";
+            other.fails(copy, "23505");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do() {
+    let fleet = fleet();
+    let depot = found(&fleet, &Kind::Ordinary.schema());
+    let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    link.cut();
+    tablet.run("INSERT INTO photos (id, jpeg) VALUES (1, noise(100)), (2, NULL)");
+    let row = tablet
+        .rows("SELECT _row_id FROM photos WHERE id = 1")
+        .remove(0);
+    flip_a_byte(&blob_files(&tablet)[0]);
+    link.heal();
+    let advice = format!(
+        "SELECT last_error LIKE '%_row_id {row}%delete the row%' FROM siding.peers WHERE last_error > ''"
+    );
+    depot.eventually(&advice, &["t"]);
+    tablet.eventually(&advice, &["t"]);
+    let listed =
+        "SELECT kind, table_name, row_id, row_data -> 'jpeg' ->> 'hint' LIKE '%delete the row%'
+                  FROM siding.conflicts";
+    tablet.expect(listed, &[&format!("incomplete|photos|{row}|t")]);
+
+    tablet.run(&format!(
+        "UPDATE photos SET jpeg = NULL WHERE _row_id = '{row}'"
+    ));
+    tablet.expect(listed, &[]);
+    depot.eventually("SELECT count(*) FROM photos", &["2"]);
+}
+
+#[test]
 fn a_node_whose_database_is_replaced_keeps_its_large_values() {
     for kind in KINDS {
         let fleet = fleet();

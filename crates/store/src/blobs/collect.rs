@@ -1,8 +1,9 @@
 //! Freeing the blobs that nothing needs.
 //!
-//! A blob is needed while any snapshot that is still in use refers to it, while it is pinned, and
-//! while the [`BlobFetcher`](super::BlobFetcher) claims it. The collector looks at the files
-//! themselves, so it finds what a delete, an overwrite, a failed commit and a crash leave alike.
+//! A blob is needed while any snapshot that is still in use refers to it, while it is pinned or
+//! [kept](Blobs::keep), and while the [`BlobFetcher`](super::BlobFetcher) claims it. The collector
+//! looks at the files themselves, so it finds what a delete, an overwrite, a failed commit and a
+//! crash leave alike.
 //!
 //! Whoever is about to write a reference pins the blob first, and unpins it only once a snapshot has
 //! the reference. So a blob that is in no snapshot while the pins are locked is garbage.
@@ -34,7 +35,7 @@ impl Blobs {
             return Ok(false);
         }
         let pins = self.pins.lock();
-        if pins.contains_key(&id) {
+        if pins.contains_key(&id) || self.is_kept(&id) {
             return Ok(false);
         }
         let tracked = self.snapshots.lock();

@@ -6,6 +6,9 @@
 //!
 //! A blob that has been found is never listed again, so two nodes that cannot reach each other do
 //! not take turns at listing it and taking it back.
+//!
+//! The entries are not signed, and any member can write one. So the list is only ever shown. Nothing
+//! that fetches, offers, evicts or collects a blob may depend on it.
 
 use super::BlobId;
 use crate::{ColumnId, Location, Result, RowId, RowKey, Snapshot, Store, TableId};
@@ -23,8 +26,10 @@ impl Snapshot {
     pub fn lost_blobs(&self) -> Result<Vec<BlobId>> {
         let mut losses = Vec::new();
         for row in self.rows(LOST_BLOBS).documents() {
-            let (_, document) = row?;
+            let (key, document) = row?;
+            // An entry under another name is forged, and nobody could take it back.
             if let Some(id) = document.value(BLOB).and_then(BlobId::from_bytes)
+                && key.row == row_of(id).row
                 && document.value(IS_LOST) == Some(&[1])
                 && self.refers_to(&id)?
             {

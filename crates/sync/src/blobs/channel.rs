@@ -247,6 +247,9 @@ impl BlobChannel {
         let Some(reference) = Reference::find(&snapshot, id)? else {
             return Ok(Reply::Lacks);
         };
+        if !reference.is_attachment {
+            blobs.note_unsendable(id);
+        }
         let priority = if read.is_background {
             Priority::Background
         } else {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use siding_store::{BlobId, ScopeId, ScopeSet, Snapshot};
 
+use super::message::encode;
 use super::records::{self, ARRIVED, Arrival, CUSTODY, Record, Stage, Writes};
 use super::reference::Reference;
 use super::{DEFAULT_ATTACHMENT_BYTES, Event, Exchange};
@@ -99,14 +100,20 @@ impl Custody {
         }
     }
 
-    /// Moves the changes of the records to `writes`.
-    pub(super) fn save(&mut self, writes: &mut Writes) {
+    /// Moves the changes of the records to `writes`. Returns those of their blobs that need no keep
+    /// file once that is committed.
+    fn save(&mut self, writes: &mut Writes) -> Vec<BlobId> {
+        let mut not_orphans = Vec::new();
         for id in std::mem::take(&mut self.unsaved) {
+            if self.dropped_scope(id).is_none() {
+                not_orphans.push(id);
+            }
             match self.records.get(&id) {
                 Some(record) => writes.put(records::key(CUSTODY, id), record),
                 None => writes.delete(records::key(CUSTODY, id)),
             }
         }
+        not_orphans
     }
 
     /// The scope of an attachment that is kept although its row has gone with that scope.
@@ -220,6 +227,32 @@ impl Exchange {
         Ok((undelivered.count > 0).then_some(undelivered))
     }
 
+    /// Commits `writes` and the changed records, and removes the keep files that have served.
+    pub(super) fn save_custody(&self, writes: &mut Writes) -> Result<()> {
+        let not_orphans = self.state.lock().custody.save(writes);
+        writes.commit(&self.store)?;
+        for id in not_orphans {
+            self.store.blobs().stop_keeping(&id)?;
+        }
+        Ok(())
+    }
+
+    /// A blob's record on disk. That of an attachment whose scope was dropped is also in its keep
+    /// file, since the database may have been replaced and no row could bring the record back.
+    pub(super) fn stored_record(&self, snapshot: &Snapshot, id: BlobId) -> Result<Option<Record>> {
+        let stored = records::read::<Record>(snapshot, &records::key(CUSTODY, id))?;
+        if stored.is_some_and(|record| record.dropped_at.is_some()) {
+            return Ok(stored);
+        }
+        let note = self.store.blobs().kept_note(&id);
+        let Some(noted) = note.and_then(|note| postcard::from_bytes::<Record>(&note).ok()) else {
+            return Ok(stored);
+        };
+        // The numbers of commits may have started again with the database.
+        let commit = noted.commit.and(Some(0));
+        Ok(Some(Record { commit, ..noted }))
+    }
+
     /// Evicts what is over the limit. Tells whether something had to stay, since it is in use.
     pub(super) fn evict(&self) -> Result<bool> {
         let surplus = self.state.lock().custody.surplus(self.attachment_limit());
@@ -258,6 +291,7 @@ impl Exchange {
         self.catch_up()?;
         let mut chores = self.chores.lock();
         let ids = self.state.lock().custody.ids();
+        let mut notes = Vec::new();
         for id in ids {
             let Some(reference) = Reference::find(before, id)? else {
                 continue;
@@ -273,10 +307,11 @@ impl Exchange {
                     ..record
                 };
                 state.custody.set(id, Some(orphan));
+                notes.push((id, encode(&orphan).into()));
             }
         }
-        self.state.lock().custody.save(&mut chores.writes);
-        chores.writes.commit(&self.store)?;
+        self.store.blobs().keep(&notes)?;
+        self.save_custody(&mut chores.writes)?;
         chores.is_dropping = true;
         drop(chores);
 

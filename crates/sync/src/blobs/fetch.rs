@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{BlobId, BlobPin, NodeId};
@@ -13,6 +14,9 @@ use super::reference::{Reference, may_read};
 use super::wants::{Answer, Waiter};
 use super::{Exchange, Wake};
 use crate::error::Result;
+
+/// A query fails when none of its blob has come for this long.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The order in which blobs are read, first to last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -134,6 +138,52 @@ impl Fetch {
     }
 }
 
+/// Tells a client that waits for a [`Fetch`] when to give up.
+pub struct Patience {
+    progress: u64,
+    progress_at: Instant,
+    has_begun: bool,
+}
+
+/// A fetch has made no progress for too long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no peer has sent any of it for {PATIENCE:?}")]
+pub struct Stalled;
+
+impl Patience {
+    /// Starts to wait at `now`.
+    pub fn new(exchange: &Exchange, fetch: &Fetch, now: Instant) -> Self {
+        Self {
+            progress: exchange.progress(fetch),
+            progress_at: now,
+            has_begun: false,
+        }
+    }
+
+    /// Whether a check has seen any progress.
+    pub fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// Fails if the wait is to end. Any progress starts the time anew.
+    pub fn check(
+        &mut self,
+        exchange: &Exchange,
+        fetch: &Fetch,
+        now: Instant,
+    ) -> Result<(), Stalled> {
+        let progress = exchange.progress(fetch);
+        if progress != self.progress {
+            self.progress = progress;
+            self.progress_at = now;
+            self.has_begun = true;
+        } else if now >= self.progress_at + PATIENCE {
+            return Err(Stalled);
+        }
+        Ok(())
+    }
+}
+
 impl Exchange {
     /// Starts to fetch a blob for a client, ahead of all others. `wake` is called when it is here,
     /// or will not come.
@@ -214,7 +264,7 @@ impl Exchange {
 
     /// A number that changes whenever the fetch gets nearer to its end. Urgent blobs that are ahead
     /// of it on a link count too.
-    pub fn progress(&self, fetch: &Fetch) -> u64 {
+    fn progress(&self, fetch: &Fetch) -> u64 {
         let missing = fetch.missing();
         let state = self.state.lock();
         let mut progress = missing.len() as u64;

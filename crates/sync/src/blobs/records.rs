@@ -9,6 +9,7 @@
 //! ```
 //!
 //! Losing a record costs only time or room: an attachment without one is kept, and offered again.
+//! One whose scope was dropped has no row to tell of it, so its record is in a keep file as well.
 
 use std::collections::BTreeMap;
 

@@ -98,12 +98,11 @@ impl Exchange {
         let mut state = self.state.lock();
         let needs_room = state.custody.total_bytes > self.attachment_limit();
         state.make_offers(needs_room);
-        state.custody.save(&mut chores.writes);
         let mut links = state.links.values();
         let is_busy = !state.wants.is_empty()
             || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
         drop(state);
-        chores.writes.commit(&self.store)?;
+        self.save_custody(&mut chores.writes)?;
 
         Ok(if chores.scan != Scan::Done {
             Some(now)
@@ -225,6 +224,7 @@ impl Exchange {
                 chores.has_shed = false;
                 let mut recorded = records::list(&snapshot, CUSTODY)?;
                 recorded.extend(records::list(&snapshot, ARRIVED)?);
+                recorded.extend(self.store.blobs().kept()?);
                 for id in recorded {
                     self.examine(chores, id, Cause::Other)?;
                 }
@@ -260,7 +260,7 @@ impl Exchange {
         let reference = Reference::find(&snapshot, id)?;
         let reference = reference.as_ref();
         self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
-        let stored = records::read::<Record>(&snapshot, &records::key(CUSTODY, id))?;
+        let stored = self.stored_record(&snapshot, id)?;
 
         let mut state = self.state.lock();
         let is_here = state.blobs.has(&id);

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use siding_store::{BlobId, BlobRef, ColumnId, Document, Location, RowKey, Store, TableId};
+use siding_store::{BlobId, BlobRef, ColumnId, Document, Location, RowId, RowKey, Store, TableId};
 use siding_sync::Error;
-use siding_sync::blobs::{BlobConfig, Fetch, note_backed_up};
+use siding_sync::blobs::{BlobConfig, Fetch, Patience, Stalled, note_backed_up};
 
 use crate::fleet::{Fleet, Tuning, VALUE, scope};
 use crate::link::Step;
@@ -428,6 +428,45 @@ fn a_query_is_served_through_depots_that_lack_the_bytes_and_fails_at_once_if_nob
 }
 
 #[test]
+fn a_query_gives_up_after_thirty_seconds_without_progress_and_keeps_what_came() {
+    let mut fleet = fleet(&["all", "a"]);
+    let id = fleet.photograph(0, 'a', &noise(0, 16 * MB), ATTACHMENT);
+    let link = fleet.connect(1, 0);
+    fleet.settle();
+    let exchange = fleet.nodes[&1].replica.blobs().clone();
+    let received = |fleet: &Fleet| fleet.store(1).blobs().received(&id);
+    let fetch = fleet.fetch(1, id);
+    let mut patience = Patience::new(&exchange, &fetch, fleet.now);
+    let almost = Duration::from_millis(29_999);
+
+    // A slow transfer may take far longer than that in all.
+    for _ in 0..3 {
+        fleet.pass(almost);
+        assert_eq!(patience.check(&exchange, &fetch, fleet.now), Ok(()));
+        let before = received(&fleet);
+        fleet.flights_until(|fleet| received(fleet) > before);
+        assert_eq!(patience.check(&exchange, &fetch, fleet.now), Ok(()));
+    }
+    // The peer stays connected, and sends nothing.
+    fleet.pass(almost);
+    exchange.tend(fleet.now).unwrap();
+    assert_eq!(patience.check(&exchange, &fetch, fleet.now), Ok(()));
+    fleet.pass(Duration::from_millis(1));
+    assert_eq!(patience.check(&exchange, &fetch, fleet.now), Err(Stalled));
+    assert!(!fetch.is_done() && fetch.failure().is_none());
+
+    let kept = received(&fleet);
+    drop(fetch);
+    fleet.links.remove(&link);
+    fleet.store(1).collect_blobs().unwrap();
+    assert_eq!(received(&fleet), kept);
+    fleet.connect(1, 0);
+    let fetch = fleet.fetch(1, id);
+    fleet.settle();
+    assert!(fetch.is_done());
+}
+
+#[test]
 fn two_authors_of_the_same_bytes_behind_one_depot_both_get_a_receipt() {
     let mut fleet = fleet(&["all", "ab", "a", "a", "all"]);
     fleet.configure(1, Some(0), true);
@@ -528,6 +567,37 @@ fn an_attachment_outlives_its_scope_on_its_author_until_it_is_safe_or_deleted() 
     fleet.settle_slowly();
     fleet.store(2).collect_blobs().unwrap();
     assert!(fleet.has(1, kept) && !fleet.has(2, kept));
+    assert_eq!(fleet.store(2).blobs().kept().unwrap(), []);
+}
+
+#[test]
+fn an_attachment_whose_scope_is_gone_is_not_collected_when_its_record_is_lost() {
+    let mut fleet = fleet(&["all", "all", "ab"]);
+    let id = fleet.photograph(2, 'a', &noise(0, MB), ATTACHMENT);
+    fleet.nodes[&2].replica.blobs().set_rows_only(true);
+    fleet.set_scopes(2, "b");
+    (0..3).for_each(|node| fleet.inform(node));
+    fleet.sync(2, 0);
+    assert!(!fleet.shows(2, id) && !fleet.has(0, id));
+
+    // As when a damaged database is replaced, and this key could not be read.
+    let store = fleet.store(2);
+    let record = [&b"blobs/custody/"[..], &id.to_bytes()].concat();
+    assert!(store.snapshot().local(&record).unwrap().is_some());
+    let mut write_set = store.draft(&store.snapshot());
+    write_set.delete_local(&record);
+    store.commit(write_set).unwrap();
+    fleet.restart(2);
+    assert_eq!(fleet.store(2).collect_blobs().unwrap(), 0);
+    assert!(!fleet.is_delivered(2));
+
+    fleet.connect(2, 0);
+    fleet.settle_slowly();
+    assert_eq!(fleet.store(2).collect_blobs().unwrap(), 0);
+    fleet.connect(1, 0);
+    fleet.settle_slowly();
+    assert!(fleet.has(0, id) && fleet.has(1, id));
+    assert_eq!(fleet.store(2).collect_blobs().unwrap(), 1);
 }
 
 #[test]
@@ -594,6 +664,47 @@ fn an_attachment_is_listed_while_its_author_and_every_depot_lack_it() {
     fleet.connect(1, 0);
     fleet.settle_slowly();
     assert!(fleet.has(0, id) && (0..3).all(|node| fleet.lost(node).is_empty()));
+}
+
+/// Writes an entry of the list of lost attachments, as a lying tablet could.
+fn forge_loss(store: &Store, row: RowId, id: BlobId, is_lost: bool) {
+    let key = RowKey::new(TableId(24), row);
+    let seen = store.snapshot().document(key).unwrap();
+    let mut write_set = store.draft(&store.snapshot());
+    let values = [
+        (ColumnId::FIRST_USER, id.to_bytes().to_vec()),
+        (ColumnId(ColumnId::FIRST_USER.0 + 1), vec![is_lost.into()]),
+    ];
+    write_set
+        .update(key, &seen, Location::GLOBAL, values)
+        .unwrap();
+    store.commit(write_set).unwrap();
+}
+
+#[test]
+fn a_forged_or_hidden_loss_costs_no_bytes_and_a_forged_one_does_not_last() {
+    let mut fleet = fleet(&["all", "a", "b"]);
+    fleet.configure(1, Some(0), false);
+    let ids = [0, 1, 2].map(|n| fleet.photograph(1, 'a', &noise(n, MB), ATTACHMENT));
+    fleet.nodes[&1].replica.blobs().set_rows_only(true);
+    let entry_of = |id: BlobId| RowId::named(&[b"lost", &id.to_bytes()]);
+    forge_loss(fleet.store(2), entry_of(ids[0]), ids[0], true);
+    forge_loss(fleet.store(2), entry_of(ids[1]), ids[1], false);
+    forge_loss(fleet.store(2), RowId::named(&[b"misnamed"]), ids[2], true);
+    fleet.connect(1, 0);
+    fleet.connect(2, 0);
+    fleet.settle_slowly();
+    assert!(fleet.lost(0).contains(&ids[0]) && fleet.lost(1).contains(&ids[0]));
+    assert_eq!(fleet.store(1).collect_blobs().unwrap(), 0);
+    assert!(!fleet.is_delivered(1));
+
+    fleet.nodes[&1].replica.blobs().set_rows_only(false);
+    fleet.settle_slowly();
+    for node in [0, 1] {
+        assert_eq!(fleet.store(node).collect_blobs().unwrap(), 0);
+        assert_eq!(ids.map(|id| fleet.has(node, id)), [true; 3]);
+        assert_eq!(fleet.lost(node), []);
+    }
 }
 
 #[test]

@@ -180,26 +180,37 @@ impl<'a> Describer<'a> {
         self.add("schema", &subject, None, &late)
     }
 
-    /// Adds the entry of a row with a large value whose bytes no node has.
-    pub fn add_lost_value(&mut self, lost: BlobId) -> Result<()> {
+    /// Adds the entry of a row with a large value whose bytes cannot be had. A `hint` goes into the
+    /// value's outline.
+    pub fn add_lost_value(&mut self, lost: BlobId, hint: Option<&str>) -> Result<()> {
         let key = lost.row;
         let (Some(table), Some(document)) = (self.catalog.table(key.table.0), self.document(key)?)
         else {
             return Ok(());
         };
+        if !document.is_visible() {
+            return Ok(());
+        }
         let mut lost_cells = Vec::new();
+        let mut hinted = Vec::new();
         for column in &table.columns {
             let blob = document
                 .cell(column.storage.cell)
                 .and_then(|it| it.blob(key));
             if blob.is_some_and(|(id, _)| id == lost) {
                 lost_cells.push(column.storage.cell);
+                if let Some(hint) = hint {
+                    let mut fields = outline_fields(lost.length, lost.hash);
+                    fields.push(("hint", Json::String(hint.into())));
+                    hinted.push((column.name.clone(), Json::object(fields)));
+                }
             }
         }
         if lost_cells.is_empty() {
             return Ok(());
         }
-        let subject = self.visible(table, key.row, document)?;
+        let mut subject = self.visible(table, key.row, document)?;
+        subject.data.extend(hinted);
         self.add("incomplete", &subject, None, &lost_cells)
     }
 
@@ -440,12 +451,15 @@ impl<'a> Describer<'a> {
 
 /// Stands for a large value by its length and hash.
 fn outline(reference: BlobRef) -> Json {
-    let hash = blake3::Hash::from_bytes(reference.hash).to_hex();
-    let length = to_json(&reference.length.into(), &Type::INT8);
-    Json::object([
-        ("bytes", length),
+    Json::object(outline_fields(reference.length, reference.hash))
+}
+
+fn outline_fields(length: u32, hash: [u8; 32]) -> Vec<(&'static str, Json)> {
+    let hash = blake3::Hash::from_bytes(hash).to_hex();
+    vec![
+        ("bytes", to_json(&length.into(), &Type::INT8)),
         ("blake3", Json::String(hash.as_str().into())),
-    ])
+    ]
 }
 
 fn cells(table: &Table, columns: &[usize]) -> Vec<ColumnId> {

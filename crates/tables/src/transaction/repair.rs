@@ -84,6 +84,12 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
             Flaw::Disputed(witness) => retired.extend(witness.0),
             Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                 let column = &table.columns[position];
+                // Accepting NULL would destroy a sound attachment. Its entry goes when the index or
+                // the check is dropped.
+                let stored = seen.value(column.storage.cell).unwrap_or_default();
+                if column.is_contested_attachment(stored) {
+                    continue;
+                }
                 let mut bytes = Vec::new();
                 column.encode(&row.with(&[position])[position], &mut bytes);
                 rewritten.push((column.storage.cell, bytes));
