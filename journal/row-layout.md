@@ -16,30 +16,37 @@ rather than 4.
 share stored once. A later change is a *loose* key beside the pack and always beats it, and an empty one hides a row. Long scans read
 past the page cache as in A, and decode only the columns that they want. Blocks stay at 4 KB.
 
-A was measured as the code of B with packing switched off and the larger blocks, so it has no commit of its own.
+A was measured as the code of B (d7798c8) with packing switched off and the larger blocks, so it has no commit of its own.
 
 All figures are from one 8-core virtual machine, at full size for `scan` and at half size for `replay --together 8 --by-region`. Some runs
 overlapped with another on other cores. Speeds are Siding's over PostgreSQL's, and ranges are over the four kinds of scan and all runs.
 
-| | before (1 run) | A (1 run) | B (2 runs) |
+| | before (1 run) | A (1 run) | B (3 runs) |
 | --- | --- | --- | --- |
-| scans after COPY | 0.20-0.29 | 0.33-0.48 | 0.73-1.00 |
-| after enrolment | 0.14-0.32 | 0.35-0.57 | 0.84-1.19 |
-| after a week of commits | 0.21-0.31 | 0.31-0.48 | 0.67-0.94 |
-| after merging that week | 0.17-0.33 | 0.31-0.47 | 0.63-1.01 |
+| scans after COPY | 0.20-0.29 | 0.33-0.48 | 0.72-1.00 |
+| after enrolment | 0.14-0.32 | 0.35-0.57 | 0.82-1.19 |
+| after a week of commits | 0.21-0.31 | 0.31-0.48 | 0.62-0.94 |
+| after merging that week | 0.17-0.33 | 0.31-0.47 | 0.63-1.09 |
 | look-ups of random rows | 0.83-0.98 | 0.72-0.98 | 0.71-0.91 |
 | disk after COPY, MB | 504 | 435 | 423-428 |
 
-The target was 0.7. **The plain sum misses it after a week of changes**, at 0.63 to 0.69, and so did one filter.
+The target was 0.7. **The plain sum misses it after a week of changes**, in five of six measures, at 0.62 to 0.69, and so did one filter.
+B's three runs were of three builds, as its rules for repacking changed. Its look-ups were no faster than before, and may be a few per cent slower.
 
-`replay` compares B with the same code with packing switched off and blocks of 4 KB, one run each:
+`replay` compares B with the same code with packing switched off and blocks of 4 KB. There was one run each, but four of
+the depot with packs, as the rules for repacking changed:
 
 | | no packs | packs |
 | --- | --- | --- |
 | tablet: CPU until quiet, s | 14.5 | 12.4 |
 | tablet: disk afterwards, MB | 371 | 337 |
-| depot: CPU to merge and compact, s | 109 | 101 |
-| depot: disk afterwards, MB | 4,158 | 3,708 |
+| depot: CPU until quiet, without repacking, s | 135 | 118-137 |
+| depot: CPU for repacking and its compaction, s | 0 | 38 at first, 15 now |
+| depot: disk afterwards, MB | 4,158 | 3,671-3,708 |
+
+**So a depot's week is dearer with packs**, at 152 s against 135 in the run with the present rules. `local` had a geometric mean of 1.72 with
+packs and 1.68 without, in one short run each. pgbench was no slower. COPY was 4% slower and an inspection's readings 11%, and four reports were 13 to 17% slower
+while two others were faster. Runs differ by about that much.
 
 **Choice: B.** A doubles the speed of scans and goes no further, since what is left is RocksDB's work for each key. B costs about 1,500
 lines, and three rules that a publish must keep (`packs/packer.rs`).
@@ -71,8 +78,9 @@ rate on average. A window is packed once it has 8 rows, and packed anew once a q
 
 - *We expected repacking after a week's merges to be nearly free*, since the merges had already packed what they could. It cost a depot
   38 s of CPU, beside 126 s for all else, and made B dearer than no packs at all. Counting a merge's loose keys for less did not help. The threads' times
-  showed 2.5 s of packing, and compaction for the rest. A step's files are mostly deletions, which is what makes RocksDB compact early. So a
-  step now writes only if it folds one key for each 64 rows that it has looked at.
+  showed 2.5 s of packing, and compaction for the rest. A step's files are mostly deletions, which is probably what makes RocksDB compact early. So a
+  step now writes only if it folds one key for each 64 rows that it has looked at. That left 15 s. Counting a merge's keys for a
+  quarter as much again left 19 s, and was dropped. It seems that one step which writes is enough to have a whole tier compacted.
 - A test spoilt the byte 15% of the way through a file in order to damage a row. Rows now end before that.
 
 ## What it costs, and what is left
