@@ -13,6 +13,7 @@ mod check;
 mod clients;
 pub mod hardware;
 mod machines;
+mod photos;
 mod reader;
 mod record;
 mod sql;
@@ -115,7 +116,12 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
         .iter()
         .map(|machine| machine.lock().node.url())
         .collect();
-    let clients = Clients::new(recorder, fleet.members.clone(), urls);
+    let folders = fleet
+        .machines
+        .iter()
+        .map(|machine| machine.lock().node.data().to_owned())
+        .collect();
+    let clients = Clients::new(recorder, fleet.members.clone(), urls, folders);
     prepare(&clients, fleet.clone_index(), Duration::from_millis(1))?;
 
     let faults = if options.faults.is_empty() {
@@ -195,7 +201,7 @@ fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<(
         });
         urls.push(url.to_owned());
     }
-    let clients = Clients::new(recorder, members, urls);
+    let clients = Clients::new(recorder, members, urls, Vec::new());
     prepare(&clients, options.urls.len(), Duration::from_millis(200))?;
     let threads = clients.start(seed);
     thread::sleep(Duration::from_secs(options.seconds));

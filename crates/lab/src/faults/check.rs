@@ -2,7 +2,7 @@
 //!
 //! Each module is one kind of evidence: [`snapshots`] looks at each read alone, [`durability`] at a node's reads and
 //! writes in turn, [`copies`] at what a node says that others have, [`order`] at who overwrote whom anywhere, and
-//! [`ending`] at the last reads.
+//! [`ending`] at the last reads. [`photos`] follows large values through all of these.
 
 mod clocks;
 mod copies;
@@ -10,6 +10,7 @@ mod derived;
 mod durability;
 mod ending;
 mod order;
+mod photos;
 mod snapshots;
 
 use std::collections::{BTreeMap, HashMap};
@@ -18,6 +19,7 @@ use std::fmt;
 use anyhow::{Context, Result};
 
 pub use ending::disagreement;
+pub use photos::{rows_with_old_values, unfreed, unsettled};
 
 use super::record::{Event, Failure, Id, Ids, Member, Micros, Read, Region, Write};
 
@@ -40,6 +42,9 @@ enum Promise {
     SerialKeys,
     Conversions,
     MaterializedViews,
+    PhotoBytes,
+    PhotosKept,
+    PhotosFreed,
     Convergence,
     KeepsRunning,
 }
@@ -144,6 +149,8 @@ struct History<'a> {
     /// Each node whose folder went back, and the time that it lost.
     rewinds: Vec<(usize, Span)>,
     released_at: Micros,
+    /// When the last transaction ended.
+    ended_at: Micros,
     writes: HashMap<Id, &'a Write>,
     /// Each node's, in the order in which they were made.
     reads: Vec<Vec<&'a Read>>,
@@ -280,12 +287,16 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
         rescopes,
         rewinds,
         released_at,
+        ended_at: 0,
         writes,
         reads,
     };
     for event in events {
         match event {
-            Event::Write(write) => _ = history.writes.insert(write.id, write),
+            Event::Write(write) => {
+                history.writes.insert(write.id, write);
+                history.ended_at = history.ended_at.max(write.end);
+            }
             Event::Read(read) => history.reads[read.node].push(read),
             &Event::ClockStep {
                 node,
@@ -313,6 +324,7 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
     copies::check(&history, &mut verdict);
     order::check(&history, &mut verdict);
     derived::check(&history, &mut verdict);
+    photos::check(&history, &mut verdict);
     ending::check(&history, &mut verdict);
     Ok(verdict)
 }

@@ -3,23 +3,28 @@
 //! They know nothing of the faults. One that loses its connection makes another.
 
 mod derived;
+mod photos;
 
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use parking_lot::{RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use postgres::{Client, NoTls};
 use rand::prelude::*;
 
 use super::check::disagreement;
 use super::machines::{DEPOTS, FOUNDER, ORIGINAL};
+use super::photos::{Photo, PhotoChange};
 use super::reader;
-use super::record::{Event, Member, Read, Recorder, Write, micros};
+use super::record::{Event, Failure, Id, Member, Micros, Read, Recorder, Write, micros};
 use super::sql::texts;
 use super::writer::{Transaction, Work};
 use crate::parallel;
+pub use photos::large_values;
 
 /// Large enough that a node merges it as sorted files, and not in a group commit.
 const LOAD_ROWS: [u32; 4] = [6_000, 12_000, 12_000, 40_000];
@@ -34,6 +39,8 @@ const EXTRA_LOADS: [(u32, u32); 5] = [
 /// Pauses grow with the fleet, so that the whole of it sends about 200 transactions and 25 reads a second.
 const WRITER_PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const READER_PAUSE_PER_NODE: Duration = Duration::from_millis(40);
+/// The whole fleet changes about 10 photographs a second, and looks at as many.
+const PHOTO_PAUSE_PER_NODE: Duration = Duration::from_millis(100);
 const HEAVY_PAUSE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -49,6 +56,12 @@ pub struct Clients {
     /// The key that the cloned tablet had when it was cloned.
     cloned_key: OnceLock<String>,
     urls: Vec<String>,
+    /// The nodes' folders, if they are on this machine.
+    folders: Vec<PathBuf>,
+    /// All the photographs in each node's recorded reads.
+    shown_photos: Vec<Mutex<BTreeSet<Photo>>>,
+    /// The rows of `photos` that any transaction has tried to move.
+    moved_photos: Mutex<BTreeSet<Id>>,
     /// A writer holds its node's lock for reading.
     turnstiles: Vec<RwLock<()>>,
     last_id: AtomicU32,
@@ -56,7 +69,13 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(recorder: Recorder, members: Vec<Member>, urls: Vec<String>) -> Arc<Self> {
+    pub fn new(
+        recorder: Recorder,
+        members: Vec<Member>,
+        urls: Vec<String>,
+        folders: Vec<PathBuf>,
+    ) -> Arc<Self> {
+        let shown_photos = urls.iter().map(|_| Mutex::default()).collect();
         let turnstiles = urls.iter().map(|_| RwLock::new(())).collect();
         Arc::new(Self {
             recorder,
@@ -64,6 +83,9 @@ impl Clients {
             carrier: OnceLock::new(),
             cloned_key: OnceLock::new(),
             urls,
+            folders,
+            shown_photos,
+            moved_photos: Mutex::default(),
             turnstiles,
             last_id: 0.into(),
             is_over: false.into(),
@@ -106,6 +128,15 @@ impl Clients {
         // There are two, since a node that is paused keeps one waiting.
         for _ in 0..2 {
             repeat(RETRY_PAUSE, Box::new(Self::use_derived_values));
+        }
+        for node in 0..self.members.len() {
+            let mut client = None;
+            let change = move |all: &Self, random: &mut _| {
+                _ = all.write(node, &mut client, random, Work::Photo)
+            };
+            repeat(PHOTO_PAUSE_PER_NODE * count, Box::new(change));
+            let view = move |all: &Self, random: &mut _| all.view_any_photo(node, random);
+            repeat(PHOTO_PAUSE_PER_NODE * count, Box::new(view));
         }
         threads
     }
@@ -155,7 +186,8 @@ impl Clients {
     }
 
     /// Stops the clients, has every node take one more write, and reads them all until they agree or `limit` has passed.
-    /// If it awaits collection, they then have as long again to be rid of their tombstones.
+    /// If it awaits collection, they then have as long again to be rid of their tombstones. The same goes for fetching,
+    /// giving and freeing photographs.
     pub fn finish(
         self: &Arc<Self>,
         threads: Vec<JoinHandle<()>>,
@@ -173,6 +205,11 @@ impl Clients {
             if awaits_collection {
                 clients.revoke_abandoned_key();
                 clients.on_every_node(|node| clients.await_collection(node, limit));
+            }
+            clients.on_every_node(|node| clients.await_attachments(node, limit));
+            clients.on_every_node(|node| clients.view_all_photos(node, limit));
+            if awaits_collection {
+                clients.await_freeing(limit);
             }
         });
         while !ending.is_finished() {
@@ -274,9 +311,7 @@ impl Clients {
                     .flatten(),
             );
             if disagreement(&self.members, &Vec::from_iter(&reads)).is_none() || after > limit {
-                reads
-                    .into_iter()
-                    .for_each(|read| self.recorder.add(&Event::Read(read)));
+                reads.into_iter().for_each(|read| self.record_read(read));
                 return self.recorder.add(&Event::End {
                     after: micros(after),
                     limit: micros(limit),
@@ -337,6 +372,8 @@ impl Clients {
         }
         let is_committed =
             write.failure.is_none() && write.sent.last().is_some_and(|sql| sql == "COMMIT");
+        let moved = write.photo.and_then(PhotoChange::moved_row);
+        self.moved_photos.lock().extend(moved);
         self.recorder.add(&Event::Write(write));
         is_committed
     }
@@ -345,21 +382,28 @@ impl Clients {
     fn read_and_record(&self, node: usize, connection: &mut Option<Client>) -> Option<i64> {
         let read = self.read(node, connection, false)?;
         let tombstones = read.tombstones;
-        self.recorder.add(&Event::Read(read));
+        self.record_read(read);
         Some(tombstones)
+    }
+
+    fn record_read(&self, read: Read) {
+        self.shown_photos[read.node].lock().extend(&read.photos);
+        self.recorder.add(&Event::Read(read));
+    }
+
+    fn record_failed_read(&self, node: usize, start: Micros, failure: Failure) {
+        self.recorder.add(&Event::FailedRead {
+            node,
+            start,
+            end: self.recorder.now(),
+            failure,
+        });
     }
 
     fn read(&self, node: usize, connection: &mut Option<Client>, is_closing: bool) -> Option<Read> {
         let mut client = connection.take().or_else(|| self.connect(node))?;
         let start = self.recorder.now();
-        let failed = |failure| {
-            self.recorder.add(&Event::FailedRead {
-                node,
-                start,
-                end: self.recorder.now(),
-                failure,
-            })
-        };
+        let failed = |failure| self.record_failed_read(node, start, failure);
         let read = reader::read(&mut client, is_closing).map_err(failed).ok()?;
         *connection = Some(client);
         Some(Read {

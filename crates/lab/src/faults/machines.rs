@@ -159,6 +159,10 @@ impl Machines {
             if index == STRICT && style.has_quorum {
                 node = node.arguments(["--strict-quorum", "2"]);
             }
+            // Two tablets in three have room for few attachments, or for none but their own.
+            if index >= ORIGINAL && index % 3 < 2 {
+                node = node.arguments(["--attachments-mb", ["0", "1"][index % 3]]);
+            }
             let hardware = Hardware::new(&library, &folder.join(&member.name))?;
             node = hardware.install(node);
             for to in peers {

@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use postgres::Client;
 
+use super::photos::Photo;
 use super::record::{Cell, Closing, Conflict, Failure, Id, Ids, Read, Thing, UNSCOPED};
 use super::sql::{number, numbers, texts};
 
@@ -17,6 +18,9 @@ const REPEATED_TICKETS: &str = "SELECT coalesce(sum(count), 0) FROM (SELECT coun
 const LOST_NOTES: &str =
     "SELECT coalesce(row_data->>'made', '0'), row_data->>'note' FROM siding.conflicts
     WHERE kind = 'update_delete' AND table_name = 'sites'";
+
+const ABSENT_PHOTOS: &str = "SELECT made FROM photos WHERE _row_id::text IN
+    (SELECT row_id::text FROM siding.attachments WHERE NOT is_local)";
 
 const STATE: &str = "SELECT to_json(peers) FROM siding.peers; TABLE siding.collection;
     SELECT * FROM siding.conflicts WHERE kind = 'update_delete' AND table_name <> 'sites'";
@@ -32,7 +36,7 @@ const PROBES: [&str; 6] = [
 ];
 
 /// Nodes that hold the same regions must answer these alike, the order of rows included.
-const CLOSING_QUERIES: [&str; 17] = [
+const CLOSING_QUERIES: [&str; 18] = [
     "SELECT _row_id, * FROM marks",
     "SELECT _row_id, * FROM cells",
     "SELECT _row_id, * FROM tags",
@@ -45,6 +49,7 @@ const CLOSING_QUERIES: [&str; 17] = [
     "SELECT _row_id, * FROM unrelated",
     "SELECT _row_id, * FROM forged",
     "SELECT _row_id, * FROM gauges",
+    "SELECT _row_id, made, region, content, seen, length(jpeg), length(scan) FROM photos",
     "SELECT * FROM totals",
     "SELECT sites.code, count(*) FROM sites JOIN visits ON visits.site = sites.made GROUP BY sites.code",
     "SELECT * FROM siding.conflicts",
@@ -101,6 +106,8 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
         .iter()
         .map(|row| (row[0], row[1]))
         .collect();
+    read.photos = photos(client, "true")?;
+    read.absent_photos = small_numbers(client, ABSENT_PHOTOS)?.concat();
     read.repeated_tickets = numbers(client, REPEATED_TICKETS)?[0][0] as usize;
     let sql = "SELECT kind, table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
     for row in texts(client, sql)? {
@@ -121,6 +128,22 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
     }
     client.batch_execute("COMMIT")?;
     Ok(read)
+}
+
+/// The rows of `photos` for which `condition` holds. This needs none of their bytes.
+pub fn photos(client: &mut Client, condition: &str) -> Result<Vec<Photo>, Failure> {
+    let sql = format!(
+        "SELECT made, region, content, coalesce(length(jpeg), length(scan)), (jpeg IS NOT NULL)::int
+         FROM photos WHERE {condition} ORDER BY made"
+    );
+    let photo = |row: &Vec<u32>| Photo {
+        made: row[0],
+        region: row[1],
+        content: row[2],
+        length: row[3],
+        is_attachment: row[4] == 1,
+    };
+    Ok(small_numbers(client, &sql)?.iter().map(photo).collect())
 }
 
 fn things(client: &mut Client, is_closing: bool) -> Result<Vec<Thing>, Failure> {

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use postgres::error::SqlState;
 use serde::{Deserialize, Serialize};
 
+use super::photos::{Content, Photo, PhotoChange, Viewing};
+
 /// A transaction's number. They start at 1, and 0 stands for the rows that were there at the start.
 pub type Id = u32;
 /// A scope.
@@ -59,6 +61,34 @@ pub enum Event {
         end: Micros,
         is_write: bool,
         failure: Failure,
+    },
+    Viewing(Viewing),
+    /// `siding.reached_depot()` was true.
+    Delivered {
+        node: usize,
+        start: Micros,
+        end: Micros,
+    },
+    /// After the end, a read of a node that has had time to fetch every attachment.
+    Attachments(Read),
+    /// After the end, a read all of whose photographs were then asked for.
+    Viewed(Read),
+    /// After the end, a read and the length of each large value in the node's folder.
+    Files {
+        read: Read,
+        lengths: Vec<u32>,
+    },
+    /// The node has finished a backup.
+    BackedUp {
+        node: usize,
+        at: Micros,
+    },
+    /// The node's file of this content was damaged or deleted.
+    SpoiltPhoto {
+        node: usize,
+        at: Micros,
+        content: Content,
+        how: String,
     },
     Fault {
         node: usize,
@@ -197,6 +227,7 @@ pub struct Write {
     pub noted: Option<Id>,
     /// The note of the site that it deleted.
     pub deleted_note: Option<Id>,
+    pub photo: Option<PhotoChange>,
 }
 
 /// A row of `cells`, one of [`COLUMNS`], and the value that was there.
@@ -230,6 +261,12 @@ pub struct Conflict {
     pub made: Id,
 }
 
+impl Conflict {
+    pub fn is_lost_photo(&self) -> bool {
+        self.kind == "incomplete" && self.table == "photos"
+    }
+}
+
 /// All that one snapshot showed.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Read {
@@ -248,12 +285,23 @@ pub struct Read {
     /// The rows of `tickets` that share their number with another.
     pub repeated_tickets: usize,
     pub conflicts: Vec<Conflict>,
+    pub photos: Vec<Photo>,
+    /// The rows of `photos` whose attachment is not on the node.
+    pub absent_photos: Vec<Id>,
     /// By `siding.collection`.
     pub tombstones: i64,
     /// The answers to one question, through an index and from the table.
     pub probes: Vec<(String, String)>,
     /// Only in each node's last read.
     pub closing: Option<Closing>,
+}
+
+impl Read {
+    /// Whether the row of `photos` that `made` inserted is listed as a conflict of this kind.
+    pub fn lists(&self, kind: &str, made: Id) -> bool {
+        let mut entries = self.conflicts.iter();
+        entries.any(|entry| entry.made == made && entry.table == "photos" && entry.kind == kind)
+    }
 }
 
 /// What a node showed of the converted columns and of the materialized view.

@@ -23,6 +23,8 @@ CREATE TABLE forged (n bigint);
 INSERT INTO forged VALUES (0);
 -- Its last two columns keep changing their type.
 CREATE TABLE gauges (region int NOT NULL, number int, steps bigint DEFAULT 0, level bigint);
+-- Each row has an attachment or an ordinary large value.
+CREATE TABLE photos (made int PRIMARY KEY, region int NOT NULL, content int NOT NULL, seen int, jpeg bytea, scan bytea);
 
 CREATE INDEX ON gauges (level);
 CREATE INDEX ON cells (a);
@@ -40,3 +42,5 @@ SELECT siding.set_scope_column('tickets', 'region');
 SELECT siding.set_scope_column('halves', 'region');
 SELECT siding.set_scope_column('unrelated', 'region');
 SELECT siding.set_scope_column('gauges', 'region');
+SELECT siding.set_scope_column('photos', 'region');
+SELECT siding.set_attachment('photos', 'jpeg');

@@ -6,6 +6,7 @@ mod forgery;
 mod links;
 mod members;
 mod network;
+mod photos;
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -102,6 +103,12 @@ pub enum Fault {
     SlowLinks,
     /// A node's sync is paused for a while, and it may be killed meanwhile.
     PausedSync,
+    /// The file of a large value is overwritten, cut short or deleted. The node must mend it.
+    DamagedPhoto,
+    /// A tablet takes photographs, and its folder is deleted as soon as they have reached a depot.
+    LostAfterDelivery,
+    /// A tablet that has the only copies of its attachments loses power, a scope, its membership or its folder, or has a bad disk.
+    UnsentPhotos,
 }
 
 /// Makes the clone, and hurts the fleet for `duration`.
@@ -115,9 +122,14 @@ pub fn cause(
     let (of_network, of_nodes): (Vec<_>, Vec<_>) = faults
         .iter()
         .partition(|fault| network::FAULTS.contains(fault));
+    let (of_photos, of_nodes): (Vec<_>, Vec<_>) = of_nodes
+        .iter()
+        .partition(|fault| photos::FAULTS.contains(fault));
     thread::scope(|scope| {
+        let photos = scope.spawn(|| photos::cause(fleet, clients, &of_photos, seed, duration));
         let network = scope.spawn(|| network::cause(fleet, clients, &of_network, seed, duration));
         let outcome = hurt_nodes(fleet, clients, &of_nodes, seed, duration);
+        let outcome = outcome.and(photos.join().expect("a fault of photographs panicked"));
         outcome.and(network.join().expect("a fault of the network panicked"))
     })
 }
@@ -158,26 +170,37 @@ fn hurt_nodes(
             let Some(fault) = deal(&mut random) else {
                 continue;
             };
-            let mut nodes = Vec::from_iter(0..fleet.machines.len());
-            nodes.shuffle(&mut random);
-            let free = nodes
-                .into_iter()
-                .filter_map(|node| Some((node, fleet.machines[node].try_lock()?)));
-            let mut suitable = free.filter(|(node, machine)| suits(fault, fleet, *node, machine));
-            if let Some((node, mut machine)) = suitable.next() {
-                Victim {
-                    fleet,
-                    clients,
-                    node,
-                    machine: &mut machine,
-                    random: &mut random,
-                }
-                .suffer(fault)?;
-            }
+            strike_any(fleet, clients, fault, &mut random)?;
         }
         Ok(())
     })
     .map(drop)
+}
+
+/// Has some node suffer the fault, if one that suits it is free.
+fn strike_any(
+    fleet: &Machines,
+    clients: &Clients,
+    fault: Fault,
+    random: &mut StdRng,
+) -> Result<()> {
+    let mut nodes = Vec::from_iter(0..fleet.machines.len());
+    nodes.shuffle(random);
+    let free = nodes
+        .into_iter()
+        .filter_map(|node| Some((node, fleet.machines[node].try_lock()?)));
+    let mut suitable = free.filter(|(node, machine)| suits(fault, fleet, *node, machine));
+    let Some((node, mut machine)) = suitable.next() else {
+        return Ok(());
+    };
+    Victim {
+        fleet,
+        clients,
+        node,
+        machine: &mut machine,
+        random,
+    }
+    .suffer(fault)
 }
 
 /// Starts each node again that has ended of its own accord, as a service manager would.
@@ -230,7 +253,8 @@ fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool
         Fault::FullAtStart => !machine.is_damaged && node != STRICT,
         Fault::FullWithBacklog => suits(Fault::Revoke, fleet, node, machine) && !machine.is_damaged,
         Fault::ForgedVersion => !machine.is_damaged && node >= ORIGINAL,
-        Fault::CrewReturns => node >= ORIGINAL,
+        Fault::CrewReturns | Fault::UnsentPhotos => node >= ORIGINAL,
+        Fault::LostAfterDelivery => node >= ORIGINAL && fleet.may_lose_folder(node),
         Fault::LostHalf => {
             has_mate(node) && node + 1 < fleet.clone_index() && fleet.has_safe_peers(node)
         }
@@ -293,6 +317,9 @@ impl Victim<'_> {
             Fault::LostHalf => self.lose_half()?,
             Fault::FullWithBacklog => self.return_with_full_disk()?,
             Fault::PausedSync => self.pause_sync()?,
+            Fault::DamagedPhoto => self.damage_photo()?,
+            Fault::LostAfterDelivery => self.lose_after_delivery()?,
+            Fault::UnsentPhotos => self.suffer_with_unsent_photos()?,
             Fault::NewAddress
             | Fault::BlockedUdp
             | Fault::StrictBlockedUdp

@@ -1,5 +1,7 @@
 //! The transactions that clients send. Each records what its statements said that they did.
 
+mod photos;
+
 use postgres::Client;
 use rand::prelude::*;
 
@@ -29,6 +31,10 @@ pub enum Work {
     /// The same in this region alone.
     Backlog(Region, u32),
     SchemaChange,
+    /// Take a photograph, or change one.
+    Photo,
+    /// Take a photograph that is an attachment.
+    Attachment,
     /// Add a load of this many rows to one region, with about this many bytes in each.
     Extra {
         rows: u32,
@@ -78,6 +84,11 @@ impl Transaction<'_> {
                 self.load(rows)?;
             }
             Work::SchemaChange => self.change_schema()?,
+            Work::Photo => self.change_photos()?,
+            Work::Attachment => {
+                let region = self.any_region();
+                self.take_photo(region, true)?;
+            }
             Work::Extra { rows, row_bytes } => self.add_load(rows, row_bytes)?,
         }
         self.mark()?;

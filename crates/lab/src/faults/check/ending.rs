@@ -169,6 +169,11 @@ fn unlike_depot(member: &Member, read: &Read, depot: &Read) -> Option<String> {
     {
         return Some(format!("{cell:?}"));
     }
+    let photos = BTreeSet::from_iter(depot.photos.iter().filter(|photo| holds(&photo.region)));
+    let own_photos = BTreeSet::from_iter(&read.photos);
+    if let Some(photo) = photos.symmetric_difference(&own_photos).next() {
+        return Some(format!("{photo:?}"));
+    }
     let things = BTreeSet::from_iter(depot.things.iter().filter(|thing| match thing {
         Thing::Site { region, .. } | Thing::Visit { region, .. } | Thing::Load { region, .. } => {
             holds(region)

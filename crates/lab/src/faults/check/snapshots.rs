@@ -219,7 +219,7 @@ impl Snapshot<'_> {
             .read
             .conflicts
             .iter()
-            .any(|entry| entry.kind == "incomplete");
+            .any(|entry| entry.kind == "incomplete" && !entry.is_lost_photo());
         let is_torn = self.read.halves.iter().any(is_alone);
         if (is_torn || is_listed) && self.read.end < self.history.released_at {
             (self.violate)(
@@ -265,6 +265,7 @@ impl Snapshot<'_> {
         }
         let is_checked_elsewhere = |it: &Conflict| {
             it.kind == "incomplete"
+                || (it.table == "photos" && it.kind == "update_delete")
                 || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))
         };
         let mut found = Vec::from_iter(

@@ -40,6 +40,10 @@ impl Victim<'_> {
         if self.command("backup", &data, &[], &file).is_err() {
             return Ok(false);
         }
+        self.record(Event::BackedUp {
+            node: self.node,
+            at: self.now(),
+        });
         self.wait(2.0, 8.0);
         self.invite_half_of_the_tablets(0);
         let is_discarded = self.discard_folder(to)?;
@@ -159,7 +163,7 @@ impl Victim<'_> {
     /// A depot that took with it the rest of a transaction which some tablet has a part of would leave that tablet to
     /// `siding.release`, which shows the part on purpose. So unless the run's style rules such transactions out, a depot
     /// first hands them on to the others.
-    fn discard_folder(&mut self, to: Micros) -> Result<bool> {
+    pub(super) fn discard_folder(&mut self, to: Micros) -> Result<bool> {
         let is_careful = self.node == LOSABLE_DEPOT && !self.fleet.style.is_reckless;
         let routes = self.fleet.routes_of(self.node).filter(|_| is_careful);
         let (callers, mut depots): (Vec<&Route>, Vec<&Route>) =

@@ -173,6 +173,12 @@ impl Victim<'_> {
         if self.random.random_bool(0.3) {
             self.crash(false)?;
         }
+        self.resume_sync().map(|()| is_paused)
+    }
+
+    /// Sets the node's sync mode to `all` again.
+    pub(super) fn resume_sync(&mut self) -> Result<()> {
+        let (clients, node) = (self.clients, self.node);
         // Even a call that seemed to fail may have taken effect. The node may also restart itself,
         // after a fault before this one, and nothing else starts it while we hold its lock.
         let started = Instant::now();
@@ -189,7 +195,7 @@ impl Victim<'_> {
             }
             self.wait(0.1, 0.2);
         }
-        Ok(is_paused)
+        Ok(())
     }
 }
 
