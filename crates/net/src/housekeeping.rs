@@ -23,20 +23,21 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// How often a node with nothing to do looks round. A tablet runs on a battery.
 const DEPOT_IDLE_INTERVAL: Duration = Duration::from_secs(60);
 const TABLET_IDLE_INTERVAL: Duration = Duration::from_secs(300);
-const BLOB_COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
+/// A pass over the blobs that takes longer than this is followed by a longer pause, in proportion.
+const BRIEF_BLOB_COLLECTION: Duration = Duration::from_millis(50);
 const BLOB_COLLECTION_INTERVAL_MAX: Duration = Duration::from_secs(3600);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// A node that has just started is likely to have a week to sync, and the scrub can wait for that.
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(3600);
 
-pub(crate) fn start(node: &Arc<Node>) {
+pub(crate) fn start(node: &Arc<Node>, collection_interval: Duration) {
     tokio::spawn(wake_sessions(node.clone()));
     tokio::spawn(publish(node.clone()));
     tokio::spawn(review(node.clone()));
     tokio::spawn(visit_resting_links(node.clone()));
     tokio::spawn(look_round(node.clone()));
     tokio::spawn(scrub(node.clone()));
-    tokio::spawn(collect_blobs(node.clone()));
+    tokio::spawn(collect_blobs(node.clone(), 2 * collection_interval));
     tokio::spawn(last_seen::keep_saving(node.clone()));
 }
 
@@ -148,9 +149,9 @@ async fn scrub(node: Arc<Node>) {
     }
 }
 
-/// Frees the large values that nothing refers to any more.
-async fn collect_blobs(node: Arc<Node>) {
-    let (mut pause, mut idle_pause) = (BLOB_COLLECTION_INTERVAL, BLOB_COLLECTION_INTERVAL);
+/// Frees the large values that nothing refers to any more, at most once in each `interval`.
+async fn collect_blobs(node: Arc<Node>, interval: Duration) {
+    let (mut pause, mut idle_pause) = (interval, interval);
     loop {
         timer::sleep(pause).await;
         if node.store.blobs().has_no_files() {
@@ -162,11 +163,13 @@ async fn collect_blobs(node: Arc<Node>) {
             tracing::warn!(%error, hint = "it is tried again; check the disk", "could not free deleted large values");
         }
         // Each pass looks at every blob, so a node that has millions makes fewer.
-        pause =
-            (200 * began.elapsed()).clamp(BLOB_COLLECTION_INTERVAL, BLOB_COLLECTION_INTERVAL_MAX);
+        let factor = began.elapsed().div_duration_f64(BRIEF_BLOB_COLLECTION);
+        pause = interval
+            .mul_f64(factor.max(1.0))
+            .min(BLOB_COLLECTION_INTERVAL_MAX);
         // Without a change, a blob is freed only by a snapshot that ends or a grace that runs out.
         idle_pause = match timer::timeout(idle_pause, node.wakers.blobs.notified()).await {
-            Ok(()) => BLOB_COLLECTION_INTERVAL,
+            Ok(()) => interval,
             Err(_) => (4 * idle_pause).min(BLOB_COLLECTION_INTERVAL_MAX),
         };
     }

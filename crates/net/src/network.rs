@@ -141,7 +141,7 @@ impl Network {
             }
             tokio::spawn(dialling::follow_network(node.clone()));
         }
-        housekeeping::start(&node);
+        housekeeping::start(&node, collection_interval);
         crate::blobs::start(&node);
         tokio::spawn(collection::keep_collecting(
             node.clone(),

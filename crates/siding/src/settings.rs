@@ -121,7 +121,8 @@ pub struct Settings {
     /// The memory that the node can count on, which limits statements and transactions. By default, all that the system allows.
     #[arg(long, env = "SIDING_MEMORY_MB", value_name = "N", value_parser = value_parser!(u32).range(64..))]
     pub memory_mb: Option<u32>,
-    /// The time between two steps towards collecting deleted rows, which takes about six.
+    /// The time between two steps towards collecting deleted rows, which takes about six. Deleted large values are
+    /// looked for half as often.
     #[arg(
         long,
         env = "SIDING_COLLECT_EVERY_MS",
