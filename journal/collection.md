@@ -69,7 +69,7 @@ a memory of that very row can tell it from an honest move. We call that memory a
 | --- | --- |
 | No record; a depot marks the row when it sees the late move (reasoned) | Until then, tablets that saw the row die would show it again. |
 | A depot marks all fragments in one transaction, so that they go together (reasoned) | A depot that is lost with half of it would hold tablets back for the sake of housekeeping. |
-| A record in every scope | Built, in the commit "Collect every fragment of a deleted row that has moved". See below. |
+| A record in every scope | Built, in `d262072`. See below. |
 | The same, with the signed move in each record (reasoned) | Half of a fragment's bytes, and a first copy's live sets would outgrow their frame. |
 | Lists of records, which a depot signs and which replicate as rows (reasoned) | It would remove the rest. One row's merge would then depend on another. |
 | **A record only where the row's id proves the scope** | Chosen. Elsewhere the fragment stays, without its values. |
