@@ -208,13 +208,13 @@ impl Paths {
                 next_try = next_multiple(earliest.into_std(), SHARED_PAUSE).into();
             }
             tokio::select! {
-                            () = sleep_until(next_try) => {}
-                            _ = hurried.changed() => {
-             self.tcp.forget_addresses();
-             back_off = FIRST_PAUSE;
+                () = sleep_until(next_try) => {}
+                _ = hurried.changed() => {
+                    self.tcp.forget_addresses();
+                    back_off = FIRST_PAUSE;
+                }
+                answer = self.first_answer(&mut handshakes) => return answer,
             }
-                            answer = self.first_answer(&mut handshakes) => return answer,
-                        }
         }
     }
 
