@@ -19,7 +19,7 @@ use siding_sync::Progress;
 use crate::LastSeen;
 
 /// The version of all that peers say to each other, sync's frames included.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 const MAGIC: &[u8] = b"siding";
 
 /// The limit on a frame of this lane, which is also all that a stranger can make a node read.
