@@ -21,6 +21,7 @@ use crate::blobs::{Exchange, Failure};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::fanout::cache::ChunkCache;
+use crate::fanout::offers::OfferSlots;
 use crate::fanout::relay::Relays;
 use crate::gc::collector::{Collection, Collector};
 use crate::proto::chunk::MAX_ITEMS;
@@ -49,6 +50,7 @@ pub struct Replica {
     pub(crate) shortages: Shortages,
     pub(crate) chunks: ChunkCache,
     pub(crate) relays: Mutex<Relays>,
+    pub(crate) offer_slots: OfferSlots,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) collector: Collector,
     pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
@@ -97,6 +99,7 @@ impl Replica {
             shortages: Shortages::default(),
             chunks: ChunkCache::new(config.chunk_cache_bytes),
             relays: Mutex::default(),
+            offer_slots: OfferSlots::default(),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             is_alone: AtomicBool::new(false),

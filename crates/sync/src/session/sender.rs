@@ -17,6 +17,7 @@ use bytes::Bytes;
 use siding_store::{Head, NodeId, ScopeSet, Seq, Snapshot};
 
 use crate::error::{Error, Result};
+use crate::fanout::offers::{OfferSlot, SlotWait};
 use crate::fanout::relay::{MAX_RELAYS, Relay, RelayStep, Relaying};
 use crate::proto::frame::Frame;
 use crate::proto::manifest::{Lane, Manifest, Progress, Span};
@@ -63,6 +64,9 @@ pub(crate) struct Sender {
     is_peer_alone: bool,
     /// The batch that waits for the peer to say what it takes.
     offer: Option<OutgoingBatch>,
+    /// A huge batch for a depot waits for a slot before it is offered, and has it until it is sent.
+    slot_wait: Option<SlotWait>,
+    slot: Option<OfferSlot>,
     /// Other peers' batches to pass on, and the number of the last that was considered.
     relays: VecDeque<Arc<Relay>>,
     relays_seen: u64,
@@ -152,6 +156,8 @@ impl Sender {
             staged,
             is_peer_alone,
             offer: None,
+            slot_wait: None,
+            slot: None,
             relays: VecDeque::new(),
             relays_seen: 0,
             relaying: None,
@@ -173,6 +179,7 @@ impl Sender {
 
     pub(crate) fn next_job(&mut self, peer_has: &mut PeerHas, now: Instant) -> Result<Option<Job>> {
         if self.is_between_batches() {
+            self.slot = None;
             self.upload = self.repair.take();
         }
         if self.is_between_batches() && self.responder.is_asked() {
@@ -180,6 +187,13 @@ impl Sender {
         }
         while self.is_between_batches() && self.has_room(now) && self.has_more() {
             self.start_next(peer_has, now)?;
+        }
+        if let Some(wait) = &mut self.slot_wait {
+            self.slot = self.replica.offer_slots.claim(wait, now);
+            if self.slot.is_none() {
+                return Ok(None);
+            }
+            self.slot_wait = None;
         }
         if self.ready.is_none() {
             self.ready = self.continue_relaying(now);
@@ -300,6 +314,9 @@ impl Sender {
 
     /// When a batch that is being kept back may go.
     pub(crate) fn deadline(&self) -> Option<Instant> {
+        if let Some(wait) = &self.slot_wait {
+            return Some(wait.next_try);
+        }
         if let Some(relaying) = &self.relaying {
             return relaying.deadline();
         }
@@ -357,6 +374,10 @@ impl Sender {
         let is_large = has_company && manifest.positions() > limit;
         let is_offered =
             is_large || (manifest.positions() > 0 && (peer_has.relays || self.is_behind_large()));
+        let is_huge = manifest.positions() > self.replica.config().portion_rows() / 8;
+        if is_large && is_huge && self.scopes == ScopeSet::Everything {
+            self.slot_wait = Some(SlotWait::new(now));
+        }
         self.started += 1;
         (self.last_start, self.pause) = (Some(now), Duration::ZERO);
         self.unapplied.push_back(Unapplied {
