@@ -356,6 +356,27 @@ fn a_strict_commit_is_on_its_peer_with_its_bytes() {
 }
 
 #[test]
+fn a_peer_does_not_evict_what_it_has_confirmed_to_a_strict_writer() {
+    let fleet = fleet();
+    let mut depot = depot_with_attachments(&fleet);
+    limit(&mut depot, "0");
+    let (mut writer, link) = enrol(&fleet, "writer", &depot, &["1"]);
+    writer.reconfigure(|node| node.arguments(["--strict", "--strict-timeout-ms", "100000"]));
+    writer.restart().unwrap();
+    // On a fast link the row is often there by the time that the depot looks at the new bytes.
+    link.set_profile(Profile::PERFECT);
+    for id in 1..=100 {
+        writer.run(&format!(
+            "INSERT INTO photos (id, jpeg) VALUES ({id}, noise(2))"
+        ));
+    }
+    let digests = writer.rows(DIGESTS);
+    writer.kill();
+    depot.expect(LOCAL_COUNT, &["100"]);
+    assert_eq!(depot.rows(DIGESTS), digests);
+}
+
+#[test]
 fn a_damaged_value_is_mended_from_a_peer() {
     for rule in ["", AS_ATTACHMENTS] {
         let fleet = fleet();

@@ -1,9 +1,9 @@
 //! The attachments on a node that does not keep them all: which it must keep, and which may go.
 //!
 //! An attachment that is here is in this node's *custody* unless it is known to be safe elsewhere,
-//! or was fetched from a peer. That holds whoever wrote it, so it covers a value that became an
-//! attachment later, and a depot that is given a limit or loses scopes. Only the others are
-//! evicted, the least recently used first.
+//! or was fetched for a reader. That holds whoever wrote it, so it covers a peer's strict commit, a
+//! value that became an attachment later, and a depot that is given a limit or loses scopes. Only
+//! the others are evicted, the least recently used first.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};

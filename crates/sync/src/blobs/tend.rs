@@ -357,7 +357,10 @@ impl Exchange {
             }),
             None if !is_here => None,
             _ => {
-                let was_fetched = matches!(cause, Cause::Arrived { .. }) && known.is_none();
+                // Bytes that came ahead of their row were not fetched for a reader. They may be
+                // those of a strict commit, whose writer counts on this copy.
+                let was_fetched =
+                    matches!(cause, Cause::Arrived { had_row: true, .. }) && known.is_none();
                 let owed_before = known.filter(|record| record.stage == Stage::Owed);
                 Some(Record {
                     version: reference.version,
