@@ -178,6 +178,18 @@ impl Planner<'_> {
         self.effort.get() > EFFORT_LIMIT
     }
 
+    /// Whether a condition needs the bytes of an attachment, which may have to come from a peer.
+    fn needs_an_attachment(&self, condition: &Expr) -> bool {
+        reads_any(condition, |slot| {
+            let source = self.bound.slots.get(slot).and_then(|it| it.source.as_ref());
+            let Some((table, position)) = source else {
+                return false;
+            };
+            let column = table.columns.get(*position);
+            column.is_some_and(|it| it.is_attachment) && condition.needs_bytes_of(slot)
+        })
+    }
+
     /// Tests conditions above a planned node: the cheap ones first, and only once those that no row can change.
     fn filter(&self, node: Node, conditions: Vec<Expr>) -> Node {
         if conditions.is_empty() {
@@ -188,7 +200,10 @@ impl Planner<'_> {
         let (mut each_row, once): (Vec<_>, Vec<_>) = conditions
             .into_iter()
             .partition(|condition| reads_any(condition, is_local) || self.is_volatile(condition));
-        each_row.sort_by_cached_key(|condition| self.expression_cost(condition) > 1.0);
+        each_row.sort_by_cached_key(|condition| {
+            let is_costly = self.expression_cost(condition) > 1.0;
+            (self.needs_an_attachment(condition), is_costly)
+        });
         let mut estimate = node.estimate;
         estimate.total += estimate.rows
             * each_row

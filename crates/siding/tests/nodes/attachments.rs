@@ -377,6 +377,22 @@ fn a_peer_does_not_evict_what_it_has_confirmed_to_a_strict_writer() {
 }
 
 #[test]
+fn only_rows_that_pass_the_other_conditions_have_their_attachments_fetched() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    take_photos(&depot, 4);
+    depot.run("UPDATE photos SET seen = id");
+    let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    for condition in [
+        "md5(jpeg) <> '' AND seen = 2",
+        "md5(jpeg) <> '' AND seen = (SELECT max(n) FROM generate_series(2, least(id, 2)) n)",
+    ] {
+        tablet.expect(&format!("SELECT id FROM photos WHERE {condition}"), &["2"]);
+        tablet.expect(LOCAL, &["2"]);
+    }
+}
+
+#[test]
 fn a_damaged_value_is_mended_from_a_peer() {
     for rule in ["", AS_ATTACHMENTS] {
         let fleet = fleet();
