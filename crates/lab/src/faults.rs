@@ -33,6 +33,7 @@ use tempfile::TempDir;
 
 pub use check::Verdict;
 use clients::Clients;
+use hardware::Switch;
 use machines::{DEPOTS, Machines, Style};
 use record::{Event, Member, REGIONS, Recorder};
 pub use trouble::Fault;
@@ -150,8 +151,11 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
             Duration::from_secs(options.limit_seconds),
             fleet.style.collects_promptly,
         );
+        let freed = await_freeing(&fleet, &clients, Duration::from_secs(options.limit_seconds));
         is_over.store(true, Ordering::Relaxed);
-        outcome.and(supervisor.join().expect("the supervisor panicked"))
+        outcome
+            .and(freed)
+            .and(supervisor.join().expect("the supervisor panicked"))
     })?;
 
     for (node, machine) in fleet.machines.iter().enumerate() {
@@ -169,6 +173,23 @@ fn run_own_fleet(options: &Options, seed: u64, folder: &Path, recorder: Recorder
         }
     }
     clients.recorder.flush()
+}
+
+/// A value that has arrived for a batch which another then overtook waits a week for its row. So the
+/// clocks are put on by more than that, and then deleted photographs must go.
+fn await_freeing(fleet: &Machines, clients: &Arc<Clients>, limit: Duration) -> Result<()> {
+    if !fleet.style.collects_promptly {
+        return Ok(());
+    }
+    let eight_days = record::micros(Duration::from_secs(8 * 24 * 3600)) as i64;
+    for machine in &fleet.machines {
+        machine
+            .lock()
+            .hardware
+            .set(Switch::ClockOffset, eight_days)?;
+    }
+    clients.unless_stuck(2 * limit, move |clients| clients.await_freeing(limit));
+    Ok(())
 }
 
 fn run_given_fleet(options: &Options, seed: u64, recorder: Recorder) -> Result<()> {

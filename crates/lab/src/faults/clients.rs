@@ -186,8 +186,8 @@ impl Clients {
     }
 
     /// Stops the clients, has every node take one more write, and reads them all until they agree or `limit` has passed.
-    /// If it awaits collection, they then have as long again to be rid of their tombstones. The same goes for fetching,
-    /// giving and freeing photographs.
+    /// If it awaits collection, they then have as long again to be rid of their tombstones. The same goes for fetching
+    /// and giving photographs.
     pub fn finish(
         self: &Arc<Self>,
         threads: Vec<JoinHandle<()>>,
@@ -195,8 +195,7 @@ impl Clients {
         awaits_collection: bool,
     ) {
         self.is_over.store(true, Relaxed);
-        let (clients, started) = (self.clone(), Instant::now());
-        let ending = thread::spawn(move || {
+        self.unless_stuck(4 * limit, move |clients| {
             threads
                 .into_iter()
                 .for_each(|thread| thread.join().expect("a client panicked"));
@@ -208,12 +207,19 @@ impl Clients {
             }
             clients.on_every_node(|node| clients.await_attachments(node, limit));
             clients.on_every_node(|node| clients.view_all_photos(node, limit));
-            if awaits_collection {
-                clients.await_freeing(limit);
-            }
         });
+    }
+
+    /// Does `work`, and records it if that takes longer than `patience`.
+    pub fn unless_stuck(
+        self: &Arc<Self>,
+        patience: Duration,
+        work: impl FnOnce(&Self) + Send + 'static,
+    ) {
+        let (clients, started) = (self.clone(), Instant::now());
+        let ending = thread::spawn(move || work(&clients));
         while !ending.is_finished() {
-            if started.elapsed() > 4 * limit {
+            if started.elapsed() > patience {
                 return self.recorder.add(&Event::Stuck(
                     "a client is still waiting for an answer".into(),
                 ));

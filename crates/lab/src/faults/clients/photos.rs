@@ -108,7 +108,7 @@ impl Clients {
     }
 
     /// Waits until no folder has the file of a photograph that its node showed and no longer does.
-    pub(super) fn await_freeing(&self, limit: Duration) {
+    pub fn await_freeing(&self, limit: Duration) {
         let Some(depot) = self.read(FOUNDER, &mut None, false) else {
             return self.record_unreadable(FOUNDER);
         };
