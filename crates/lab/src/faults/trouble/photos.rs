@@ -222,6 +222,8 @@ impl Victim<'_> {
             is_over.store(true, Relaxed);
             outcome
         })?;
+        // Time to hear what was decided while it was offline, and to give a scope up.
+        self.wait(1.0, 4.0);
         self.resume_sync()?;
         Ok(is_holding)
     }
