@@ -1,6 +1,7 @@
 //! Large values and attachments between nodes. `large_values.rs` has them on one node.
 
 use std::fs;
+use std::process::Command;
 
 use siding_fleet::{Fleet, Link, Node, Profile, SmallDisk};
 
@@ -118,6 +119,30 @@ fn rows_come_first_and_bytes_only_where_they_are_wanted() {
     mate.run("SELECT siding.set_sync_mode('paused')");
     mate.fails(DIGESTS, "58P01");
     mate.fails("SELECT siding.fetch_attachments('photos')", "58P01");
+}
+
+/// The depot keeps its silent connection to the author, and has a live one to a clone with the same key.
+#[test]
+fn a_query_does_not_wait_for_an_author_that_is_gone_while_its_clone_is_connected() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (mut tablet, link) = tablet_in_rows_mode(&fleet, &depot, &["1"]);
+    tablet.stop().unwrap();
+    let folder = tablet.data().with_extension("clone");
+    succeeds(Command::new("cp").arg("-a").arg(tablet.data()).arg(&folder));
+    tablet.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    let clone = fleet.node("clone").data(folder).peer(depot.sync_address());
+    let clone = clone.start().unwrap();
+    take_photos(&tablet, 1);
+    clone.eventually("SELECT count(*) FROM photos", &["1"]);
+    link.cut();
+
+    let error = depot.send(DIGESTS).map(drop).unwrap_err();
+    assert_says(
+        error.as_db_error().unwrap().message(),
+        "no connected peer can supply it",
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_store::{BlobId, BlobPin, NodeId};
 
-use super::link::LinkId;
+use super::link::{Link, LinkId};
 use super::records::{self, ARRIVED, Arrival};
 use super::reference::{Reference, may_read};
 use super::wants::{Answer, Waiter};
@@ -252,12 +252,20 @@ impl Exchange {
     }
 
     /// The peers that may yet supply what the fetch lacks, whether or not their links are silent.
+    ///
+    /// A clone has its original's key. That it is connected says nothing of the other, so a silent link
+    /// does not count if its key has one that is not.
     pub fn suppliers(&self, fetch: &Fetch) -> Vec<NodeId> {
         let missing = fetch.missing();
         let state = self.state.lock();
         let mut peers = Vec::new();
         for want in missing.iter().filter_map(|id| state.wants.get(id)) {
-            peers.extend(want.suppliers().map(|link| state.links[&link].peer));
+            for link in want.suppliers().map(|link| &state.links[&link]) {
+                let is_live_twin = |other: &Link| other.peer == link.peer && !other.is_silent;
+                if !link.is_silent || !state.links.values().any(is_live_twin) {
+                    peers.push(link.peer);
+                }
+            }
         }
         peers
     }
