@@ -1,5 +1,6 @@
 //! What a node reads back from its folder.
 
+use siding_store::formats::{BucketKind, read_pack, write_pack};
 use siding_store::{ColumnId, Document, Error, Record, RowId, RowKey, TableId};
 
 use crate::Target;
@@ -59,6 +60,64 @@ pub const DEFINITIONS: Target = Target {
         true
     },
 };
+
+/// A pack of rows. What is read from one must come back the same from a pack of its own.
+pub const PACKS: Target = Target {
+    name: "packs",
+    seeds: |specimen| {
+        let documents = specimen.documents();
+        let records = Vec::from_iter(documents.iter().map(|(_, document)| encode(document)));
+        let groups = records.chunks(3).chain(records.chunks(64));
+        groups.filter_map(write_pack).collect()
+    },
+    run: |_, input| {
+        let Ok(mut records) = read_pack(input) else {
+            return false;
+        };
+        for record in &records {
+            _ = Document::decode(record);
+        }
+        records.retain(|record| write_pack(std::slice::from_ref(record)).is_some());
+        if let Some(pack) = write_pack(&records) {
+            assert_eq!(read_pack(&pack).unwrap(), records);
+        }
+        true
+    },
+};
+
+/// A byte that picks the kind, and the entries of a bucket of items or children.
+pub const BUCKETS: Target = Target {
+    name: "buckets",
+    seeds: |_| {
+        let mut seeds = Vec::new();
+        for (number, kind) in (0..).zip(BUCKET_KINDS) {
+            for writes in [&[1][..], &[1, 3, 5, 255], &[7, 6, 9, 2, 7]] {
+                seeds.push([vec![number], kind.write(writes)].concat());
+            }
+        }
+        seeds
+    },
+    run: |_, input| {
+        let Some((number, bucket)) = input.split_first() else {
+            return false;
+        };
+        let kind = BUCKET_KINDS[usize::from(number % 2)];
+        let is_readable = kind.read(bucket).is_ok();
+        let older = kind.write(&[1, 3, 7]);
+        let whole = kind.merge(&[&older, bucket], false);
+        assert_eq!(whole.is_some(), is_readable);
+        let Some(whole) = whole else {
+            return false;
+        };
+        let partial = kind.merge(&[bucket], true).unwrap();
+        assert_eq!(kind.merge(&[&older, &partial], false).unwrap(), whole);
+        let entries = kind.read(&whole).unwrap();
+        assert!(entries.is_sorted_by(|one, next| one.0 < next.0));
+        true
+    },
+};
+
+const BUCKET_KINDS: [BucketKind; 2] = [BucketKind::Items, BucketKind::Children];
 
 const DEFINITIONS_TABLE: TableId = TableId(1);
 

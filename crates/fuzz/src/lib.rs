@@ -37,4 +37,6 @@ pub const TARGETS: &[Target] = &[
     peers::ROWS,
     disk::DOCUMENTS,
     disk::DEFINITIONS,
+    disk::PACKS,
+    disk::BUCKETS,
 ];

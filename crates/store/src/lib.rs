@@ -12,6 +12,8 @@ mod bytes;
 mod cache;
 mod crdt;
 mod error;
+#[doc(hidden)]
+pub mod formats;
 mod gc;
 mod options;
 mod packs;
