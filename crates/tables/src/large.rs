@@ -27,6 +27,9 @@ pub const LARGE_VALUE_BYTES: usize = 32 << 10;
 /// The same in an attachment column. A smaller value is not worth a file and a round trip.
 pub const ATTACHMENT_BYTES: usize = 1 << 10;
 
+/// In place of the tag of a value that cannot be read, so that not even its length is trusted.
+const NO_TAG: u8 = u8::MAX;
+
 /// What a table's own definition needs of a column's values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ByteUse {
@@ -140,13 +143,18 @@ impl<'a> Owner<'a> {
 
     /// The value that a reference stands for. `cell` is the whole of it, and `ty` its type.
     pub fn lazy_value(&self, reference: BlobRef, cell: &[u8], ty: &Type) -> Value {
-        let source = Source {
+        let source = self.source(reference);
+        source.into_value(reference, tag_of(cell), ty)
+    }
+
+    fn source(&self, reference: BlobRef) -> Source {
+        Source {
             blobs: Arc::clone(self.table.blobs()),
             blob: self.blob(&reference),
             is_attachment: reference.is_attachment,
             may_fetch: self.may_fetch,
-        };
-        source.into_value(reference, tag_of(cell), ty)
+            failure: None,
+        }
     }
 }
 
@@ -162,6 +170,8 @@ struct Source {
     blob: Arc<HeldBlob>,
     is_attachment: bool,
     may_fetch: bool,
+    /// What every read gives, if the value could not be converted to its column's type.
+    failure: Option<Error>,
 }
 
 impl Source {
@@ -205,6 +215,9 @@ impl Source {
 
 impl BlobSource for Source {
     fn read(&self, context: &dyn Context) -> Result<Vec<u8>> {
+        if let Some(error) = &self.failure {
+            return Err(error.clone());
+        }
         let id = match &*self.blob {
             HeldBlob::Staged(staged) => return staged.read().map_err(from_store),
             HeldBlob::Stored(pin) => pin.id(),
@@ -274,6 +287,7 @@ impl Snapshot {
                     blob: Arc::new(HeldBlob::Stored(blobs.pin(id))),
                     is_attachment,
                     may_fetch: true,
+                    failure: None,
                 };
                 return source.read(context).map(Some);
             }
@@ -322,24 +336,19 @@ impl Column {
             && self.generated.is_none()
     }
 
-    /// Whether this is an attachment column whose bytes an index, a check or a generated column
-    /// needs, which only a race between nodes can bring about. Queries still get the bytes, so they
-    /// must not trust what merges have derived from the column.
+    /// Whether this is an attachment column whose bytes an index, a check, a generated column or a
+    /// change of type needs, which only a race between nodes can bring about. Queries still get the
+    /// bytes, so they must not trust what merges have derived from the column.
     pub(crate) fn is_contested(&self) -> bool {
-        self.is_attachment
-            && self.data_type.base().is(&Type::BYTEA)
-            && self.storage.byte_use != ByteUse::None
-            && self.generated.is_none()
+        self.is_attachment && !self.may_lack_bytes() && self.generated.is_none()
     }
 
-    /// Whether a query can read this cell, although a merge takes it for NULL.
+    /// Whether this cell is an attachment that a merge takes for NULL, and a query does not.
     pub(crate) fn is_contested_attachment(&self, bytes: &[u8]) -> bool {
-        self.is_contested()
-            && BlobRef::decode(bytes).is_some_and(|reference| {
-                reference.is_attachment
-                    && self.reads_as_written(reference, bytes)
-                    && cell::surely_fits(tag_of(bytes), 0, &Type::BYTEA)
-            })
+        BlobRef::decode(bytes).is_some_and(|reference| {
+            reference.is_attachment
+                && !(self.reads_as_written(reference, bytes) && self.fits_attachment(bytes))
+        })
     }
 
     /// Appends the cell for a value that a statement writes. If it is large, its bytes go to a blob
@@ -379,6 +388,7 @@ impl Column {
             blob,
             is_attachment,
             may_fetch: false,
+            failure: None,
         };
         Ok(Some(source.into_value(reference, tag, &self.data_type)))
     }
@@ -393,22 +403,49 @@ impl Column {
         bytes: &[u8],
         loads: bool,
     ) -> Result<Option<Value>> {
-        let (named, _) = cell::split_conversion(bytes);
-        let is_as_written = self.reads_as_written(reference, bytes);
-        if reference.is_attachment
-            && !(is_as_written && self.fits_attachment(bytes))
-            && !(owner.may_fetch && self.is_contested_attachment(bytes))
-        {
+        let is_contested = self.is_contested_attachment(bytes);
+        if is_contested && !owner.may_fetch {
             return Ok(None);
         }
         let value = owner.lazy_value(reference, bytes, &self.data_type);
-        if is_as_written && !loads {
+        if self.reads_as_written(reference, bytes) && !loads {
             return Ok(Some(value));
         }
+        let converted = self.load_and_convert(&value, bytes);
+        if !is_contested {
+            return converted;
+        }
+        let error = match converted {
+            Ok(Some(value)) => return Ok(Some(value)),
+            Ok(None) => self.unfit_attachment(),
+            Err(error) => error,
+        };
+        if loads {
+            return Err(error);
+        }
+        // The error waits until the value is used, so that it can still be overwritten or deleted.
+        let source = Source {
+            failure: Some(error),
+            ..owner.source(reference)
+        };
+        Ok(Some(source.into_value(reference, NO_TAG, &self.data_type)))
+    }
+
+    /// Reads the lazy `value` of the cell `bytes` as if it were small. `None` if it does not fit.
+    fn load_and_convert(&self, value: &Value, bytes: &[u8]) -> Result<Option<Value>> {
+        let (named, _) = cell::split_conversion(bytes);
         let mut inline = Vec::new();
         cell::write_conversion(named, &mut inline);
-        inline.extend(inline_cell(&value)?);
+        inline.extend(inline_cell(value)?);
         Ok(self.try_read(&inline).ok())
+    }
+
+    fn unfit_attachment(&self) -> Error {
+        let error = error!(
+            DATATYPE_MISMATCH,
+            "an attachment does not fit the type that another node gave column \"{}\"", self.name
+        );
+        error.with_hint("siding.conflicts lists the row. Get the bytes with siding.read_attachment, and then overwrite the value.")
     }
 
     fn fits_attachment(&self, bytes: &[u8]) -> bool {

@@ -523,6 +523,64 @@ fn attachments_are_read_rightly_whatever_raced_with_the_rule() {
 }
 
 #[test]
+fn attachments_are_converted_when_a_change_of_type_raced_with_the_rule() {
+    for (change, converted) in [
+        ("text", "jpeg::text"),
+        ("int USING length(jpeg)", "length(jpeg)::text"),
+    ] {
+        let fleet = fleet();
+        let depot = with_photos(&fleet, Kind::Ordinary, 2);
+        let (other, link) = enrol(&fleet, "other", &depot, &[]);
+        link.cut();
+        depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
+        depot.run("INSERT INTO photos (id, jpeg) VALUES (3, noise(2))");
+        let digests = depot.rows(&format!("SELECT md5({converted}) FROM photos ORDER BY id"));
+        other.run(&format!("ALTER TABLE photos ALTER jpeg TYPE {change}"));
+        other.run("CREATE INDEX ON photos (md5(jpeg::text))");
+        link.heal();
+        other.wait_for_sync().unwrap();
+        let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+
+        depot.run("UPDATE photos SET seen = 1");
+        depot.run("SELECT siding.dismiss(_row_id) FROM photos");
+        let lookup = format!(
+            "SELECT id FROM photos WHERE md5(jpeg::text) = '{}'",
+            digests[2]
+        );
+        for node in [&depot, &other, &tablet] {
+            let read = node.rows("SELECT md5(jpeg::text) FROM photos ORDER BY id");
+            assert_eq!(read, digests, "{change}");
+            node.expect(&lookup, &["3"]);
+        }
+    }
+}
+
+#[test]
+fn an_attachment_that_does_not_fit_a_raced_type_is_an_error_until_it_is_replaced() {
+    let fleet = fleet();
+    let depot = found(&fleet, PHOTOS);
+    let (other, link) = enrol(&fleet, "other", &depot, &[]);
+    link.cut();
+    depot.run("SELECT siding.set_attachment('photos', 'jpeg')");
+    depot.run("INSERT INTO photos (id, jpeg) VALUES (1, noise(2)), (2, noise(2))");
+    other.run("ALTER TABLE photos ALTER jpeg TYPE varchar(10)");
+    link.heal();
+    other.wait_for_sync().unwrap();
+
+    depot.run("UPDATE photos SET seen = 1");
+    depot.run("SELECT siding.dismiss(_row_id) FROM photos");
+    for node in [&depot, &other] {
+        node.fails("SELECT jpeg FROM photos", "42804");
+    }
+    depot.expect(
+        "SELECT length(siding.read_attachment(row_id, row_data -> 'jpeg' ->> 'blake3')) FROM siding.conflicts",
+        &["2000"; 2],
+    );
+    depot.run("UPDATE photos SET jpeg = 'none' WHERE id = 1; DELETE FROM photos WHERE id = 2");
+    depot.expect("SELECT jpeg FROM photos", &["none"]);
+}
+
+#[test]
 fn a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do() {
     let fleet = fleet();
     let depot = found(&fleet, &Kind::Ordinary.schema());

@@ -49,7 +49,8 @@ impl Transaction {
     ) -> Result<()> {
         let (table, position) = self.lock_column(&column)?;
         let old = &table.columns[position];
-        if (old.is_attachment && old.may_lack_bytes()) || old.is_contested() {
+        let is_bytea = old.data_type.base().is(&Type::BYTEA);
+        if old.is_attachment && is_bytea && old.generated.is_none() {
             let error = error!(
                 FEATURE_NOT_SUPPORTED,
                 "cannot change the type of column \"{}\", which is an attachment", old.name

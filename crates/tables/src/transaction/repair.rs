@@ -85,7 +85,7 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
             Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                 let column = &table.columns[position];
                 // Accepting NULL would destroy a sound attachment. Its entry goes when the index or
-                // the check is dropped.
+                // the check is dropped, or the value is overwritten.
                 let stored = seen.value(column.storage.cell).unwrap_or_default();
                 if column.is_contested_attachment(stored) {
                     continue;
