@@ -46,7 +46,10 @@ where the row lives, and whoever refers to an ordinary value that they could not
 
 **An attachment without a row has a keep file.** Custody by default needs a row. Once the scope was dropped, only a record in the database kept the bytes, and
 damage could take that record. So the record is also written to a file in `blobs/kept/` before the scope goes, and the collector heeds the file's mere existence.
-Keeping every unreferenced blob after a salvage would lose nothing either, but without the write's version and dot such a blob could never be released.
+
+**A salvage keeps every blob that has no row,** with an empty keep file, unless it has a peer's copy of everything. The row may be on a depot and never come back, if its
+scope was taken meanwhile, or come back only after the collector's turn. Nothing is known of the write, so the blob is offered under the least version, and a keeper
+that has no such row releases it. That keeper may only be behind, which is why the salvage's own copy stays. Waiting for the row instead would keep garbage for ever.
 
 **The list of losses stays on every node, and decides nothing.** In the depots' own scope no tablet could forge or read it, but a tablet could then not list the lost
 attachments of its own rows. In the row's scope it would have to follow the row's moves, and the tablets of that scope could still lie. A test shows that a faked or

@@ -47,6 +47,20 @@ fn tablet_in_rows_mode(fleet: &Fleet, depot: &Node, scopes: &[&str]) -> (Node, L
     (tablet, link)
 }
 
+/// Leaves the node stopped, with nothing of its database that can be read.
+fn lose_database(tablet: &mut Node) {
+    // After a restart the database has a table file, whose loss it notices.
+    tablet.stop().unwrap();
+    tablet.restart().unwrap();
+    tablet.kill();
+    for entry in fs::read_dir(tablet.data().join("rows")).unwrap() {
+        let file = entry.unwrap().path();
+        if file.extension() == Some("sst".as_ref()) || file.extension() == Some("log".as_ref()) {
+            fs::remove_file(file).unwrap();
+        }
+    }
+}
+
 #[test]
 fn ordinary_values_of_any_type_come_with_their_rows_and_are_sent_once() {
     let fleet = fleet();
@@ -250,16 +264,7 @@ fn photographs_whose_scope_is_gone_outlive_their_authors_database() {
     depot.run("SELECT siding.set_scopes('tablet', ARRAY['2'])");
     tablet.eventually("SELECT count(*) FROM photos", &["0"]);
     link.cut();
-    // After a restart the database has a table file, whose loss it notices.
-    tablet.stop().unwrap();
-    tablet.restart().unwrap();
-    tablet.kill();
-    for entry in fs::read_dir(tablet.data().join("rows")).unwrap() {
-        let file = entry.unwrap().path();
-        if file.extension() == Some("sst".as_ref()) || file.extension() == Some("log".as_ref()) {
-            fs::remove_file(file).unwrap();
-        }
-    }
+    lose_database(&mut tablet);
     depot.run("SELECT siding.set_sync_mode('rows')");
 
     link.heal();
@@ -278,6 +283,137 @@ fn photographs_whose_scope_is_gone_outlive_their_authors_database() {
     depot.expect(LOCAL_COUNT, &["2"]);
     assert_eq!(depot.rows(DIGESTS), digests);
     assert!(tablet.data().join("salvaged-1").exists());
+}
+
+/// Two photographs' rows have reached the depot and their bytes have not. Then comes the `mishap`,
+/// which leaves the tablet stopped. It must still know that it owes them, and deliver them.
+fn assert_custody_outlives(mishap: impl Fn(&Fleet, &Node, &mut Node)) {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1", "2"]);
+    limit(&mut tablet, "0");
+    depot.run("SELECT siding.set_sync_mode('rows')");
+    let digests = take_photos(&tablet, 2);
+    tablet.wait_for_sync().unwrap();
+    tablet.expect(REACHED, &["f"]);
+
+    mishap(&fleet, &depot, &mut tablet);
+    tablet.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    depot.expect(LOCAL_COUNT, &["0"]);
+    tablet.expect(REACHED, &["f"]);
+    assert_says(
+        &succeeds(&mut siding("status", tablet.data())),
+        "2 on no depot",
+    );
+    depot.run("SELECT siding.set_sync_mode('all')");
+    tablet.eventually(REACHED, &["t"]);
+    depot.expect(LOCAL_COUNT, &["2"]);
+    assert_eq!(depot.rows(DIGESTS), digests);
+}
+
+fn join_again(depot: &Node, tablet: &mut Node) {
+    depot.run("SELECT siding.revoke('tablet')");
+    let invite = depot.invite(&["1", "2"]).unwrap();
+    tablet.reconfigure(|node| node.join(invite));
+    tablet.restart().unwrap();
+    tablet.wait_for_sync().unwrap();
+    tablet.stop().unwrap();
+}
+
+fn back_up_and_restore(fleet: &Fleet, tablet: &mut Node) {
+    let backup = fleet.folder().join("backup");
+    succeeds(siding("backup", tablet.data()).arg(&backup));
+    tablet.kill();
+    fs::remove_dir_all(tablet.data()).unwrap();
+    succeeds(siding("restore", tablet.data()).arg(&backup));
+}
+
+#[test]
+fn custody_outlives_a_replaced_database() {
+    assert_custody_outlives(|_, _, tablet| lose_database(tablet));
+}
+
+#[test]
+fn custody_outlives_a_scope_that_is_taken_while_the_database_is_replaced() {
+    assert_custody_outlives(|_, depot, tablet| {
+        tablet.stop().unwrap();
+        fs::write(tablet.data().join("CONDEMNED"), "").unwrap();
+        depot.run("SELECT siding.set_scopes('tablet', ARRAY['2'])");
+    });
+}
+
+#[test]
+fn custody_outlives_a_scope_that_is_taken_while_the_database_is_lost() {
+    assert_custody_outlives(|_, depot, tablet| {
+        lose_database(tablet);
+        depot.run("SELECT siding.set_scopes('tablet', ARRAY['2'])");
+    });
+}
+
+#[test]
+fn custody_outlives_an_offline_salvage() {
+    assert_custody_outlives(|_, _, tablet| {
+        tablet.stop().unwrap();
+        succeeds(&mut siding("salvage", tablet.data()));
+    });
+}
+
+#[test]
+fn custody_outlives_an_offline_salvage_that_finds_nothing() {
+    assert_custody_outlives(|_, depot, tablet| {
+        lose_database(tablet);
+        succeeds(&mut siding("salvage", tablet.data()));
+        // The collector has its turn before the rows come back. It shows by freeing some garbage.
+        depot.run("SELECT siding.set_sync_mode('paused')");
+        tablet.reconfigure(|node| node.arguments(["--collect-every-ms", "50"]));
+        let salvaged = tablet.data().join("salvaged-1/blobs");
+        let name = fs::read_dir(salvaged).unwrap().next().unwrap().unwrap();
+        let garbage = format!("{}0", name.file_name().display());
+        let directories = fs::read_dir(tablet.data().join("blobs")).unwrap();
+        let mut directories = directories.map(|entry| entry.unwrap().path());
+        let home = directories.find(|it| it.join(name.file_name()).exists());
+        let garbage = home.unwrap().join(garbage);
+        fs::write(&garbage, "").unwrap();
+        tablet.respawn().unwrap();
+        wait_until(|| !garbage.exists());
+        tablet.stop().unwrap();
+        depot.run("SELECT siding.set_sync_mode('rows')");
+    });
+}
+
+#[test]
+fn custody_outlives_a_restore() {
+    assert_custody_outlives(|fleet, _, tablet| back_up_and_restore(fleet, tablet));
+}
+
+#[test]
+fn custody_outlives_a_copy_of_the_data_directory() {
+    assert_custody_outlives(|fleet, _, tablet| {
+        tablet.kill();
+        let original = fleet.folder().join("original");
+        fs::rename(tablet.data(), &original).unwrap();
+        succeeds(
+            Command::new("cp")
+                .arg("-r")
+                .arg(original)
+                .arg(tablet.data()),
+        );
+    });
+}
+
+#[test]
+fn custody_outlives_a_revocation() {
+    assert_custody_outlives(|_, depot, tablet| join_again(depot, tablet));
+}
+
+#[test]
+fn custody_outlives_a_revocation_and_then_a_replaced_database() {
+    assert_custody_outlives(|_, depot, tablet| {
+        join_again(depot, tablet);
+        tablet.restart().unwrap();
+        lose_database(tablet);
+    });
 }
 
 #[test]

@@ -102,16 +102,28 @@ impl Store {
 
     /// Gives the blobs that no row refers to a second name in `directory`, where they outlive
     /// collection. After a salvage they may be all that is left of rows that could not be read.
-    pub(crate) fn keep_unreferenced_blobs(&self, directory: &Path) -> Result<()> {
+    ///
+    /// If they `may_be_owed` to a peer that has their rows, they get keep files too, and so stay in place.
+    pub(crate) fn keep_unreferenced_blobs(
+        &self,
+        directory: &Path,
+        may_be_owed: bool,
+    ) -> Result<()> {
         let snapshot = self.snapshot();
+        let mut awaited = Vec::new();
         for source in self.blobs().directories()? {
             for entry in fs::read_dir(source)? {
                 let entry = entry?;
                 let (source, kept) = (entry.path(), directory.join(entry.file_name()));
                 if let Some((id, Form::Whole)) = identify(&entry)
                     && !snapshot.refers_to(&id)?
-                    && !kept.exists()
                 {
+                    if may_be_owed && !self.blobs().is_kept(&id) {
+                        awaited.push((id, Vec::new()));
+                    }
+                    if kept.exists() {
+                        continue;
+                    }
                     fs::create_dir_all(directory)?;
                     fs::hard_link(&source, &kept)
                         .or_else(|_| fs::copy(&source, &kept).map(drop))?;
@@ -121,7 +133,7 @@ impl Store {
         if directory.exists() {
             fs::File::open(directory)?.sync_all()?;
         }
-        Ok(())
+        self.blobs().keep(&awaited)
     }
 
     /// False while rows may yet come back that no snapshot shows: those of a damaged database, and

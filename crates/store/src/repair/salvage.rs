@@ -131,13 +131,15 @@ impl Store {
     /// The node may have given up a scope since the damage, when the new database had nothing in it
     /// to hand over. If the scope is `writable` it is held again, or its unsynced writes would be lost.
     pub fn salvage(&self, writable: &ScopeSet) -> Result<Salvaged> {
-        self.salvage_scopes(|old_database| Ok(scopes_in(old_database)?.intersection(writable)))
+        self.salvage_scopes(true, |old_database| {
+            Ok(scopes_in(old_database)?.intersection(writable))
+        })
     }
 
     /// Keeps whatever can be kept, with no peer's copy. The record of the scopes that the node held
     /// may be lost or out of date, so it holds every scope of which anything can be read.
     pub fn salvage_alone(&self) -> Result<Salvaged> {
-        self.salvage_scopes(|old_database| {
+        self.salvage_scopes(false, |old_database| {
             Ok(scopes_in(old_database)?.union(&scopes_of_rows(old_database)?))
         })
     }
@@ -145,6 +147,7 @@ impl Store {
     /// `regained` gives the scopes to salvage besides those that the new database holds.
     fn salvage_scopes(
         &self,
+        has_copy: bool,
         regained: impl FnOnce(&DamagedDatabase) -> Result<ScopeSet>,
     ) -> Result<Salvaged> {
         let (_turn, damaged) = (self.salvage_turn.lock(), self.folder().join(DAMAGED));
@@ -201,7 +204,9 @@ impl Store {
         );
         self.save_tally()?;
         drop(old_database);
-        self.keep_unreferenced_blobs(&damaged.join("blobs"))?;
+        // Only a peer's copy of everything shows that no row anywhere else needs a blob.
+        let has_all_rows = has_copy && *self.snapshot().holdings() == ScopeSet::Everything;
+        self.keep_unreferenced_blobs(&damaged.join("blobs"), !has_all_rows)?;
         let kept = (1..)
             .map(|number| self.folder().join(format!("salvaged-{number}")))
             .find(|path| !path.exists());

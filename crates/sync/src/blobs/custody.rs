@@ -240,15 +240,20 @@ impl Exchange {
     /// A blob's record on disk. That of an attachment whose scope was dropped is also in its keep
     /// file, since the database may have been replaced and no row could bring the record back.
     pub(super) fn stored_record(&self, snapshot: &Snapshot, id: BlobId) -> Result<Option<Record>> {
-        let stored = records::read::<Record>(snapshot, &records::key(CUSTODY, id))?;
+        let mut stored = records::read::<Record>(snapshot, &records::key(CUSTODY, id))?;
+        // The numbers of commits may have started again with the database.
+        if let Some(record) = &mut stored
+            && snapshot.replacement()? != 0
+        {
+            record.commit = record.commit.and(Some(0));
+        }
         if stored.is_some_and(|record| record.dropped_at.is_some()) {
             return Ok(stored);
         }
-        let note = self.store.blobs().kept_note(&id);
-        let Some(noted) = note.and_then(|note| postcard::from_bytes::<Record>(&note).ok()) else {
+        let Some(note) = self.store.blobs().kept_note(&id) else {
             return Ok(stored);
         };
-        // The numbers of commits may have started again with the database.
+        let noted = postcard::from_bytes(&note).unwrap_or_else(|_| Record::of_unknown_write());
         let commit = noted.commit.and(Some(0));
         Ok(Some(Record { commit, ..noted }))
     }

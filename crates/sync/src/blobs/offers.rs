@@ -13,7 +13,7 @@ use siding_store::{BlobId, NodeId, ScopeSet, Snapshot, Version};
 
 use super::link::{Link, LinkId};
 use super::message::{Control, Finding, MAX_HOPS, Offer, Receipt};
-use super::records::{self, BACKUP, Record, Stage};
+use super::records::{self, BACKUP, Record, Stage, UNKNOWN_DOT};
 use super::reference::Reference;
 use super::wants::Answer;
 use super::{Exchange, State};
@@ -285,6 +285,10 @@ impl Exchange {
         let Some(dot) = offer.dropped_at else {
             return Ok(None);
         };
+        if dot == UNKNOWN_DOT {
+            // The salvage that lost its row has set a copy of the blob aside.
+            return Ok(Some(Finding::Obsolete(dot)));
+        }
         let head = snapshot.head(dot.scope, dot.writer)?;
         let has_seen_write = head.is_some_and(|head| head.position >= dot.position);
         Ok(has_seen_write.then_some(Finding::Obsolete(dot)))

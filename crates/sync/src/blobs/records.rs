@@ -15,7 +15,10 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use siding_store::{BlobId, Dependency, NodeId, Snapshot, Store, Version, WriteSet};
+use siding_store::{
+    BlobId, Dependency, HybridTimestamp, NodeId, ScopeId, Snapshot, Store, Version, WriteSet,
+    WriterId,
+};
 
 use super::message::encode;
 use crate::error::Result;
@@ -41,6 +44,30 @@ pub(super) struct Record {
     pub dropped_at: Option<Dependency>,
     /// In microseconds since 1970.
     pub used_at: u64,
+}
+
+/// Stands for a write whose place is not known. No write has position 0, and no tablet the scope.
+pub(super) const UNKNOWN_DOT: Dependency = Dependency {
+    scope: ScopeId::DEPOTS,
+    writer: WriterId::MIN,
+    position: 0,
+};
+
+impl Record {
+    /// For a kept blob of which nothing is known, since its row and its record were lost. It may be
+    /// this node's own, so it is owed until its row is back or a keeper has answered for it.
+    pub(super) fn of_unknown_write() -> Self {
+        Self {
+            version: Version {
+                time: HybridTimestamp::default(),
+                author: WriterId::MIN,
+            },
+            stage: Stage::Owed,
+            commit: Some(0),
+            dropped_at: Some(UNKNOWN_DOT),
+            used_at: 0,
+        }
+    }
 }
 
 /// How far an attachment has come towards safety.

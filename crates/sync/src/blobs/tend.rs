@@ -39,6 +39,8 @@ pub(super) struct Chores {
     has_shed: bool,
     /// Whether scopes are being dropped, so that the marks of their attachments must stay.
     pub is_dropping: bool,
+    /// Whether the store was last seen to await a salvage, which makes keep files.
+    awaits_salvage: bool,
     pub writes: Writes,
     reviewed_at: Option<Instant>,
     reviews: u32,
@@ -146,7 +148,12 @@ impl Exchange {
     pub(super) fn examine_news(&self, chores: &mut Chores) -> Result<()> {
         let holds_everything = self.scopes_of(&self.store.node()) == ScopeSet::Everything;
         let is_keeper = holds_everything && self.config.attachment_bytes.is_none();
+        let awaits_salvage = self.store.needs_salvage();
         let mut state = self.state.lock();
+        if std::mem::replace(&mut chores.awaits_salvage, awaits_salvage) && !awaits_salvage {
+            chores.scan = Scan::Due;
+            (state.wake_tender)();
+        }
         if state.role.is_keeper != is_keeper {
             let role = Role {
                 is_keeper,
