@@ -300,8 +300,7 @@ impl<'a> Check<'a> {
         if member.quorum > 0 && write.fate() == Fate::Acknowledged {
             return false;
         }
-        let is_forgotten = history.has_forgotten(write.node, (write.start, write.end));
-        let is_forgotten_by_author = is_forgotten || self.may_lose_record(write);
+        let is_forgotten_by_author = history.has_forgotten(write.node, (write.start, write.end));
         let Some(delivered_at) = self.delivered_at(write) else {
             return is_forgotten_by_author || self.may_lose_with_backup(write);
         };
@@ -310,17 +309,6 @@ impl<'a> Check<'a> {
         let is_forgotten_by_depot =
             may_be_losable && history.has_forgotten(LOSABLE_DEPOT, (write.start, delivered_at));
         (is_forgotten_by_author && is_forgotten_by_depot) || self.may_lose_with_backup(write)
-    }
-
-    /// Only its database knows of an attachment in a scope that a tablet has lost, and that may be damaged.
-    fn may_lose_record(&self, write: &Write) -> bool {
-        let member = &self.history.members[write.node];
-        let is_spoilt = self
-            .history
-            .events
-            .iter()
-            .any(|event| matches!(*event, Event::Spoilt { node, .. } if node == write.node));
-        is_spoilt && write.photo.is_some_and(|it| !member.holds(it.region))
     }
 
     /// One depot and its backup count as two copies, and a run may throw both away.
