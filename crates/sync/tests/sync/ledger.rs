@@ -461,7 +461,8 @@ impl Ledger {
             // A child that comes after its parent was collected stays where it is.
             let is_whole = |parent: &RowKey| {
                 let has_record = |name| snapshot.has_death_record(scope(name), *parent).unwrap();
-                !SCOPES.chars().any(has_record)
+                let may_be_collected = self.is_collecting && self.was_deleted(parent);
+                !(may_be_collected && SCOPES.chars().any(has_record))
             };
             let parent = location
                 .parent
