@@ -136,7 +136,14 @@ impl<'a> Record<'a> {
         let (time, others) = stamps.split_at_checked(8)?;
         let mut cells = SmallVec::<[(ColumnId, u8, &[u8]); 16]>::new();
         while !rest.is_empty() {
+            let length_before = rest.0.len();
             let cell = RawCell::read(&mut rest)?;
+            // A number with needless bytes, which only damage makes, would come back shorter.
+            let head_len =
+                varint_len(cell.column.0.into()) + 1 + varint_len(cell.value.len() as u64);
+            if length_before - rest.0.len() != head_len + cell.value.len() {
+                return None;
+            }
             let is_in_order = cells.last().is_none_or(|last| last.0 < cell.column);
             if !is_in_order || cell.tag >= 0x80 || !cell.seal.is_empty() {
                 return None;
@@ -205,6 +212,12 @@ pub(crate) fn put_cell_head(out: &mut Vec<u8>, column: ColumnId, tag: u8, length
         out.push(tag);
         put_varint(out, length as u64);
     }
+}
+
+/// How many bytes [`put_varint`] writes.
+#[inline]
+fn varint_len(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
 }
 
 struct RawCell<'a> {

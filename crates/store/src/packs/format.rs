@@ -483,6 +483,13 @@ mod tests {
         Window::of_row(rows.keys().next()?).zip(builder.finish())
     }
 
+    #[test]
+    fn a_record_that_would_not_come_back_byte_for_byte_stays_loose() {
+        let stamps = [&[1, 26][..], &[0; 26]].concat();
+        assert!(is_packable(&[&stamps[..], &[4, 0, 0]].concat()));
+        assert!(!is_packable(&[&stamps[..], &[0x84, 0, 0, 0]].concat()));
+    }
+
     proptest! {
         #[test]
         fn a_pack_gives_back_the_very_bytes_of_its_rows(mut rows in rows()) {
