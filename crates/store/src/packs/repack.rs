@@ -22,9 +22,6 @@ use crate::{Result, RowKey, Snapshot, Store, TableId, prefix_end};
 
 /// A table is due after one loose write for this many of its rows.
 const ROWS_FOR_EACH_WRITE: u64 = 32;
-/// A large change has packed all that it could. What it leaves loose is scattered, and a pass finds
-/// little to do until many such changes have added up. So this many of its writes count as one.
-const LARGE_CHANGE_DISCOUNT: u64 = 8;
 /// A step writes only if it can fold one loose key for this many rows that it has looked at. Its
 /// files are mostly deletions, which set off a compaction however little they gain.
 const ROWS_FOR_EACH_FOLD: usize = 64;
@@ -63,16 +60,14 @@ struct Tally {
 impl Backlog {
     /// Counts the `writes` of a change of this `size`.
     pub(crate) fn add(&self, writes: &LooseWrites, size: Size) {
-        if writes.0.is_empty() {
+        // A large change has packed all that it could. What it leaves loose is scattered, and
+        // folding that in would rewrite most of the table. A pass that is due anyway will see to it.
+        if writes.0.is_empty() || size == Size::Large {
             return;
         }
-        let discount = match size {
-            Size::Large => LARGE_CHANGE_DISCOUNT,
-            _ => 1,
-        };
         let mut tallies = self.0.lock();
         for (table, count) in &writes.0 {
-            tallies.entry(*table).or_default().writes += count.div_ceil(discount);
+            tallies.entry(*table).or_default().writes += count;
         }
     }
 }

@@ -224,9 +224,19 @@ impl Block {
 
 /// Keys that cut `runs` into about `parts` ranges that are equally much work. The first is empty.
 pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
+    split_keys_by_cost(runs, parts, |_| 1)
+}
+
+/// The same, if entries near a key are `cost` times as much work as others of their size.
+pub(crate) fn split_keys_by_cost(
+    runs: &[&Run],
+    parts: usize,
+    cost: impl Fn(&[u8]) -> usize,
+) -> Vec<Vec<u8>> {
+    let work = |block: &Block| block.weight * cost(&block.first_key);
     let mut blocks = Vec::from_iter(runs.iter().flat_map(|run| &run.blocks));
     blocks.sort_unstable_by_key(|block| &block.first_key);
-    let total: usize = blocks.iter().map(|block| block.weight).sum();
+    let total: usize = blocks.iter().copied().map(work).sum();
     let share = total.div_ceil(parts);
 
     let mut keys = vec![Vec::new()];
@@ -235,7 +245,7 @@ pub(crate) fn split_keys(runs: &[&Run], parts: usize) -> Vec<Vec<u8>> {
         if passed >= keys.len() * share {
             keys.push(block.first_key.to_vec());
         }
-        passed += block.weight;
+        passed += work(block);
     }
     keys.dedup();
     keys

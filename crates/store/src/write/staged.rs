@@ -19,7 +19,7 @@ use crate::write::changes::ChangeList;
 use crate::write::evolution::evolve;
 use crate::write::parallel::share_out;
 use crate::write::rewrite::Totals;
-use crate::write::run::{Entry, Merge, Run, split_keys};
+use crate::write::run::{Entry, Merge, Run, split_keys_by_cost};
 use crate::write::sorter::Sorter;
 use crate::{
     Document, Error, LiveSet, Options, Result, RowKey, Schema, ScopeSet, Snapshot, TableId,
@@ -433,7 +433,9 @@ pub(crate) fn write_files(
     let parts = (bytes / FILE_BYTES_MIN)
         .clamp(1, threads)
         .max(bytes.div_ceil(FILE_BYTES_MAX));
-    let mut starts = split_keys(&runs, parts);
+    // Packing a row can mean reading and rewriting its neighbours.
+    let cost = |key: &[u8]| if Window::of_row(key).is_some() { 2 } else { 1 };
+    let mut starts = split_keys_by_cost(&runs, parts, cost);
     // A bucket or a window that was split would make two files overlap.
     for start in &mut starts {
         if let Some(shape) = Shape::of(start) {
