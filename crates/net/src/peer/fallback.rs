@@ -94,14 +94,22 @@ impl Paths {
                 return self.dial_tcp().await;
             }
             // A connection that has fallen silent has had its time.
-            if !self.has_silent_connection() {
+            let silent_path = self.silent_path();
+            if silent_path.is_none() {
                 sleep(UDP_HEAD_START).await;
             }
             let started = Instant::now();
             let link = self.dial_tcp().await?;
             // The link may only just be back, and UDP's next probe not yet due.
             if started.elapsed() > HANDSHAKE_PATIENCE {
-                sleep(PROBE_INTERVAL.saturating_sub(link.line.reading().round_trip)).await;
+                let round_trip = link.line.reading().round_trip;
+                if silent_path == Some(Transport::Udp) {
+                    // That connection needs two round trips after its probe, and is worth the wait.
+                    // TCP may have needed only one, if a proxy held its packets through the outage.
+                    sleep(PROBE_INTERVAL + round_trip).await;
+                } else {
+                    sleep(PROBE_INTERVAL.saturating_sub(round_trip)).await;
+                }
             }
             Ok(link)
         };
@@ -115,9 +123,11 @@ impl Paths {
         link
     }
 
-    fn has_silent_connection(&self) -> bool {
+    /// The path of the connection that is kept while the peer is dialled, if there is one.
+    fn silent_path(&self) -> Option<Transport> {
         let peers = self.node.peers.lock();
-        peers.connection_for(&peers.dials[self.index]).is_some()
+        let connection = peers.connection_for(&peers.dials[self.index])?;
+        Some(connection.line.transport)
     }
 
     /// Finds a link by UDP to replace `line`, if that is our own call by TCP. Otherwise it never ends.
