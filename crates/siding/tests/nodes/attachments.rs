@@ -554,6 +554,25 @@ fn only_rows_that_pass_the_other_conditions_have_their_attachments_fetched() {
 }
 
 #[test]
+fn a_photograph_reaches_the_depot_after_a_later_copy_in_its_row_was_overwritten() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    depot.run("ALTER TABLE photos ADD draft bytea");
+    depot.run("SELECT siding.set_attachment('photos', 'draft')");
+    let (tablet, _link) = tablet_in_rows_mode(&fleet, &depot, &["1"]);
+    let digests = take_photos(&tablet, 1);
+    tablet.run("UPDATE photos SET draft = jpeg");
+    tablet.wait_for_sync().unwrap();
+    tablet.expect(REACHED, &["f"]);
+    tablet.run("UPDATE photos SET draft = NULL");
+    tablet.wait_for_sync().unwrap();
+    tablet.run("SELECT siding.set_sync_mode('all')");
+    tablet.eventually(REACHED, &["t"]);
+    depot.expect(LOCAL, &["1"]);
+    assert_eq!(depot.rows(DIGESTS), digests);
+}
+
+#[test]
 fn a_damaged_value_is_mended_from_a_peer() {
     for rule in ["", AS_ATTACHMENTS] {
         let fleet = fleet();

@@ -10,7 +10,9 @@ pub(super) struct Reference {
     pub is_attachment: bool,
     /// Of the newest cell.
     pub version: Version,
-    /// Where that cell is in the order of sync.
+    /// Whether an older write refers to the blob too, as in another column.
+    pub has_older_write: bool,
+    /// Where the newest cell is in the order of sync.
     pub dot: Dependency,
     /// The scopes of all the cells.
     pub scopes: Vec<ScopeId>,
@@ -44,6 +46,7 @@ impl Reference {
         Ok(Some(Self {
             is_attachment,
             version: newest.version,
+            has_older_write: cells.iter().any(|cell| cell.version < newest.version),
             dot: Dependency {
                 scope: newest.scope,
                 writer: newest.place.writer,

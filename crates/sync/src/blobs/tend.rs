@@ -48,6 +48,9 @@ pub(super) struct Chores {
     backups: u64,
     /// Whether a blob has arrived since the last review, which may then have to take back a loss.
     has_arrivals: bool,
+    /// Attachments that several writes refer to. If the newest is overwritten, no event tells that
+    /// the record is of a write which is gone, and no keeper gives a receipt for that.
+    rewritten: BTreeSet<BlobId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -100,8 +103,11 @@ impl Exchange {
         let mut state = self.state.lock();
         let needs_room = state.custody.total_bytes > self.attachment_limit();
         state.make_offers(needs_room);
+        let may_offer_in_vain =
+            !state.links.is_empty() && !chores.rewritten.is_disjoint(&state.custody.owed);
         let mut links = state.links.values();
         let is_busy = !state.wants.is_empty()
+            || may_offer_in_vain
             || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
         drop(state);
         self.save_custody(&mut chores.writes)?;
@@ -284,6 +290,11 @@ impl Exchange {
         if record.is_some() || known.is_some() {
             state.custody.set(id, record);
         }
+        if record.is_some() && reference.is_some_and(|it| it.has_older_write) {
+            chores.rewritten.insert(id);
+        } else {
+            chores.rewritten.remove(&id);
+        }
 
         let priority = match reference {
             Some(reference) if !reference.is_attachment => Some(Priority::Rows),
@@ -411,11 +422,14 @@ impl Exchange {
             }
         }
         let is_keeper = state.role.is_keeper;
+        let custody = &state.custody;
+        chores.rewritten.retain(|id| custody.get(*id).is_some());
         drop(state);
 
         candidates.extend(&hopeless);
         for id in candidates {
-            if !snapshot.refers_to(&id)? {
+            let is_stale = chores.rewritten.contains(&id) && self.is_stale(&snapshot, id)?;
+            if is_stale || !snapshot.refers_to(&id)? {
                 doubtful.push(id);
             }
         }
@@ -429,6 +443,13 @@ impl Exchange {
         self.ask_again(&hopeless);
         self.resume_scan(chores, &hopeless);
         Ok(())
+    }
+
+    /// Whether an attachment's record is of another write than the newest that refers to it.
+    fn is_stale(&self, snapshot: &Snapshot, id: BlobId) -> Result<bool> {
+        let reference = Reference::find(snapshot, id)?;
+        let record = self.state.lock().custody.get(id);
+        Ok(record.map(|it| it.version) != reference.map(|it| it.version))
     }
 
     /// Goes on to the missing blobs that there was no room for. The `hopeless` ones make way, or a
