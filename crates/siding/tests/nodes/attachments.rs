@@ -573,6 +573,29 @@ fn a_photograph_reaches_the_depot_after_a_later_copy_in_its_row_was_overwritten(
 }
 
 #[test]
+fn an_attachment_is_owed_once_its_ordinary_copy_in_the_row_is_gone() {
+    let fleet = fleet();
+    let depot = depot_with_attachments(&fleet);
+    depot.run("ALTER TABLE photos ADD original bytea");
+    let (tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    tablet.run("SELECT siding.set_sync_mode('paused')");
+    tablet.run("INSERT INTO photos (id, jpeg, original) SELECT 1, n, n FROM noise(100) n");
+    tablet.expect(REACHED, &["f"]);
+    tablet.run("UPDATE photos SET original = NULL");
+    tablet.run("SELECT siding.set_sync_mode('rows')");
+    tablet.wait_for_sync().unwrap();
+    depot.expect(LOCAL, &[]);
+    assert_says(
+        &succeeds(&mut siding("status", tablet.data())),
+        "1 on no depot",
+    );
+    tablet.expect(REACHED, &["f"]);
+    tablet.run("SELECT siding.set_sync_mode('all')");
+    tablet.eventually(REACHED, &["t"]);
+    depot.expect(LOCAL, &["1"]);
+}
+
+#[test]
 fn a_damaged_value_is_mended_from_a_peer() {
     for rule in ["", AS_ATTACHMENTS] {
         let fleet = fleet();

@@ -147,6 +147,7 @@ impl WriteSet {
         }
         for (column, value) in values {
             assert!(column.is_user(), "the other columns are the store's own");
+            self.note_shared_blob(key, seen, column);
             cells.push(self.cell(
                 seen,
                 location.scope,
@@ -370,6 +371,21 @@ impl WriteSet {
             erased: false,
             value,
             seal: None,
+        }
+    }
+
+    /// Lists the blob that `column` is about to lose among the commit's references, if another
+    /// column keeps it. An ordinary value may so become an attachment, which nobody has been sent.
+    fn note_shared_blob(&mut self, key: RowKey, seen: &Document, column: ColumnId) {
+        let Some(replaced) = seen.cell(column) else {
+            return;
+        };
+        let Some((id, _)) = replaced.blob(key) else {
+            return;
+        };
+        let keeps_it = |cell: &Cell| cell.column != column && cell.blob(key) == Some((id, true));
+        if seen.columns().any(keeps_it) {
+            self.references.add(key, replaced);
         }
     }
 
