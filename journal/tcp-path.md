@@ -51,6 +51,11 @@ Three faults were found by running the real thing:
   took 36-38 s, against 32-34 s by UDP.
 - **A narrow hop with ICMP blocked** hung TCP for good, since Linux does not probe for the MTU by default. Segments now always fit 1280.
 
+**TCP won races that it should have lost.** A proxy near the tablet takes a TCP connection during an outage and holds its packets, so that it is
+ready a round trip or two after the link is. It then replaced the silent connection by UDP, and was itself replaced three seconds later. A finished handshake
+by TCP now waits a probe's interval and a round trip for that connection. We ran 100,000 rows on `patchy` through a relay in user space that passed both, three
+times each. The link was up for 83-95 s before and 65-66 s after, against 64 s by UDP alone. The bytes were 1.43-1.67 times a steady link's before, and 1.04 after.
+
 ## The shaped link
 
 The emulator passes only UDP, and the kernel that we had lacks netem. So two TUN devices hand IP packets to the emulator's model (`ShapedCable`), and the
