@@ -15,7 +15,8 @@
 //!
 //! A batch that is arriving quickly is passed on frame by frame, or the peer tablets' links would
 //! be idle for as long as an upload takes. Its last frame is kept back until the whole has been
-//! judged, so they can apply none of it before then. If it stalls or is found wanting, it is
+//! judged. They may get the rest elsewhere and apply it sooner, so all that it follows must be in the
+//! snapshot from the start. If it stalls or is found wanting, it is
 //! *abandoned*, and each session that was sending it opens a new round.
 
 use std::collections::BTreeSet;
@@ -204,6 +205,12 @@ fn is_promising(transfer: &Transfer, view: &InboxView) -> Result<bool> {
     }
     for span in &transfer.manifest.spans {
         if view.applied(span.lane)? < span.from {
+            return Ok(false);
+        }
+    }
+    // These stand for the sender's earlier batches, and the peer tablets are not told of them.
+    for condition in transfer.conditions.iter() {
+        if view.applied((condition.scope, condition.writer))? < condition.position {
             return Ok(false);
         }
     }
