@@ -99,6 +99,7 @@ impl BlobChannel {
                     is_keeper: role.is_keeper && scopes == ScopeSet::Everything,
                     ..role
                 };
+                link.claims_to_keep = role.is_keeper;
                 link.scopes = scopes;
                 state.meet(self.id);
             }

@@ -25,6 +25,8 @@ pub(super) struct Link {
     /// As of the last review. It says whom to ask, and never who may read.
     pub scopes: ScopeSet,
     pub role: Role,
+    /// Whether it says that it is a keeper, which counts only while it is known to hold everything.
+    pub claims_to_keep: bool,
     pub is_silent: bool,
     /// Its connection has ended, although its channel has yet to be dropped.
     pub is_closed: bool,
@@ -76,6 +78,7 @@ impl Link {
             peer,
             scopes,
             role: Role::default(),
+            claims_to_keep: false,
             is_silent: false,
             is_closed: false,
             is_over_quota: false,

@@ -272,7 +272,7 @@ impl Exchange {
         let snapshot = self.store.snapshot();
         let reference = Reference::find(&snapshot, id)?;
         let reference = reference.as_ref();
-        self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
+        let came_early = self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
         let stored = self.stored_record(&snapshot, id)?;
 
         let mut state = self.state.lock();
@@ -317,7 +317,11 @@ impl Exchange {
         if !is_keeper {
             return Ok(());
         }
-        if matches!(cause, Cause::Arrived { .. }) && reference.is_some() && is_here {
+        // Keepers do not ask each other twice, so they must hear of one that came before its row too.
+        let is_news = reference.is_some_and(|reference| {
+            matches!(cause, Cause::Arrived { .. }) || (came_early && reference.is_attachment)
+        });
+        if is_news && is_here {
             for link in state.links.values_mut().filter(|link| link.role.is_keeper) {
                 link.send(Control::Has { blob: id, is_here });
             }
@@ -327,7 +331,7 @@ impl Exchange {
     }
 
     /// Keeps a blob that came before its row through restarts and new rounds, until the row is
-    /// here.
+    /// here. Tells whether it had been kept so.
     fn record_arrival(
         &self,
         chores: &mut Chores,
@@ -335,7 +339,7 @@ impl Exchange {
         id: BlobId,
         is_referenced: bool,
         cause: Cause,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let key = records::key(ARRIVED, id);
         let arrival = records::read(snapshot, &key)?;
         if is_referenced || cause == Cause::Merged {
@@ -350,7 +354,7 @@ impl Exchange {
         } else if arrival.is_some_and(|arrival| self.has_expired(arrival)) {
             chores.writes.delete(key);
         }
-        Ok(())
+        Ok(arrival.is_some())
     }
 
     /// The record that an attachment should have on a node that is no keeper.
@@ -504,6 +508,12 @@ impl Exchange {
                 state.pass_over(id, false);
             }
             if has_new_scopes {
+                // The peer may have heard of its scopes first, and was then neither believed nor
+                // served. Hearing this node's role makes it ask again.
+                let role = state.role;
+                let link = state.link(id);
+                link.role.is_keeper = link.claims_to_keep && link.holds_everything();
+                link.send(Control::Role(role));
                 state.meet(id);
             }
         }
