@@ -370,8 +370,15 @@ impl Ledger {
                 .filter(counts)
                 .all(|it| !is_behind(it) || is_gone(it))
         };
-        let is_collected =
-            |write: &Write| is_gone(write) && self.deleters[&write.key].iter().any(is_whole);
+        // That does not hold for a delete in another scope, which only came by being forwarded.
+        let explains = |version: &Version, key: RowKey| {
+            let mut deletes = self.transactions[version].1.iter().filter(counts);
+            is_whole(version) || !deletes.any(|it| it.key == key && it.column == ColumnId::DELETED)
+        };
+        let is_collected = |write: &Write| {
+            let mut deleters = self.deleters.get(&write.key).into_iter().flatten();
+            is_gone(write) && deleters.any(|version| explains(version, write.key))
+        };
         for (number, writes) in self.transactions.values() {
             let is_shown = |write: &&Write| {
                 cell(write).is_some_and(|cell| cell.version == write.version && !cell.erased)
