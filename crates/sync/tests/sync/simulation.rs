@@ -813,6 +813,10 @@ fn unrelated_work_reaches_a_restored_depot_while_halves_are_held_back() {
 #[test]
 fn large_values_come_with_their_rows_and_no_photograph_is_lost() {
     run_seeds(Simulation::photographing);
+    // In each of these a keeper once never heard that another had an attachment.
+    for seed in [5000032, 5000350, 5000369] {
+        Simulation::photographing(seed, false).run();
+    }
 }
 
 #[test]

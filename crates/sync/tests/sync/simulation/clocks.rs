@@ -169,4 +169,6 @@ impl Simulation {
 #[test]
 fn wrong_clocks_and_forged_versions_upset_only_the_writes_that_never_saw_them() {
     run_seeds(Simulation::skewed);
+    // A batch was once relayed, and applied, ahead of its sender's earlier ones.
+    Simulation::skewed(5000046, false).run();
 }
