@@ -113,7 +113,8 @@ fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
     let depot = found(&fleet, &schema());
     let (other, link) = enrol(&fleet, "other", &depot, &[]);
     link.cut();
-    depot.run("CREATE INDEX slow ON t (length(md5(repeat(id::text, 400))), ours)");
+    // The build must outlast a few commits, also on a busy machine with many cores.
+    depot.run("CREATE INDEX slow ON t (length(md5(repeat(id::text, 20000))), ours)");
 
     // A commit that starts and ends between the arrival of the index and its appearance was not held up by it.
     let received = "SELECT sum(rows_received) FROM siding.peers";
