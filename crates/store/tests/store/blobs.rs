@@ -222,3 +222,23 @@ fn a_commit_that_is_proposed_keeps_its_blob_and_one_that_is_dropped_leaves_nothi
     let scratch = fs::read_dir(node.folder.path().join("scratch")).unwrap();
     assert_eq!(scratch.count(), 0);
 }
+
+/// Damage can uncover an old version of a row, whose value was freed long ago. No peer would take a
+/// batch that refers to it, so the node could never deliver anything again.
+#[test]
+fn a_salvage_brings_back_no_reference_to_a_value_that_is_gone() {
+    let depot = Node::depot();
+    let node = Node::depot();
+    let freed = insert(&node, &noise(1, 3 * BLOCK));
+    let kept = insert(&node, &noise(2, 3 * BLOCK));
+    assert!(node.store.blobs().evict(&freed).unwrap());
+    node.store.condemn().unwrap();
+    let node = node.restart();
+    node.pull(&depot);
+
+    let salvaged = node.store.salvage(&ScopeSet::Everything).unwrap();
+    let snapshot = node.store.snapshot();
+    assert!(snapshot.refers_to(&kept).unwrap());
+    assert!(!snapshot.refers_to(&freed).unwrap());
+    assert_eq!(salvaged.rows, 2);
+}
