@@ -14,6 +14,9 @@ use crate::{Error, Result, local};
 pub(crate) const PAUSED: &str =
     "sync is paused on this node; to go on, run SELECT siding.set_sync_mode('all')";
 
+/// The file with a copy of the mode, which outlives the database.
+const SPARE_MODE: &str = "sync-mode";
+
 /// How much a node syncs. It is the node's own, and is kept across restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncMode {
@@ -64,6 +67,13 @@ impl Schedule {
     /// A node without its first copy takes no logins, so nobody could end a pause. It syncs.
     pub fn load(store: &Store, is_joining: bool) -> Result<Self> {
         let mut mode = local::read(store, local::SYNC_MODE)?.unwrap_or_default();
+        // What was read from a damaged database may be an earlier mode.
+        if let Some(spare) = store.spare(SPARE_MODE)
+            && let Ok(spare) = postcard::from_bytes(&spare)
+            && store.snapshot().replacement().is_ok_and(|it| it != 0)
+        {
+            mode = spare;
+        }
         if is_joining && mode == SyncMode::Paused {
             mode = SyncMode::Rows;
         }
@@ -108,6 +118,8 @@ impl Node {
     /// Returns once the mode is on disk.
     pub fn set_sync_mode(&self, mode: SyncMode) -> Result<()> {
         let _changing = self.dialling.changing.lock();
+        let spare = postcard::to_stdvec(&mode).expect("modes serialise");
+        self.store.keep_spare(SPARE_MODE, &spare)?;
         local::write(&self.store, local::SYNC_MODE, &mode)?;
         if self.dialling.mode.send_replace(mode) != mode {
             tracing::info!(mode = mode.name(), "the sync mode has changed");

@@ -119,7 +119,7 @@ fn a_founder_that_has_lost_every_file_of_its_database_gets_a_new_copy() {
     let (other, _link) = enrol(&fleet, "other", &depot, &[]);
     depot.stop().unwrap();
     for file in std::fs::read_dir(depot.data().join("rows")).unwrap() {
-        std::fs::write(file.unwrap().path(), [0x55; 100]).unwrap();
+        fs::write(file.unwrap().path(), [0x55; 100]).unwrap();
     }
     depot.restart().unwrap();
     depot.run("INSERT INTO notes VALUES (2)");
@@ -338,4 +338,27 @@ fn a_salvage_with_no_peer_keeps_the_scopes_that_were_gained_after_enrolment() {
         tablet.expect(ids, &["{1,2,4,5}"]);
         assert_sound(&tablet);
     }
+}
+
+/// The newest value of a key may be what the damage has taken, which uncovers the one before.
+#[test]
+fn damage_does_not_bring_back_a_pause_that_was_ended() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE t (n int)");
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    tablet.run("SELECT siding.set_sync_mode('paused')");
+    tablet.stop().unwrap();
+    let (rows, old_rows) = (tablet.data().join("rows"), fleet.folder().join("old"));
+    let mut copy = Command::new("cp");
+    succeeds(copy.arg("-a").arg(&rows).arg(&old_rows));
+    tablet.restart().unwrap();
+    tablet.run("SELECT siding.set_sync_mode('all')");
+    tablet.stop().unwrap();
+
+    fs::remove_dir_all(&rows).unwrap();
+    fs::rename(&old_rows, &rows).unwrap();
+    fs::write(tablet.data().join("CONDEMNED"), "").unwrap();
+    tablet.restart().unwrap();
+    tablet.restart().unwrap();
+    tablet.expect("SELECT siding.sync_mode()", &["all"]);
 }
