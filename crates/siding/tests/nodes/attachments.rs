@@ -638,3 +638,21 @@ fn values_that_become_attachments_stay_where_they_are_until_they_are_safe() {
     tablet.eventually(LOCAL_COUNT, &["0"]);
     assert_eq!(tablet.rows(DIGESTS), digests);
 }
+
+/// To the salvage, a row whose file is gone is like an old row that damage has uncovered.
+#[test]
+fn a_salvaged_row_whose_value_is_gone_does_not_shut_its_tablet_out() {
+    let fleet = fleet();
+    let depot = found(&fleet, PHOTOS);
+    let (mut tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    link.cut();
+    take_photos(&tablet, 1);
+    tablet.run("INSERT INTO photos (id) VALUES (2)");
+    tablet.stop().unwrap();
+    fs::remove_dir_all(tablet.data().join("blobs")).unwrap();
+    fs::write(tablet.data().join("CONDEMNED"), "").unwrap();
+    link.heal();
+    tablet.restart().unwrap();
+    tablet.expect("SELECT siding.wait_for_sync('30 s')", &["t"]);
+    depot.expect("SELECT count(*) FROM photos WHERE id = 2", &["1"]);
+}
