@@ -255,3 +255,61 @@ They have found nothing so far. These runs had 514 of them and 230,811 commits, 
 | 100-105, 200-205, 300-313, 400-413 | All faults, 9 nodes, 40 s | No violation |
 | 500-513 | The six, with kills and partitions; 11 nodes, 40 s | No violation |
 | 600-603 | All faults, 20 nodes, 90 s | No violation. The slowest fleet agreed after 27.1 s. |
+
+## Photographs
+
+Someone who had written none of the node added these. A change of a photograph is a transaction with a mark like any other, so the older checks cover its row.
+Its bytes follow from a number in the row, and each number has a length of its own. A snapshot therefore says which bytes are due without reading them, and
+a file's name says what is in it. Three faults come from a thread of their own, so the others are no rarer.
+
+The node was broken on purpose again, in a patch that was never committed. Each run had 9 nodes for 40 s.
+
+| broken | reported as |
+| --- | --- |
+| a value's file is not synced before its commit | `Indexes`, since `siding.check()` found a damaged value |
+| a read does not check the hash | `PhotoBytes` |
+| a batch is applied before its ordinary values have come | `PhotoBytes` |
+| an author evicts what no depot has | `PhotosKept`, `ConflictsListed` |
+| `siding.reached_depot` ignores attachments | **nothing** among all faults, and then `ReachedDepot` and `PhotosKept` with only the photographs' faults |
+| nothing is freed | `PhotosFreed`, 164 times. The sound node then had up to 34 as well, for the reasons below. |
+| attachments are not kept when their scope is dropped | **nothing, in eight runs** of up to 80 s. An old snapshot may have kept the files until they were fetched, which was not shown. That promise rests on the simulation and `attachments.rs`. |
+
+**Where the new check was wrong.** It first expected the file of every deleted or overwritten photograph to go within 60 s, and nearly every run failed. A scope that a row
+has left keeps its values, which is now exempt until the row is deleted. The run now also ends all connections first, since a silent one keeps its snapshots for ten
+minutes, and puts the clocks on by eight days, since a value whose batch was overtaken waits a week. So it would miss a snapshot that a live connection never lets go. Two runs that
+waited 15 minutes without those steps still had such files on their depots. That fits an idle node's long pause between two passes, and was not proved.
+It also forbade listing an attachment as lost when its author had already deleted it and the delete was still on its way (seed 57022), which the rules allow.
+
+## The check after large values
+
+A large run has 20 nodes and all faults for 120 s, and a small one 9 nodes for 40 s, two to a machine. Runs that were going when a fix landed were stopped, and are not counted.
+The first row is from before the fault run had photographs, and the runs made while those were being added are left out.
+
+| commit | large runs | failed | small runs | failed | other runs |
+| --- | --- | --- | --- | --- | --- |
+| `b23aa1d` | | | 6 | | |
+| `fda6622`, with one excuse less | 15 | 60703 | 60 | 60773 | 300 random migrations. 400 seeds of each kind of simulation, and 1,500 to 3,000 more of five kinds: seven failed. |
+| `6024e2d` | 5 | 70721, 70740 | 22 | | 400 random migrations, and 4 real power cuts in 150 s. 10,000 simulations: 7000208 failed. |
+| `92557c7` | 2 | | 12 | | 400 random migrations |
+| `ee50a82` | 13 | | 50 | | [The guarantees](../docs/guarantees.md#what-has-been-run) list them. |
+
+| seed | what was wrong | now |
+| --- | --- | --- |
+| 5000046 of `wrong_clocks`, 5201566 of `collecting` | A batch was relayed while it arrived, although its sender's earlier batches were not applied. The tablet got its rest elsewhere and applied it out of order, which lost a cell in one run and tore a transaction in the other. | Fixed in `c41875d`. The first is among CI's seeds. |
+| 60773 | A salvage brought back a row whose ordinary value no node had any longer. The depot refused all of that tablet's batches, so it never answered again. | Fixed in `92557c7`: such a cell is left out. |
+| 70740 | A depot lost the table that had the end of a pause. At its next start the pause came back, and it never synced again. | Fixed in `ee50a82`: the mode has a file of its own too. |
+| 5000032, 5000350, 5000369 of `large_values` | A keeper never heard that another had an attachment, which had come before its row or before the asker's new scopes were known. | Fixed in `a6d8c6e`, and among CI's seeds. |
+| 53002, with a broken node | A query waited 30 s for an author that was gone, since its clone was connected. | Fixed in `fda6622`. |
+| 5000075 of the thief's runs | Once a moved row was collected, the ledger wanted all of the deleting transaction, though the node did not hold the scope of the delete. | The check was wrong, and asked more than before the collection. Changed in `8ee0c07`. |
+| 60703 | A tablet with a full disk had delivered everything, and `siding.reached_depot()` stayed false until it had room. Two of its attachments had been overwritten or deleted elsewhere, and it could not take that in. That is the likely cause. | **Open.** Nothing is lost, but the fault run can fail this way again. |
+| 70721 | A deleted site was listed as `update_delete` with a note that its deleter had seen. The deleter had been restored to a time between the two. | **Open**, and the cause is not shown. No row was wrong. |
+| 5100868, 7000208 of `large_values` | "Is lost" for an attachment of a deleted and collected row, to which a late cell still refers. | **Open.** The row's delete had freed it. The check was left as it is. |
+| 8002136 of `settled_late` | A node and the depot ended with different cells of a row that had moved and was deleted on both. | **Open**, and the cause is not known. |
+| 110353 of the migrations | A late value of a dropped enum column is listed under the label that it was written with, which has since been renamed. | **Open.** `94e6311` does the same. |
+
+On `ee50a82` the large runs had the first three seeds from 90700, 90720 and 90740, and the first two from 96001 and 96021. The small ones had the first ten from 91520 and 91540,
+nine from 91560 and 91580, and six from 95000 and 95020. The simulation's seeds began at 8000000.
+
+**Checks that others had changed** were read again. One had become looser without need: the ledger took a death record's word for any parent, and now does so only for
+one that was deleted. These are looser because the behaviour changed: the ledger lets a moved row be collected one scope at a time, the simulation lets an overwritten
+attachment be missing, and a scope's transfers may take three portions at once.
