@@ -78,8 +78,17 @@ another cause, and we chose the tree.
   judged again, both reading thousands of heads under the inbox's lock. Sound pieces are no longer listed to a depot, positions are remembered,
   and judging takes a quarter of the time at most.
 
-The last run still had one depot receive more than twice what it lacked, and we had no logs of it. A challenger that wins cannot use what the loser
-had staged unless its own snapshot covers the loser's, which in a heal it seldom does. Letting it lean on that part is the next thing to try.
+## Why a depot got rows twice
+
+The last of those runs had one depot receive more than twice what it lacked. A later one did the same (2.09 times, 38.8 s), and this time every
+depot logged its large transfers. Each took the other side's 950,000 rows in one batch. That took 3 s for some and 34 s for others, so we concluded that
+most had fetched from the same few senders: a receiver takes the rows from whoever offers first. A transfer that drags is challenged, and the challenger
+cannot use what the loser has staged unless its own snapshot covers the loser's, which in a heal it seldom does. Nineteen depots made a challenge, and the two worst
+received over twice what they lacked.
+
+We had meant to let a challenger lean on the loser's part. Removing the need to challenge was simpler: a depot now has at most two huge batches on offer
+or under way, and the next offer waits up to 8 s (`fanout/offers.rs`). In one run with a new seed there was one challenge in the whole fleet, the worst depot received 1.16
+times what it lacked, and all were identical after 32.6 s. The slowest of those batches still took 19 s, on machines that each had two depots and 150 tablets.
 
 ## Threads
 

@@ -81,4 +81,19 @@ parts of earlier ones, so no prefix of it can be applied.
 A tablet also compacted after each of its seven merges, because they are seven seconds apart and compaction waited for three. It now waits while
 the next one is arriving.
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the final runs.
+With that, one run had the depot done in 49.0 s and the slowest tablet in 57.7 s.
+
+**The first version tore transactions**, in two simulation seeds of a few thousand. We had reasoned that a tablet can apply nothing before the last frame, which
+is kept back until the whole batch is judged. But it can, if the rest reaches it from elsewhere. The batch had left out what its sender's earlier batches
+brought, those were still held back at the depot, and the relay did not name them. Now all that a batch follows must be applied before any of it is relayed.
+
+## Then rows were packed
+
+[Packs](row-layout.md) made scans three to five times faster, and cost this scenario its target: the depot took 63 s in the first run with them. It also spent 310 s of CPU after
+the clock had stopped, against 109 s, most of it probably on repacking. A large merge no longer makes a table due for that, which brought it to 128 s. Giving rows more of the threads that write files did not
+bring the time down: it was 64 s on the same machines, and 57 s on others, where the slowest tablet still took 61.5 s.
+
+We have not found the rest. The depot keeps about six of its eight cores busy, where it kept 6.7. An updated row now takes two look-ups, one for its own key
+and one for its pack, and that is the first thing to examine. Other changes landed between those runs too, and these machines' speed drifts by a fifth.
+
+[docs/benchmarks.md](../docs/benchmarks.md) has every run.
