@@ -81,6 +81,8 @@ rate on average. A window is packed once it has 8 rows, and packed anew once a q
   showed 2.5 s of packing, and compaction for the rest. A step's files are mostly deletions, which is probably what makes RocksDB compact early. So a
   step now writes only if it folds one key for each 64 rows that it has looked at. That left 15 s. Counting a merge's keys for a
   quarter as much again left 19 s, and was dropped. It seems that one step which writes is enough to have a whole tier compacted.
+  At full size it cost far more, so a large merge now makes no table due at all ([week-end.md](week-end.md#then-rows-were-packed)).
+  The figures of `scan` and `replay` on this page are from before that change.
 - A test spoilt the byte 15% of the way through a file in order to damage a row. Rows now end before that.
 
 ## What it costs, and what is left

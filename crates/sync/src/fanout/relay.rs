@@ -15,8 +15,8 @@
 //!
 //! A batch that is arriving quickly is passed on frame by frame, or the peer tablets' links would
 //! be idle for as long as an upload takes. Its last frame is kept back until the whole has been
-//! judged. They may get the rest elsewhere and apply it sooner, so all that it follows must be in the
-//! snapshot from the start. If it stalls or is found wanting, it is
+//! judged. A peer tablet may get the rest elsewhere and apply it sooner, so the sender's earlier
+//! batches must be in the snapshot from the start. If the batch stalls or fails a check, it is
 //! *abandoned*, and each session that was sending it opens a new round.
 
 use std::collections::BTreeSet;
