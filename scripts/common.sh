@@ -33,3 +33,14 @@ if ! command -v cargo >/dev/null; then
     echo "Siding needs Rust 1.95 or later: see https://rustup.rs" >&2
     exit 1
 fi
+
+# Makes the Python that tests/cases needs, whose psycopg is newer than Debian's.
+CASES_PYTHON=target/cases/bin/python
+install_cases_python() {
+    install_packages python3-venv postgresql-15 postgresql-client-15
+    cmp -s tests/cases/requirements.txt target/cases/requirements.txt && return
+    step "Installing what tests/cases needs"
+    /usr/bin/python3 -m venv target/cases
+    $CASES_PYTHON -m pip install --quiet -r tests/cases/requirements.txt
+    cp tests/cases/requirements.txt target/cases/
+}

@@ -1,0 +1,70 @@
+"""Two things that worked at f01b2e4 and no longer do, and a stock driver that cannot connect."""
+import shutil
+import subprocess
+
+from rig import answer, case, expected_failure
+
+
+def siding(f, *words):
+    subprocess.run([f.opts.bin, *map(str, words)], check=True, capture_output=True)
+
+
+def repair_then_restore(f, has_duplicate):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE p (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('p', 'region')",
+               "CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p)", "SELECT siding.set_scope_parent('c', 'p')"])
+    north, south = f.add("north", [depot], (1,)), f.add("south", [depot], (2,))
+    f.settle()
+    siding(f, "backup", "--data", depot.dir, f"{depot.dir}.backup")
+    north.rows("INSERT INTO p VALUES (5, 1)")
+    south.rows(f"INSERT INTO p VALUES ({5 if has_duplicate else 7}, 2)")
+    f.sync()
+    depot.rows("INSERT INTO c VALUES (1, 5)")
+    depot.rows("UPDATE p SET id = 6 WHERE region = 2")
+    f.require(f.agree([depot, north], ["SELECT * FROM c"]) and f.sync(), "set-up: the tablets must have everything")
+
+    depot.kill()
+    shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f"{depot.dir}.backup")
+    depot.start()
+    f.sync()
+    f.expect((got := answer(depot, "SELECT * FROM c")) == [("1", "5")], f"restored: the depot shows {got}")
+    f.expect((got := answer(depot, "SELECT * FROM p ORDER BY id")) == [("5", "1"), ("6", "2")], f"restored: the depot shows {got}")
+
+
+@expected_failure
+@case("stuck", "OTHER-1")
+def restored_depot_waits_for_the_depots_scope(f):
+    """A duplicate parent is repaired, and the depot is then restored. The tablets have every row, and must give them back."""
+    repair_then_restore(f, has_duplicate=True)
+
+
+@case("held")
+def restored_depot_without_duplicate_parent(f):
+    """The control of the case above."""
+    repair_then_restore(f, has_duplicate=False)
+
+
+@expected_failure
+@case("promise", "OTHER-2")
+def strict_node_accepts_setval_while_cut_off(f):
+    """setval changes what every node's nextval gives, so a strict node that reaches no peer must refuse it."""
+    depot = f.add("depot")
+    depot.run(["CREATE SEQUENCE s"])
+    strict = f.add("strict", [depot], flags=["--strict", "--strict-timeout-ms", "500"])
+    f.settle()
+    strict.cut()
+    f.expect((state := strict.state("SELECT setval('s', 1000)")) == "58000", f"refused: setval gave {state}")
+    strict.heal()
+    f.sync()
+    f.expect((got := depot.one("SELECT nextval('s')")) == 1, f"never-visible: the depot's nextval gives {got}")
+
+
+@expected_failure
+@case("promise", "OTHER-3")
+def rails_driver_cannot_connect(f):
+    """ActiveRecord reads the catalogs with these two casts. The answers are PostgreSQL 15's."""
+    node = f.add("node")
+    for sql, wanted in [("SELECT count(*) > 0 FROM pg_type WHERE typinput = 'array_in(cstring,oid,integer)'::regprocedure", "t"),
+                        ("SELECT count(*) FROM pg_proc WHERE proname = 'lower' AND proargtypes = ARRAY['text'::regtype]::oidvector", "1")]:
+        f.expect((got := answer(node, sql)) == [(wanted,)], f"answer: {sql} gives {got}")

@@ -1,0 +1,846 @@
+"""Large values, attachments, backups and `siding import`."""
+import hashlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import psycopg
+from rig import Profile, Skip, answer, case, connect, errors, expected_failure, fleet, listed, until
+
+TABLE = "CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL, note text, jpeg bytea)"
+SCOPE = "SELECT siding.set_scope_column('photos', 'region')"
+ATTACH = "SELECT siding.set_attachment('photos', 'jpeg')"
+PROMPT = ["--collect-every-ms", "300"]  # Unused files are freed within a second or two, and not within half a minute.
+POSTGRES = Path("/usr/lib/postgresql/15/bin")
+MB = 1_000_000
+
+
+def jpeg(key, size=200_000):
+    return random.Random(key).randbytes(size)
+
+
+def digest(key, size=200_000):
+    """What `read` gives for that photograph."""
+    return [(hashlib.md5(jpeg(key, size)).hexdigest(),)]
+
+
+def take(node, ids, size=200_000, region=1):
+    with connect(node.port) as conn:
+        for i in ids:
+            conn.execute("INSERT INTO photos (id, region, note, jpeg) VALUES (%s, %s, '', %b)", [i, region, jpeg(i, size)])
+
+
+def retake(node, row, key):
+    """The UPDATE's SQLSTATE, or None if it succeeds."""
+    return node.state(f"UPDATE photos SET jpeg = '\\x{jpeg(key).hex()}' WHERE id = {row}")
+
+
+def read(node, row):
+    return answer(node, f"SELECT md5(jpeg) FROM photos WHERE id = {row}")
+
+
+def count(node, condition="true"):
+    return node.one(f"SELECT count(*) FROM photos WHERE {condition}")
+
+
+def local(node):
+    return node.one("SELECT count(*) FROM siding.attachments WHERE is_local")
+
+
+def delivered(node):
+    return node.one("SELECT siding.reached_depot()")
+
+
+def set_mode(node, mode):
+    node.rows(f"SELECT siding.set_sync_mode('{mode}')")
+
+
+def go_offline(node):
+    """The restart makes sure that no connection is left."""
+    node.cut()
+    node.stop()
+    node.start()
+
+
+def files(node):
+    return [path for path in (node.dir / "blobs").rglob("*") if path.is_file()]
+
+
+def flip_a_bit(path):
+    data = bytearray(path.read_bytes())
+    data[1000] ^= 1
+    path.write_bytes(data)
+
+
+def siding(f, *words):
+    return subprocess.run([f.opts.bin, *map(str, words)], capture_output=True, text=True)
+
+
+def back_up(f, node, *options):
+    return siding(f, "backup", "--data", node.dir, f.dir / "nightly.backup", *options)
+
+
+def restore(f, node):
+    """The node's disk is lost, and its backup is all that is left."""
+    node.kill()
+    shutil.rmtree(node.dir)
+    done = siding(f, "restore", "--data", node.dir, f.dir / "nightly.backup")
+    f.require(done.returncode == 0, f"restores: {done.stderr[-300:]}")
+    node.start()
+
+
+# Custody of attachments
+
+
+def scope_while_away(f, region):
+    depot, tablet = f.pair(TABLE, ATTACH, flags=PROMPT)
+    go_offline(tablet)
+    take(tablet, range(20), MB // 2, region)
+    depot.rows(SCOPE)
+    tablet.heal(Profile(4, 100, 0))
+    f.require(until(lambda: count(depot) == 20 and delivered(tablet), 90, 0.5), f"converges: {errors(tablet)}")
+    lost = [i for i in range(20) if read(depot, i) != digest(i, MB // 2)]
+    f.expect(not lost, f"kept: reached_depot() is true, and {len(lost)} of 20 photographs are on no node; the tablet has {len(files(tablet))} files")
+
+
+@expected_failure
+@case("loss", "PHOTO-1")
+def scoping_a_table_destroys_undelivered_attachments(f):
+    """A table gets its scope while a tablet is away. The tablet deletes its photographs of other scopes before any depot has them."""
+    scope_while_away(f, region=2)
+
+
+@case("held")
+def scoping_a_table_spares_attachments_of_own_scope(f):
+    """The control: the same, with rows that land in the tablet's own scope."""
+    scope_while_away(f, region=1)
+
+
+@expected_failure
+@case("wrong", "PHOTO-21")
+def scoping_a_table_lists_sound_attachments_as_lost(f):
+    """After set_scope_column, a photograph that is safe on an offline tablet of good standing is listed as lost."""
+    depot, tablet = f.pair(TABLE, ATTACH)
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    f.sync()
+    tablet.stop()
+    f.require(not until(lambda: listed(depot), 15), "control: it is listed even before the table has a scope")
+    depot.rows(SCOPE)
+    f.expect(not (found := until(lambda: listed(depot), 25)), f"not-lost: {found}")
+
+
+def repair_lost_attachment(f, key):
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH)
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    f.sync()
+    tablet.kill()
+    depot.rows("SELECT siding.revoke('tablet')")
+    f.require(until(lambda: listed(depot), 60), "listed: the lost photograph never was")
+    f.require(retake(depot, 1, key) is None, "commits: the UPDATE failed")
+    f.expect((found := read(depot, 1)) == digest(key), f"durable: the UPDATE was acknowledged, and reading it gives {found}")
+    f.expect(until(lambda: not listed(depot), 20), "listed: it still is")
+
+
+@expected_failure
+@case("loss", "PHOTO-2")
+def writing_a_lost_attachment_again_stores_nothing(f):
+    """A lost photograph is found on the camera and written to its row again. COMMIT succeeds, and the bytes are thrown away."""
+    repair_lost_attachment(f, key=1)
+
+
+@case("held")
+def writing_other_bytes_over_a_lost_attachment_works(f):
+    """The control: the same, with another photograph."""
+    repair_lost_attachment(f, key=2)
+
+
+@expected_failure
+@case("loss", "PHOTO-3")
+def reached_depot_counts_a_keeper_that_is_gone(f):
+    """The depot that signed for some photographs is lost and revoked. reached_depot() is true as soon as the other has their rows."""
+    first = f.add("first")
+    first.run([TABLE, SCOPE, ATTACH])
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [first, second], (1,))
+    f.settle()
+    second.stop()
+    take(tablet, range(5), MB)
+    f.require(until(lambda: delivered(tablet), 60), f"converges: {errors(tablet)}")
+    first.kill()
+    tablet.heal(Profile(2, 100, 0))
+    second.start().rows("SELECT siding.revoke('first')")
+    f.require(until(lambda: count(second) == 5, 60), f"converges: {errors(tablet)}")
+    time.sleep(5)  # The tablet hears of the revocation, and is asked for the photographs, which take 20 s.
+    f.require(until(lambda: delivered(tablet), 90), f"converges: {errors(tablet)}")
+    tablet.kill()
+    f.expect((n := local(second)) == 5, f"reached_depot: true while the only depot had {n} of 5 photographs")
+
+
+@expected_failure
+@case("loss", "PHOTO-3")
+def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
+    """The keeper is restored to before some photographs. A tablet behind a regional depot goes on saying that they have reached it."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    regional = f.add("regional", [depot], (1,), ["--attachments-mb", "0"], start=False)
+    regional.sync_port, regional.invite = fleet.free_port(), depot.one("SELECT siding.create_invite(ARRAY['1'], may_invite => true)")
+    regional.start()
+    tablet = f.add("tablet", [regional], (1,))
+    f.settle()
+    f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+    take(tablet, range(5), MB)
+    f.require(until(lambda: delivered(tablet) and not local(regional), 90), f"converges: {errors(tablet)}")
+    tablet.heal(Profile(2, 100, 0))
+    restore(f, depot)
+    f.require(until(lambda: count(depot) == 5, 60), f"converges: {errors(regional)}")
+    time.sleep(5)  # The tablet is asked for the photographs, which take 20 s.
+    f.require(until(lambda: delivered(tablet), 90), f"converges: {errors(tablet)}")
+    tablet.kill()
+    f.expect((n := local(depot)) == 5, f"reached_depot: true while the only keeper had {n} of 5 photographs")
+
+
+@expected_failure
+@case("loss", "PHOTO-3")
+def revoked_depot_says_its_attachments_have_reached_a_depot(f):
+    """A depot is retired while another has only the rows of its photographs. reached_depot() is true there, so its disk is wiped."""
+    staying = f.add("staying")
+    staying.run([TABLE, SCOPE, ATTACH])
+    retired = f.add("retired", [staying])
+    f.settle()
+    retired.heal(Profile(1, 100, 0))
+    take(retired, range(5), MB)
+    f.sync()
+    staying.rows("SELECT siding.revoke('retired')")
+    f.require(until(lambda: "revoked" in str(errors(retired)), 30), f"shut-out: {errors(retired)}")
+    f.expect(not delivered(retired) or local(staying) == 5, f"reached_depot: true while the only other depot has {local(staying)} of 5 photographs")
+
+
+@expected_failure
+@case("promise", "PHOTO-20")
+def second_loss_in_a_dismissed_row_is_never_listed(f):
+    """A lost photograph is dismissed and taken again. When the new one is lost too, siding.conflicts says nothing."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH, "INSERT INTO photos VALUES (1, 1)"])
+    for key in (1, 2):
+        tablet = f.add(f"tablet{key}", [depot], (1,))
+        f.sync(tablet)
+        set_mode(tablet, "rows")
+        retake(tablet, 1, key)
+        f.sync(tablet)
+        tablet.kill()
+        depot.rows("SELECT siding.revoke(%s)", [tablet.name])
+        f.require(until(lambda: listed(depot), 40), f"listed: loss number {key} is not, and reading it gives {read(depot, 1)}")
+        depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+
+
+@expected_failure
+@case("wrong", "PHOTO-19")
+def attachment_missed_by_a_racing_using_reads_null(f):
+    """A USING races with set_attachment. New photographs read as NULL or as the old one, and siding.dismiss then destroys them."""
+    first = f.add("first")
+    first.run([TABLE, SCOPE])
+    take(first, [1])
+    second = f.add("second", [first])
+    f.settle()
+    go_offline(second)
+    second.rows(ATTACH)
+    retake(second, 1, 9)
+    take(second, [2])
+    first.rows("ALTER TABLE photos ALTER jpeg TYPE bytea USING CASE WHEN id > 0 THEN jpeg END")
+    second.heal()
+    f.sync()
+    for row, key in [(1, 9), (2, 2)]:
+        found = read(first, row)
+        f.expect(found == digest(key) or isinstance(found, str), f"bytes-or-error: row {row} gives {found}, and not {digest(key)}")
+
+
+@expected_failure
+@case("promise", "PHOTO-22")
+def removed_photograph_of_a_moved_row_is_never_freed(f):
+    """A row moves to another scope, and its photograph is then set to NULL. The file stays on the depot and the old tablet for good."""
+    depot, tablet = f.pair(TABLE, SCOPE, flags=PROMPT)
+    take(tablet, [1, 2])
+    f.sync()
+    depot.run(["UPDATE photos SET region = 2 WHERE id = 1", "UPDATE photos SET jpeg = NULL"])
+    f.sync()
+    f.require(until(lambda: len(files(depot)) < 2, 40), "control: not even that of the row which stayed is freed")
+    f.expect(until(lambda: not files(depot) and not files(tablet), 40), f"freed: {len(files(depot))} and {len(files(tablet))} files are left")
+
+
+@expected_failure
+@case("stuck", "PHOTO-14")
+def attachments_use_up_a_keepers_inodes(f):
+    """A keeper goes on fetching small attachments until its file system has no inode left. It can then write nothing, nor take rows."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH)
+    depot.stop()
+    disk = f.dir / "disk"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m,nr_inodes=2000", "none", disk], stderr=subprocess.DEVNULL).returncode:
+        raise Skip("cannot mount a tmpfs")
+    try:
+        shutil.move(depot.dir, disk / "data")
+        depot.dir.symlink_to(disk / "data")
+        depot.start()
+        tablet.rows("INSERT INTO photos SELECT n, 1, '', repeat(md5(n::text), 100)::bytea FROM generate_series(1, 3000) n")
+        until(lambda: not os.statvfs(disk).f_ffree, 30)
+        tablet.rows("INSERT INTO photos SELECT n, 1, md5(n::text) FROM generate_series(10001, 30000) n")
+        f.expect(until(lambda: count(depot) == 23000, 40, 0.5), f"converges: {errors(tablet)}")
+        depot.stop()
+        f.expect((state := depot.start().state("INSERT INTO photos VALUES (0, 1)")) is None, f"rows-fit: after a restart, a write fails with {state}")
+    finally:
+        depot.proc.kill()
+        depot.proc.wait()
+        subprocess.run(["umount", "-l", disk])
+
+
+# Ordinary large values
+
+
+def damaged_before_delivery(f, *statements):
+    """An offline tablet has photograph 1, whose file has a wrong bit, and a later row without one."""
+    depot, tablet = f.pair(TABLE, SCOPE, *statements)
+    go_offline(tablet)
+    take(tablet, [1])
+    tablet.rows("INSERT INTO photos (id, region, note) VALUES (2, 1, 'broken rail')")
+    flip_a_bit(files(tablet)[0])
+    tablet.heal()
+    return depot, tablet
+
+
+def forget_damage(f):
+    """siding.check() rightly reports the damage, so the nodes are stopped before it is asked."""
+    for node in f.nodes:
+        node.stop()
+
+
+@expected_failure
+@case("stuck", "PHOTO-10")
+def one_damaged_value_stops_all_of_a_tablets_work(f):
+    """One wrong bit in an undelivered ordinary value keeps every other commit of its tablet from the depot."""
+    depot, tablet = damaged_before_delivery(f)
+    f.expect(until(lambda: count(depot, "id = 2"), 60, 0.5), f"converges: {errors(tablet)}")
+    forget_damage(f)
+
+
+def overwrite_damaged(f, key, *statements):
+    depot, tablet = damaged_before_delivery(f, *statements)
+    until(lambda: listed(tablet), 30)
+    f.expect((state := retake(tablet, 1, key)) is None, f"overwrite: the UPDATE fails with {state}")
+    if state:
+        f.expect((state := tablet.state("DELETE FROM photos WHERE id = 1")) is None, f"delete: the DELETE fails with {state}")
+    else:
+        f.expect((found := read(tablet, 1)) == digest(key), f"durable: the UPDATE was acknowledged, and reading it gives {found}")
+    tablet.rows("SELECT siding.sync_now()")
+    f.expect(until(lambda: count(depot, "id = 2"), 60, 0.5), f"converges: {errors(tablet)}")
+    forget_damage(f)
+
+
+@expected_failure
+@case("loss", "PHOTO-2")
+def writing_a_damaged_value_again_stores_nothing(f):
+    """A damaged ordinary value is overwritten with its sound original, as the hint says. It stays damaged, and sync stays stopped."""
+    overwrite_damaged(f, 1)
+
+
+@case("held")
+def writing_other_bytes_over_a_damaged_value_works(f):
+    """The control: the same, with another photograph."""
+    overwrite_damaged(f, 2)
+
+
+@expected_failure
+@case("stuck", "PHOTO-9")
+def damaged_input_of_generated_column_cannot_be_removed(f):
+    """A damaged value that feeds a generated column can be neither overwritten nor deleted, so its tablet never syncs again."""
+    overwrite_damaged(f, 2, "ALTER TABLE photos ADD digest text GENERATED ALWAYS AS (md5(jpeg)) STORED")
+
+
+@expected_failure
+@case("stuck", "PHOTO-9")
+def damaged_index_key_cannot_be_removed(f):
+    """The same for a value in a column that has an index, of whatever kind."""
+    overwrite_damaged(f, 2, "CREATE INDEX ON photos USING hash (jpeg)")
+
+
+@expected_failure
+@case("stuck", "PHOTO-9")
+def damaged_converted_value_cannot_be_removed(f):
+    """A damaged value that was written before ALTER TYPE can be neither overwritten nor deleted."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE reports (id int PRIMARY KEY, note text, body text)",
+               "INSERT INTO reports VALUES (1, '', to_json(repeat('long ', 10000)))", "ALTER TABLE reports ALTER body TYPE jsonb USING body::jsonb"])
+    flip_a_bit(files(depot)[0])
+    for sql in ("UPDATE reports SET note = 'damaged'", "UPDATE reports SET body = '{}'", "DELETE FROM reports"):
+        f.expect((state := depot.state(sql)) is None, f"repairable: {sql} fails with {state}")
+    forget_damage(f)
+
+
+@expected_failure
+@case("stuck", "PHOTO-10")
+def damaged_dead_value_keeps_new_tablets_out(f):
+    """A row has moved, and its value is overwritten. Damage to the old value, which no query shows, stops every first copy of the old scope."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    take(depot, [1])
+    depot.rows("UPDATE photos SET region = 2")
+    flip_a_bit(files(depot)[0])
+    retake(depot, 1, 2)
+    tablet = f.add("tablet", [depot], (1,), wait=False)
+    f.expect(until(tablet.usable, 60, 0.5), f"joins: {errors(depot)}; listed on the depot: {listed(depot)}")
+    forget_damage(f)
+
+
+@expected_failure
+@case("loss", "PHOTO-8")
+def salvage_drops_a_missing_value_unlisted(f):
+    """A damaged tablet also lacks the file of an undelivered value. The rest of its transaction arrives, and nothing is listed."""
+    depot, tablet = f.pair(TABLE, SCOPE)
+    take(tablet, [1])
+    f.sync()
+    go_offline(tablet)
+    before = files(tablet)
+    tablet.rows("UPDATE photos SET note = 'after the repair', jpeg = %b", [jpeg(2)])
+    tablet.stop()
+    for path in set(files(tablet)) - set(before):
+        path.unlink()
+    (tablet.dir / "CONDEMNED").touch()  # What a node does when it finds its database damaged.
+    tablet.heal()
+    tablet.start()
+    f.require(until(lambda: count(depot, "note <> ''") or listed(depot) or listed(tablet), 60, 0.5), f"converges: {errors(tablet)}")
+    is_told = until(lambda: listed(depot) or listed(tablet), 20, 0.5)
+    shown = "the photograph from before the repair" if read(depot, 1) == digest(1) else read(depot, 1)
+    f.expect(is_told, f"listed: nothing is, and the row that says 'after the repair' has {shown}")
+    forget_damage(f)
+
+
+def return_with_photographs(f, *depot_flags):
+    depot = f.add("depot", flags=depot_flags)
+    depot.run([TABLE, SCOPE])
+    tablet = f.add("tablet", [depot], (1,))
+    f.settle()
+    go_offline(tablet)
+    take(tablet, range(15), MB)
+    tablet.heal(Profile(10, 40, 0))
+    until(lambda: files(depot), 10)
+    tablet.rows("INSERT INTO photos VALUES (100, 1, 'the crew go on working')")
+    arrived = until(lambda: count(depot, "id < 100") == 15, 70, 0.5)
+    f.expect(arrived, f"converges: the depot shows {count(depot)} rows and has {len(files(depot))} of 15 files; {errors(tablet)}")
+
+
+@expected_failure
+@case("stuck", "PHOTO-11")
+def quota_cuts_off_a_batch_before_its_values_come(f):
+    """A batch with more ordinary values than --peer-quota-mb has begun. The next commit ends the connection, and none of it arrives."""
+    return_with_photographs(f, "--peer-quota-mb", "10")
+
+
+@expected_failure
+@case("stuck", "PHOTO-12")
+def values_beyond_the_staging_limit_never_arrive(f):
+    """A tablet's backlog has more ordinary values than --staging-mb, in commits of 1 MB. None of its work is ever delivered."""
+    return_with_photographs(f, "--staging-mb", "10")
+
+
+@case("held")
+def values_within_the_limits_arrive(f):
+    """The control of those two: the same, with the default limits."""
+    return_with_photographs(f)
+
+
+def rewrite_on_a_slow_link(f, is_connected):
+    depot, tablet = f.pair(TABLE, SCOPE, "INSERT INTO photos VALUES (1, 1)")
+    tablet.heal(Profile(1, 200, 0))
+    if not is_connected:
+        go_offline(tablet)
+    for key in range(45):
+        tablet.rows("UPDATE photos SET note = %s, jpeg = %b", [str(key), jpeg(key, MB // 2)])
+        time.sleep(0.4)
+    tablet.heal()
+    f.expect(until(lambda: count(depot, "note = '44'"), 60, 0.5), f"converges: after 60 s the depot shows write {depot.one('SELECT note FROM photos')} of 44")
+
+
+@expected_failure
+@case("promise", "PHOTO-13")
+def every_dead_version_of_a_large_value_is_sent(f):
+    """A value that crosses the link in 4 s is rewritten 45 times. All versions are sent, and the nodes still differ 60 s after the last."""
+    rewrite_on_a_slow_link(f, is_connected=True)
+
+
+@case("held")
+def only_the_last_version_is_sent_after_an_outage(f):
+    """The control: the same writes, made offline."""
+    rewrite_on_a_slow_link(f, is_connected=False)
+
+
+def read_old_snapshots(f, *tablet_flags):
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    take(depot, [1], 40_000)
+    tablet = f.add("tablet", [depot], (1,), tablet_flags)
+    f.settle()
+    readers, is_done = [], threading.Event()
+
+    def write():
+        with connect(tablet.port) as conn:
+            for key in range(100_000):
+                conn.execute("UPDATE photos SET jpeg = %b", [jpeg(key, 40_000)])
+                if is_done.is_set():
+                    break
+
+    (writer := threading.Thread(target=write)).start()
+    for _ in range(200):
+        readers.append(reader := connect(depot.port))
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM photos")
+        time.sleep(0.03)
+    is_done.set()
+    writer.join()
+    tablet.stop()
+    failures = []
+    for reader in readers:
+        try:
+            reader.execute("SELECT md5(jpeg) FROM photos")
+        except psycopg.Error as error:
+            failures.append(f"{error.sqlstate} {str(error).splitlines()[0]}")
+        reader.close()
+    f.expect(not failures, f"snapshot: {len(failures)} of 200 open transactions have lost their value: {failures[:1]}")
+
+
+@expected_failure
+@case("promise", "PHOTO-17")
+def strict_commits_free_values_under_open_snapshots(f):
+    """A strict tablet rewrites a large value quickly. Its depot deletes files that open transactions there still need."""
+    read_old_snapshots(f, "--strict")
+
+
+@case("held")
+def ordinary_commits_leave_values_to_open_snapshots(f):
+    """The control: the same, with a tablet that is not strict."""
+    read_old_snapshots(f)
+
+
+@expected_failure
+@case("promise", "PHOTO-17")
+def refused_strict_commit_frees_a_value_under_an_open_snapshot(f):
+    """The same without a race: a strict commit that would put an old value back is refused, and the depot deletes that value."""
+    first = f.add("first")
+    first.run([TABLE, SCOPE])
+    take(first, [1])
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [first, second], (1,), ["--strict"])
+    f.settle()
+    with connect(first.port) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM photos")
+        f.require(retake(tablet, 1, 2) is None, "commits: the first UPDATE failed")
+        second.proc.send_signal(signal.SIGSTOP)
+        f.require((state := retake(tablet, 1, 1)) == "58000", f"refuses: the second UPDATE gave {state}")
+        time.sleep(3)
+        second.kill()
+        tablet.kill()
+        try:
+            found = reader.execute("SELECT md5(jpeg) FROM photos").fetchall()
+        except psycopg.Error as error:
+            found = f"{error.sqlstate} {str(error).splitlines()[0]}"
+        f.expect(found == digest(1), f"snapshot: {found}")
+
+
+def copy_documents(f, index):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE surveys (id int PRIMARY KEY, trace jsonb)", index])
+    with connect(depot.port) as conn:
+        for i in range(800):
+            conn.execute("INSERT INTO surveys VALUES (%s, jsonb_build_object('points', %s::text))", [i, jpeg(i, MB // 4).hex()])
+    tablet = f.add("tablet", [depot], (1,), ["--memory-mb", "512"])
+    f.sync(seconds=100)
+    f.expect((peak := tablet.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
+
+
+@expected_failure
+@case("crash", "PHOTO-16")
+def index_on_large_values_takes_twice_their_size_in_memory(f):
+    """A tablet's first copy of 400 MB of jsonb documents that have a GIN index takes over 800 MB of memory."""
+    copy_documents(f, "CREATE INDEX ON surveys USING gin (trace)")
+
+
+@case("held")
+def index_on_a_part_of_large_values_takes_little_memory(f):
+    """The control: the same, with an index on one field."""
+    copy_documents(f, "CREATE INDEX ON surveys ((trace ->> 'line'))")
+
+
+@expected_failure
+@case("crash", "PHOTO-15")
+def counting_conflicts_loads_every_large_value(f):
+    """With 400 MB of late photographs listed, count(*) of siding.conflicts, which every status report runs, takes twice that in memory."""
+    depot = f.add("depot", flags=["--cache-mb", "128", "--memory-mb", "512"])
+    depot.run([TABLE, SCOPE])
+    tablet = f.add("tablet", [depot], (1,))
+    f.settle()
+    go_offline(tablet)
+    take(tablet, range(80), 5 * MB)
+    depot.rows("ALTER TABLE photos DROP jpeg")
+    tablet.heal()
+    f.sync(seconds=100)
+    tablet.stop()
+    depot.reset_peak()
+    found = answer(depot, "SELECT count(*) FROM siding.conflicts")
+    f.expect(found == [("80",)], f"listed: {found}")
+    f.expect((peak := depot.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
+
+
+# Backups
+
+
+def lose_depot_after_undo(f, key):
+    depot = f.add("depot", flags=PROMPT)
+    depot.run([TABLE, SCOPE, ATTACH])
+    tablet = f.add("tablet", [depot], (1,), ["--attachments-mb", "0", *PROMPT])
+    f.settle()
+    take(tablet, [1])
+    for next_key in (2, key):
+        f.require(until(lambda: delivered(tablet), 30), f"converges: {errors(tablet)}")
+        f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+        retake(tablet, 1, next_key)
+    f.require(until(lambda: delivered(tablet), 30), f"converges: {errors(tablet)}")
+    time.sleep(10)
+    restore(f, depot)
+    f.sync()
+    f.expect(until(lambda: read(depot, 1) == digest(key), 20, 0.5), f"kept: the author let go of it on the word of a backup that lacks it: {read(depot, 1)}")
+
+
+@expected_failure
+@case("loss", "PHOTO-5")
+def keeper_vouches_for_a_backup_that_lacks_the_value(f):
+    """A photograph is replaced, and put back after the next backup. The depot says that it is backed up, so the author evicts it."""
+    lose_depot_after_undo(f, key=1)
+
+
+@case("held")
+def keeper_does_not_vouch_for_a_new_value(f):
+    """The control: the same, with a third photograph in place of the first."""
+    lose_depot_after_undo(f, key=3)
+
+
+@expected_failure
+@case("loss", "PHOTO-4")
+def overlapping_backups_leave_none_that_restores(f):
+    """A slow backup is still running when the next starts, to the same name. Both report success, and the result cannot be restored."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    take(depot, [0])
+    f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+    take(depot, range(1, 100), MB)
+    shelf = f.dir / "nightly.backup.blobs"
+
+    def stored():
+        return {path.name for path in shelf.iterdir() if not path.name.startswith(".")}
+
+    def start_and_pause():
+        """The backup is paused once it has copied a value. One that refuses to run beside the other, or waits for it, is left alone."""
+        before = stored()
+        backup = subprocess.Popen([f.opts.bin, "backup", "--data", depot.dir, f.dir / "nightly.backup"], stderr=subprocess.DEVNULL)
+        until(lambda: stored() - before or backup.poll() is not None, 10, 0.001)
+        backup.send_signal(signal.SIGSTOP)
+        return backup
+
+    backups = [start_and_pause()]
+    try:
+        retake(depot, 0, 1000)
+        backups.append(start_and_pause())
+        codes = [(backup.send_signal(signal.SIGCONT), backup.wait(60))[1] for backup in backups]
+    finally:
+        for backup in backups:
+            backup.kill()
+    f.note("the backups exited with", codes)
+    restore(f, depot)
+    f.expect(codes[1] != 0 or read(depot, 0) == digest(1000), f"whole: {read(depot, 0)}")
+
+
+def back_up_damaged_value(f, *options):
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    take(depot, [1])
+    f.require(back_up(f, depot, *options).returncode == 0, "backs-up: it failed")
+    flip_a_bit(files(depot)[0])
+    code = back_up(f, depot, *options).returncode
+    restore(f, depot)
+    f.expect((found := read(depot, 1)) == digest(1), f"kept: the second backup exited with {code}, and replaced the only sound copy: {found}")
+
+
+@expected_failure
+@case("loss", "PHOTO-6")
+def one_file_backup_overwrites_the_last_sound_copy(f):
+    """A photograph is damaged on the only depot. The next backup --one-file replaces the one that had it, and exits with 0."""
+    back_up_damaged_value(f, "--one-file")
+
+
+@case("held")
+def backup_with_a_directory_keeps_the_last_sound_copy(f):
+    """The control: the same, without --one-file."""
+    back_up_damaged_value(f)
+
+
+@expected_failure
+@case("loss", "PHOTO-7")
+def backup_omits_attachments_of_a_dropped_scope(f):
+    """A tablet has the only copy of a photograph whose scope it has lost. Its backup silently lacks it."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH)
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    f.sync()
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.require(until(lambda: not count(tablet), 60), "drops: the tablet still has the scope")
+    done = back_up(f, tablet)
+    f.require(done.returncode == 0, f"backs-up: {done.stderr}")
+    restore(f, tablet)
+    set_mode(tablet, "all")
+    f.require(until(lambda: delivered(tablet), 60), f"converges: {errors(tablet)}")
+    f.expect(until(lambda: read(depot, 1) == digest(1), 20, 0.5), f"kept: {read(depot, 1)}")
+
+
+def seed_before_a_row_returns(f, is_seeded_while_away):
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    take(depot, range(5), MB)
+    depot.rows("UPDATE photos SET region = %s", [2 if is_seeded_while_away else 1])
+    f.require(siding(f, "seed", "--data", depot.dir, "--scopes", "1", f.dir / "seed").returncode == 0, "seeds: it failed")
+    depot.rows("UPDATE photos SET region = 1")
+    tablet = f.add("tablet", [depot], (1,), start=False)
+    f.require(siding(f, "restore", "--data", tablet.dir, f.dir / "seed").returncode == 0, "restores: it failed")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.heal(Profile(2, 100, 0))
+    tablet.start()
+    f.sync()
+    go_offline(tablet)
+    bad = [(i, found) for i in range(5) if (found := read(tablet, i)) != digest(i, MB)]
+    f.expect(not bad, f"whole-rows: wait_for_sync was true, and {len(bad)} of 5 rows lack their values: {bad[:1]}")
+    forget_damage(f)
+
+
+@expected_failure
+@case("promise", "PHOTO-18")
+def seeded_tablet_shows_rows_without_their_values(f):
+    """Rows were in another scope when a seed was made, and have come back. The seeded tablet shows them without their ordinary values."""
+    seed_before_a_row_returns(f, is_seeded_while_away=True)
+
+
+@case("held")
+def seeded_tablet_has_the_values_of_rows_that_stayed(f):
+    """The control: the same, with rows that never left."""
+    seed_before_a_row_returns(f, is_seeded_while_away=False)
+
+
+# Importing
+
+
+@contextmanager
+def postgres():
+    """A scratch PostgreSQL, as its URL and a connection."""
+    if not POSTGRES.exists():
+        raise Skip("PostgreSQL 15 is not installed")
+    user, port = "postgres" if os.geteuid() == 0 else None, fleet.free_port()
+    with tempfile.TemporaryDirectory() as folder:
+        if user:
+            shutil.chown(folder, user)
+
+        def run(program, *words):
+            subprocess.run([POSTGRES / program, "-D", f"{folder}/data", *words], user=user, cwd=folder, check=True, stdout=subprocess.DEVNULL)
+
+        run("initdb", "-U", "postgres", "-A", "trust", "--locale=C.UTF-8", "--no-sync")
+        run("pg_ctl", "-w", "-l", f"{folder}/log", "-o", f"-p {port} -k {folder} -c listen_addresses=127.0.0.1 -c timezone=UTC", "start")
+        try:
+            url = f"postgresql://postgres@127.0.0.1:{port}/postgres"
+            with psycopg.connect(url, autocommit=True) as conn:
+                yield url, conn
+        finally:
+            run("pg_ctl", "-m", "immediate", "stop")
+
+
+def run_import(f, url, depot):
+    return siding(f, "import", "--from", url, "--to", f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{depot.port}/siding")
+
+
+@expected_failure
+@case("loss", "PHOTO-24")
+def import_copies_a_reloaded_table_as_empty(f):
+    """A job reloads a table with TRUNCATE and INSERT as the import starts. The import succeeds with neither the old rows nor the new."""
+    depot = f.add("depot")
+    with postgres() as (url, source):
+        source.execute("CREATE TABLE limits (mph int); INSERT INTO limits VALUES (40)")
+        source.execute("BEGIN; TRUNCATE limits; INSERT INTO limits VALUES (60)")
+
+        def commit_once_awaited():
+            until(lambda: source.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount, 20)
+            source.execute("COMMIT")
+
+        (job := threading.Thread(target=commit_once_awaited)).start()
+        done = run_import(f, url, depot)
+        job.join()
+    found = answer(depot, "SELECT mph FROM limits")
+    f.expect(done.returncode != 0 or found in ([("40",)], [("60",)]), f"one-moment: the table has {found}; {done.stdout.splitlines()[-1:]}")
+
+
+@expected_failure
+@case("wrong", "PHOTO-26")
+def import_changes_generated_values_silently(f):
+    """A stored column that is generated by upper() has other values after the import, which reports no difference."""
+    depot = f.add("depot")
+    with postgres() as (url, source):
+        source.execute("CREATE TABLE stations (name text, code text GENERATED ALWAYS AS (upper(name)) STORED); INSERT INTO stations VALUES ('Tŷ Croes')")
+        expected, done = source.execute("SELECT code FROM stations").fetchall(), run_import(f, url, depot)
+    found = answer(depot, "SELECT code FROM stations")
+    is_told = done.returncode != 0 or "What will be different" in done.stdout
+    f.expect(found == expected or is_told, f"same-values: {found}, and not {expected}")
+
+
+@expected_failure
+@case("wrong", "PHOTO-27")
+def import_doubles_backslashes_in_the_schema(f):
+    """With standard_conforming_strings off in the source, defaults and CHECK constraints come out with their backslashes doubled."""
+    depot = f.add("depot")
+    with postgres() as (url, source):
+        source.execute(r"CREATE TABLE assets (code text CHECK (code ~ '^\d+$'), folder text DEFAULT 'C:\photos')")
+        source.execute("ALTER SYSTEM SET standard_conforming_strings = off")
+        source.execute("SELECT pg_reload_conf()")
+        time.sleep(1)
+        done = run_import(f, url, depot)
+    f.require(done.returncode == 0, f"imports: {done.stderr[-300:]}")
+    f.expect((found := answer(depot, "INSERT INTO assets (code) VALUES ('17') RETURNING code")) == [("17",)], f"same-checks: {found}")
+    f.expect((found := answer(depot, "INSERT INTO assets DEFAULT VALUES RETURNING folder")) == [("C:\\photos",)], f"same-defaults: {found}")
+
+
+@expected_failure
+@case("wrong", "PHOTO-25")
+def import_is_silent_about_the_servers_date_order(f):
+    """The server reads dates day first, as British ones do. The import reports no difference, and 3 April is then stored as 4 March."""
+    depot = f.add("depot")
+    with postgres() as (url, source):
+        source.execute("CREATE TABLE visits (due date)")
+        source.execute("ALTER SYSTEM SET datestyle = 'ISO, DMY'")
+        source.execute("SELECT pg_reload_conf()")
+        time.sleep(1)
+        done = run_import(f, url, depot)
+    found = answer(depot, "INSERT INTO visits VALUES ('03/04/2027') RETURNING due")
+    f.expect(found == [("2027-04-03",)] or "datestyle" in done.stdout.lower(), f"same-dates: {found}")
+
+
+# Found on the way
+
+
+@expected_failure
+@case("wrong", "PHOTO-28")
+def whole_rows_of_subqueries_compare_as_null(f):
+    """Comparing whole rows of two subqueries gives NULL if a field is NULL. PostgreSQL gives true or false, as both do for tables."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE notes (id int, note text)", "INSERT INTO notes VALUES (1, NULL)"])
+    rows = "(SELECT id + 0 AS id, note FROM notes)"
+    f.require(answer(depot, "SELECT a = b FROM notes a, notes b") == [("t",)], "control: not even for tables")
+    f.expect((found := answer(depot, f"SELECT a = b FROM {rows} a, {rows} b")) == [("t",)], f"same-answer: {found}")

@@ -1,0 +1,290 @@
+"""Promises of docs/promises.md that do not hold, reduced from runs of record.py. A case named control_* has the same steps without the trigger."""
+import os
+import shutil
+import subprocess
+import threading
+import time
+
+import psycopg
+from rig import Profile, answer, case, connect, errors, expected_failure, fleet, listed, until
+
+DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
+LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, speed int, unit text)", "INSERT INTO limits VALUES (1, 100, 'mph'), (2, 60, 'mph')"]
+TO_KMH = ["ALTER TABLE limits ALTER speed TYPE int USING speed * 1.609", "UPDATE limits SET unit = 'km/h'"]
+TO_TEXT = ["ALTER TABLE limits ALTER speed TYPE text USING speed || unit"]
+SWAP = ["CREATE TABLE fresh AS SELECT * FROM limits", "DROP TABLE limits", "ALTER TABLE fresh RENAME TO limits"]
+QUICK_COLLECTION = ["--collect-every-ms", "100"]
+
+
+def siding(f, *words):
+    subprocess.run([f.opts.bin, *map(str, words)], check=True, capture_output=True)
+
+
+def add_mate(f, name, peers, scopes):
+    """A tablet that others can call."""
+    mate = f.add(name, peers, scopes, start=False)
+    mate.sync_port = fleet.free_port()
+    return mate.enrol()
+
+
+def mate_leaves_in_a_large_value(f, size):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE photos (id int PRIMARY KEY, jpeg bytea)", "CREATE TABLE orders (id int PRIMARY KEY)"])
+    mate = add_mate(f, "mate", [depot], (1,))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    tablet.links["depot"].cut()
+    tablet.links["mate"].heal(Profile(1, 100, 0)), mate.heal(Profile(1, 100, 0))
+    time.sleep(2)
+    mate.rows("INSERT INTO photos VALUES (1, %s)", [os.urandom(size)])
+    time.sleep(1)
+    depot.rows("INSERT INTO orders SELECT generate_series(1, 3000)")  # The mate passes these on, behind its photograph.
+    f.require(until(lambda: mate.one("SELECT count(*) FROM orders"), 10), "set-up: the mate did not get the orders")
+    time.sleep(3)
+    mate.kill()
+    tablet.links["depot"].heal()
+    f.agree([depot, tablet], ["SELECT count(*) FROM orders"]) or f.note(errors(depot))
+
+
+@expected_failure
+@case("stuck", "PROM-1")
+def absent_mates_value_stops_the_depot(f):
+    """B11, D30: a mate goes away while its 3 MB value is crossing. The tablet must still take the depot's rows."""
+    mate_leaves_in_a_large_value(f, 3_000_000)
+
+
+@case("held")
+def control_absent_mate_with_small_value(f):
+    """The same with 20 kB."""
+    mate_leaves_in_a_large_value(f, 20_000)
+
+
+def depot_restored_after_delete(f, born_in):
+    depot, tablet = f.pair(*DEFECTS, f"INSERT INTO defects VALUES (1, {born_in}, 'to go'), (2, 1, 'open')", "UPDATE defects SET region = 1")
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    depot.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'seen'"])
+    f.sync()
+    depot.kill(), shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    depot.start()
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    f.agree([depot, tablet], ["SELECT * FROM defects"]) or f.note(errors(depot))
+
+
+@expected_failure
+@case("stuck", "PROM-4")
+def lost_delete_of_moved_row_holds_tablet(f):
+    """B11, D20: a depot deletes one row of region 1 that once was in region 3, and is restored. No client wrote across scopes, so sync must go on."""
+    depot_restored_after_delete(f, 3)
+
+
+@case("held")
+def control_lost_delete_of_unmoved_row(f):
+    """The same with a row that never moved."""
+    depot_restored_after_delete(f, 1)
+
+
+def read_twice_across(f, migration):
+    """A REPEATABLE READ transaction reads a table before and after a depot's transaction arrives. It may get 40001, and no other rows."""
+    depot, tablet = f.pair(*LIMITS)
+    query = "SELECT * FROM limits ORDER BY id"
+    with connect(tablet.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        before = conn.execute(query).fetchall()
+        depot.run(["BEGIN", *migration, "COMMIT"])
+        tablet.sync(5)  # A cure may make the merge wait for the reader.
+        try:
+            after = conn.execute(query).fetchall()
+        except psycopg.errors.SerializationFailure:
+            return
+    f.expect(after == before, f"snapshot: it read {before} and then {after}; the depot has {depot.rows(query)}")
+
+
+@expected_failure
+@case("wrong", "PROM-2")
+def snapshot_shows_half_a_migration(f):
+    """B9, B10: a peer's transaction converts speeds and rewrites their unit. An open snapshot reads 161 mph, which never was."""
+    read_twice_across(f, TO_KMH)
+
+
+@expected_failure
+@case("wrong", "PROM-2")
+def snapshot_reads_rewritten_column_as_null(f):
+    """B9, B10: a peer rewrites a column with USING. An open snapshot reads it as NULL."""
+    read_twice_across(f, TO_TEXT)
+
+
+@expected_failure
+@case("wrong", "PROM-2")
+def snapshot_reads_swapped_table_as_empty(f):
+    """B9, B10: a peer replaces a table by a copy, in one transaction. An open snapshot that had read it now finds it empty."""
+    read_twice_across(f, SWAP)
+
+
+@case("held")
+def control_snapshot_across_plain_update(f):
+    """The same with no DDL in the peer's transaction."""
+    read_twice_across(f, ["UPDATE limits SET speed = speed * 1.609, unit = 'km/h'"])
+
+
+@expected_failure
+@case("wrong", "PROM-2")
+def statement_shows_half_a_migration(f):
+    """B9, B10: the same within one READ COMMITTED statement, which calls a STABLE function."""
+    depot, tablet = f.pair(*LIMITS, "CREATE FUNCTION speed_of(n int) RETURNS int STABLE LANGUAGE plpgsql"
+                                    " AS $$ BEGIN RETURN (SELECT speed FROM limits WHERE id = n); END $$")
+    (migration := threading.Timer(1, depot.run, [["BEGIN", *TO_KMH, "COMMIT"]])).start()
+    rows = answer(tablet, "SELECT speed, speed_of(id), unit, pg_sleep(3) FROM limits")
+    migration.join()
+    f.expect(str(rows).startswith("ERROR 40001") or all(row[0] == row[1] for row in rows), f"snapshot: one statement read {rows}")
+
+
+@expected_failure
+@case("loss", "PROM-2")
+def dump_loses_rows_to_a_peers_migration(f):
+    """B9, B10: another depot's migration arrives during pg_dump. The dump must have the table's rows, or fail."""
+    depot = f.add("depot")
+    depot.run([*LIMITS, "CREATE TABLE earlier AS SELECT i, md5(i::text) FROM generate_series(1, 200000) i"])
+    other = f.add("other", [depot])
+    f.settle()
+    for migration in TO_TEXT, SWAP:
+        url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{other.port}/siding"
+        dump = subprocess.Popen(["/usr/lib/postgresql/15/bin/pg_dump", url], stdout=subprocess.PIPE, text=True)
+        next(line for line in dump.stdout if line.startswith("COPY public.earlier"))
+        depot.run(["BEGIN", *migration, "COMMIT"])
+        other.sync(5)
+        rows = dump.stdout.read().partition("COPY public.limits")[2].partition("\\.")[0].splitlines()[1:]
+        f.expect(dump.wait() or len(rows) == 2 and "\\N" not in "".join(rows), f"dump: pg_dump succeeded, and has these rows of limits: {rows}")
+        f.sync()
+
+
+def transaction_on_a_moved_row(f, through_mate):
+    depot = f.add("depot")
+    depot.run([*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open')"])
+    writer, mate = f.add("writer", [depot], (1, 2)), add_mate(f, "mate", [depot], (3,))
+    reader = f.add("reader", [depot, mate], (2, 3))
+    f.settle()
+    writer.cut()
+    depot.rows("UPDATE defects SET region = 3 WHERE id = 1")
+    f.sync(mate, reader)
+    reader.links["depot" if through_mate else "mate"].cut()
+    writer.rows("UPDATE defects SET note = 'closed'")  # Both rows are in the reader's scopes, and on it, when this commits.
+    writer.heal()
+    f.sync(writer, mate)
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 8), f"whole: the reader shows {reader.rows(query)}")
+    reader.heal()
+    f.agree([depot, reader], [query])
+
+
+@expected_failure
+@case("wrong", "PROM-5")
+def moved_row_brings_half_a_transaction(f):
+    """B10: one UPDATE closes two defects, of which one has been handed to another region. A tablet that has both shows only one closed."""
+    transaction_on_a_moved_row(f, True)
+
+
+@case("held")
+def control_moved_row_from_the_depot(f):
+    """The same, if the tablet hears it from the depot and not from a mate."""
+    transaction_on_a_moved_row(f, False)
+
+
+def scope_taken_while_away(f, moves):
+    depot, tablet = f.pair(*DEFECTS, scopes=(1, 2), flags=QUICK_COLLECTION)
+    depot.run(["INSERT INTO defects VALUES (1, 1, 'open')", *[f"UPDATE defects SET region = {r}" for r in moves], "UPDATE defects SET note = 'mended'"])
+    f.sync()
+    tablet.cut()
+    depot.run(["SELECT siding.set_scopes('tablet', ARRAY['2'])", "DELETE FROM defects"])
+    until(lambda: not depot.rows("SELECT * FROM siding.collection WHERE scope = '1'"), 20)
+    time.sleep(3)
+    tablet.heal()
+    f.sync()
+    f.expect(not until(lambda: listed(depot), 8), f"listed: nobody's update was lost, and the depot lists {listed(depot)}")
+
+
+@expected_failure
+@case("wrong", "PROM-6")
+def handover_lists_update_that_delete_saw(f):
+    """D16, D23: a tablet that wrote nothing gives up a scope. A deleted and collected row must not come back as update_delete."""
+    scope_taken_while_away(f, (2, 1))
+
+
+@case("held")
+def control_handover_of_unmoved_row(f):
+    """The same with a row that never moved."""
+    scope_taken_while_away(f, ())
+
+
+def only_a_mate_has_it(f, mates_scopes):
+    depot = f.add("depot")
+    depot.run(DEFECTS)
+    mate = add_mate(f, "foreman", [depot], mates_scopes)
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    mate.cut(), tablet.links["depot"].cut()
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'broken rail')")
+    f.require(until(lambda: mate.rows("SELECT * FROM defects"), 20), "set-up: the mate did not get the row")
+    f.expect(not until(lambda: tablet.one("SELECT siding.reached_depot()"), 5),
+             f"reached_depot: true, with {answer(tablet, 'SELECT on_no_depot FROM siding.unsynced')} on no depot, and the depot has {depot.rows('TABLE defects')}")
+
+
+@expected_failure
+@case("promise", "PROM-3")
+def reached_depot_counts_a_mates_tablet(f):
+    """D7: two tablets are in a tunnel, and one holds a region more. reached_depot() must stay false on the other."""
+    only_a_mate_has_it(f, (1, 2))
+
+
+@case("held")
+def control_reached_depot_with_equal_mate(f):
+    """The same with equal scopes."""
+    only_a_mate_has_it(f, (1,))
+
+
+def restored_depot_lacks_the_edit(f, is_delivered_first):
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open')")
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    depot.rows("UPDATE defects SET note = 'planned'")  # Its half in region 2 is lost with the depot.
+    f.sync()
+    is_delivered_first or depot.kill()
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    is_delivered_first and (f.sync(), depot.kill())
+    shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    depot.start()
+    time.sleep(10)
+    says = tablet.rows("SELECT siding.reached_depot(), on_no_depot FROM siding.unsynced")[0]
+    has_it = depot.one("SELECT count(*) FROM defects WHERE note = 'mended'")
+    f.expect(has_it or not says[0] and says[1], f"reached_depot: it and on_no_depot are {says}, and the depot lacks the edit. The tablet knows: {errors(tablet)}")
+
+
+@expected_failure
+@case("loss", "PROM-3")
+def reached_depot_stays_true_after_restore(f):
+    """D7, D53: the only depot is restored, and holds a tablet's batch back. The tablet must not say that its only copy is on a depot."""
+    restored_depot_lacks_the_edit(f, True)
+
+
+@case("held")
+def control_reached_depot_of_undelivered_edit(f):
+    """The same, if the depot never had the edit."""
+    restored_depot_lacks_the_edit(f, False)
+
+
+@expected_failure
+@case("promise", "PROM-3")
+def reached_depot_forgets_returned_commits(f):
+    """D7: a tablet's folder is put back, and a mate returns its later commit. No depot has that, so reached_depot() must be false."""
+    depot = f.add("depot")
+    depot.run(DEFECTS)
+    mate = add_mate(f, "mate", [depot], (1,))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy")
+    mate.cut(), tablet.links["depot"].cut(), tablet.start()
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'broken rail')")
+    f.require(until(lambda: mate.rows("TABLE defects"), 20), "set-up: the mate did not get the row")
+    tablet.stop(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    f.require(until(lambda: tablet.rows("TABLE defects"), 20), "set-up: the row did not come back")
+    f.expect(not tablet.one("SELECT siding.reached_depot()"), f"reached_depot: true, and the depot has {depot.rows('TABLE defects')}")

@@ -1,0 +1,594 @@
+"""Schema changes that meet each other, offline writes or open transactions; and constraints and isolation on one node.
+
+Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
+import subprocess
+import threading
+import time
+
+import psycopg
+from rig import Profile, answer, case, connect, expected_failure, fleet, listed, until
+
+EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
+VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
+
+
+def ask(conn, sql):
+    """Rows as text, the command tag, or 'ERROR' and the SQLSTATE."""
+    try:
+        cursor = conn.execute(sql)
+    except psycopg.Error as e:
+        return f"ERROR {e.sqlstate}"
+    if not cursor.description:
+        return cursor.statusmessage
+    return [tuple(None if value is None else str(value) for value in row) for row in cursor.fetchall()]
+
+
+def in_background(conn, sql):
+    """Starts a statement that is expected to wait. Gives a function that waits for its answer."""
+    outcome = []
+    thread = threading.Thread(target=lambda: outcome.append(ask(conn, sql)), daemon=True)
+    thread.start()
+    thread.join(1)
+
+    def finish():
+        thread.join(30)
+        return outcome[0] if outcome else "no answer"
+    return finish
+
+
+def two_depots(f, *schema):
+    north = f.add("north")
+    north.run(schema)
+    south = f.add("south", [north])
+    f.settle()
+    return north, south
+
+
+def apart(f, schema, on_north, on_south):
+    """Two depots each run their statements while the link is cut, the southern one later. Then they meet."""
+    north, south = two_depots(f, *schema)
+    south.cut()
+    north.run(on_north)
+    time.sleep(0.1)
+    south.run(on_south)
+    south.heal()
+    return north, south
+
+
+def migrated_while_offline(f, schema, on_tablet, on_depot):
+    depot, tablet = f.pair(*schema)
+    tablet.cut()
+    tablet.run(on_tablet)
+    depot.run(on_depot)
+    tablet.heal()
+    f.sync()
+    return depot
+
+
+def arrives(f, node, sql, wanted, seconds=40):
+    until(lambda: answer(node, sql) == wanted, seconds, 0.5)
+    return f.expect((got := answer(node, sql)) == wanted, f"syncs: after {seconds} s, {sql} on {node.name} gives {got}, not {wanted}")
+
+
+def lets_merge(node):
+    """Gives a peer's change time to arrive. A node may rightly hold it back while a transaction is open."""
+    node.sync(5)
+
+
+# A merge between the steps of a migration
+
+def merged_during(f, before, after, trigger):
+    """A depot runs one transaction. Between its two halves a connected tablet's insert and update arrive; without `trigger`, after its commit."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10)")
+    with connect(depot.port) as admin:
+        for sql in before:
+            admin.execute(sql)
+        trigger or tablet.cut()
+        tablet.run(["INSERT INTO readings VALUES (2, 7001)", "UPDATE readings SET mm = 7002 WHERE id = 1"])
+        trigger and lets_merge(tablet)
+        for sql in [*after, "COMMIT"]:
+            ask(admin, sql)
+    tablet.heal()
+    f.sync()
+    return depot
+
+
+def expect_kept(f, depot, values, *tables):
+    seen = [answer(depot, f"SELECT * FROM {table}") for table in tables], listed(depot)
+    lost = [value for value in values if value not in str(seen)]
+    f.expect(not lost, f"kept-or-listed: the tablet's {lost} are gone; the tables and siding.conflicts have {seen}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def table_rebuild_destroys_merged_rows(f, trigger=True):
+    """One transaction locks a table, copies it and drops it. What a tablet delivers between the copy and the DROP is gone, and not listed."""
+    depot = merged_during(f, ["BEGIN", "LOCK TABLE readings", "CREATE TABLE rebuilt (LIKE readings INCLUDING ALL)", "INSERT INTO rebuilt SELECT * FROM readings"],
+                          ["DROP TABLE readings", "ALTER TABLE rebuilt RENAME TO readings"], trigger)
+    expect_kept(f, depot, ["7001", "7002"], "readings")
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def column_copy_destroys_merged_values(f, trigger=True):
+    """One transaction adds a column, fills it and drops the old one. What a tablet delivers before the DROP is gone, and not listed."""
+    depot = merged_during(f, ["BEGIN", "ALTER TABLE readings ADD depth numeric", "UPDATE readings SET depth = mm"], ["ALTER TABLE readings DROP mm"], trigger)
+    expect_kept(f, depot, ["7001", "7002"], "readings")
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def archiving_destroys_merged_rows(f, trigger=True):
+    """A SERIALIZABLE transaction locks a table, archives it and truncates it. Rows that its snapshot never had are deleted, and not listed."""
+    depot = merged_during(f, ["BEGIN ISOLATION LEVEL SERIALIZABLE", "LOCK TABLE readings", "CREATE TABLE archive AS SELECT * FROM readings"], ["TRUNCATE readings"], trigger)
+    expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def type_change_destroys_merged_value(f, trigger=True):
+    """One ALTER TYPE, whose USING calls a slow function. An update that arrives as it starts is erased without being converted or listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (mm int)", "INSERT INTO readings VALUES (10)",
+                           "CREATE FUNCTION slowly(mm int) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN PERFORM pg_sleep(3); RETURN mm; END'")
+    with connect(depot.port) as admin:
+        trigger or tablet.cut()
+        finish = in_background(admin, "ALTER TABLE readings ALTER mm TYPE bigint USING slowly(mm)")
+        tablet.rows("UPDATE readings SET mm = 7002")
+        finish()
+    tablet.heal()
+    f.sync()
+    expect_kept(f, depot, ["7002"], "readings")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-1")
+def renumbering_adopts_merged_child(f, trigger=True):
+    """One transaction renumbers children and then parents. A child that arrives in between ends up under another parent, and is not listed."""
+    depot, tablet = f.pair("CREATE TABLE bridges (id int PRIMARY KEY, name text)", "CREATE TABLE surveys (bridge int REFERENCES bridges, of text)",
+                           "INSERT INTO bridges VALUES (2, 'Crimple'), (1, 'Nidd')")
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; ALTER TABLE surveys DROP CONSTRAINT surveys_bridge_fkey; UPDATE surveys SET bridge = bridge + 1")
+        trigger or tablet.cut()
+        tablet.rows("INSERT INTO surveys VALUES (2, 'Crimple')")
+        trigger and lets_merge(tablet)
+        for sql in "UPDATE bridges SET id = id + 1", "ALTER TABLE surveys ADD FOREIGN KEY (bridge) REFERENCES bridges", "COMMIT":
+            ask(admin, sql)
+    tablet.heal()
+    f.sync()
+    wrong = depot.rows("SELECT of, name FROM surveys JOIN bridges ON id = bridge WHERE of <> name")
+    f.expect(not wrong or listed(depot), f"right-parent-or-listed: (survey of, bridge) is {wrong}, and nothing is listed")
+
+
+# A merged schema that stops sync, or a table
+
+@expected_failure
+@case("stuck", "SCHEMA-2")
+def index_meets_type_change_stops_sync(f, trigger=True):
+    """One depot changes a column's type while another indexes an expression of it. Every merge between them panics, for all tables."""
+    index = "CREATE INDEX ON visits ((seen / 86400))" if trigger else "CREATE INDEX ON visits (seen)"
+    north, south = apart(f, [*VISITS, "INSERT INTO visits VALUES (1, 1700000000)"],
+                         [EPOCH_TO_TIME, "INSERT INTO notes VALUES ('north')"], [index, "INSERT INTO notes VALUES ('south')"])
+    for node in north, south:
+        arrives(f, node, "SELECT body FROM notes ORDER BY 1", [("north",), ("south",)], 30)
+
+
+@expected_failure
+@case("stuck", "SCHEMA-2")
+def check_meets_type_change_stops_tablet(f, trigger=True):
+    """The same with a CHECK on an empty table. The depots agree, and then a tablet that has a late row can never sync again."""
+    north, south = two_depots(f, *VISITS)
+    tablet = f.add("tablet", [north], (1,))
+    f.settle()
+    south.cut()
+    tablet.cut()
+    tablet.run(["INSERT INTO visits VALUES (1, 1700000040)", "INSERT INTO notes VALUES ('a week of work')"])
+    north.rows(EPOCH_TO_TIME)
+    south.rows("ALTER TABLE visits ADD CHECK (seen % 60 = 0)" if trigger else "ALTER TABLE visits ADD CHECK (id % 60 > 0)")
+    south.heal()
+    f.sync(south)
+    tablet.heal()
+    arrives(f, north, "SELECT body FROM notes", [("a week of work",)])
+
+
+@expected_failure
+@case("stuck", "SCHEMA-8")
+def same_named_domain_stops_sync(f, trigger=True):
+    """Two depots create a domain of one name over different types, and one indexes an expression of it. Every merge panics."""
+    north, south = apart(f, ["CREATE TABLE notes (body text)"],
+                         ["CREATE DOMAIN code AS int", "CREATE TABLE assets (id int PRIMARY KEY, code code)",
+                          "CREATE INDEX ON assets ((code / 100))", "INSERT INTO assets VALUES (1, 4711)", "INSERT INTO notes VALUES ('north')"],
+                         [f"CREATE DOMAIN code AS {'text' if trigger else 'int'}"])
+    arrives(f, south, "SELECT body FROM notes", [("north",)])
+
+
+@expected_failure
+@case("stuck", "SCHEMA-15")
+def dropped_function_blocks_inserts(f, trigger=True):
+    """One depot drops an unused function while another uses it in a CHECK. No node can insert into the table, even once it is created again."""
+    function = "CREATE OR REPLACE FUNCTION is_sane(mm int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN mm > 0; END'"
+    north, _ = apart(f, [function, "CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 5)"],
+                     ["DROP FUNCTION is_sane"] if trigger else [], ["ALTER TABLE readings ADD CHECK (is_sane(mm))"])
+    f.sync()
+    north.rows(function)
+    f.expect(not (state := north.state("INSERT INTO readings VALUES (2, 5)")), f"usable: a valid insert gets {state}")
+    f.expect(not listed(north), f"listed-rightly: {listed(north)}")
+
+
+@expected_failure
+@case("promise", "SCHEMA-18")
+def generated_twin_column_breaks_index(f, trigger=True):
+    """Two depots add one column, plain and generated. An index on a column computed from it then disagrees with its rows."""
+    north, south = apart(f, ["CREATE TABLE spans (id int PRIMARY KEY)", "INSERT INTO spans VALUES (1)"],
+                         ["ALTER TABLE spans ADD m int", "ALTER TABLE spans ADD cm int GENERATED ALWAYS AS (m * 100) STORED", "CREATE INDEX ON spans (cm)"],
+                         ["ALTER TABLE spans ADD m int" + " GENERATED ALWAYS AS (id * 10) STORED" * trigger])
+    f.sync()
+    f.agree([north, south], ["SELECT id FROM spans WHERE cm = 1000"], 5)
+
+
+# A peer's migration under a running transaction
+
+INVOICES = ["CREATE TABLE invoices (id int PRIMARY KEY, net int NOT NULL, rate int, note text)", "INSERT INTO invoices VALUES (1, 100, 2, 'new')"]
+REWRITE = "ALTER TABLE invoices ALTER net TYPE bigint USING net * rate"
+REBUILD = """BEGIN; CREATE TABLE rebuilt (LIKE invoices INCLUDING ALL); INSERT INTO rebuilt SELECT * FROM invoices;
+             DROP TABLE invoices; ALTER TABLE rebuilt RENAME TO invoices; COMMIT"""
+
+
+@expected_failure
+@case("wrong", "SCHEMA-4")
+def snapshot_loses_values_to_merged_migration(f, trigger=True):
+    """A REPEATABLE READ transaction reads a table twice. A peer's migration arrives in between, and it gets NULLs, or no rows."""
+    depot, tablet = f.pair(*INVOICES)
+    for migration in (REWRITE, REBUILD) if trigger else ["UPDATE invoices SET net = net * rate"]:
+        with connect(tablet.port) as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            first = ask(reader, "SELECT id, net FROM invoices")
+            depot.run([migration])
+            lets_merge(tablet)
+            second = ask(reader, "SELECT id, net FROM invoices")
+            f.expect(second in (first, "ERROR 40001"), f"one-snapshot: {first}, and then {second}")
+        f.sync()
+
+
+@expected_failure
+@case("loss", "SCHEMA-4")
+def dump_loses_rows_to_merged_migration(f, trigger=True):
+    """pg_dump runs on one depot while the other rebuilds a table. It succeeds, and the dump has none of that table's rows."""
+    north, south = two_depots(f, *INVOICES, "CREATE TABLE bulk AS SELECT md5(i::text) FROM generate_series(1, 100000) i")
+    url = f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{south.port}/siding"
+    with subprocess.Popen(["/usr/lib/postgresql/15/bin/pg_dump", url], stdout=subprocess.PIPE, text=True) as dump:
+        while (line := dump.stdout.readline()) and not line.startswith("COPY public.bulk"):
+            pass
+        north.run([REBUILD if trigger else "UPDATE invoices SET note = 'paid'"])
+        lets_merge(south)
+        rest = dump.stdout.read()
+    f.expect(dump.returncode or "1\t100\t2\tnew" in rest, f"dump-is-whole: pg_dump succeeded, with {rest[rest.find('COPY public.invoices'):][:80]!r}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-3")
+def open_transaction_overwrites_migrated_value(f, trigger=True):
+    """READ COMMITTED: a row that the transaction has updated reads NULL in a column that a peer has since migrated, and the NULL is built on."""
+    depot, tablet = f.pair(*INVOICES)
+    with connect(tablet.port) as clerk:
+        clerk.execute("BEGIN")
+        clerk.execute("UPDATE invoices SET note = 'amended'" if trigger else "SELECT 1")
+        depot.rows(REWRITE)
+        lets_merge(tablet)
+        outcome = [ask(clerk, sql) for sql in ("UPDATE invoices SET net = coalesce(net, 0) + 1", "COMMIT")]
+    f.sync()
+    net = depot.one("SELECT net FROM invoices")
+    is_right = net in (201, 202) if outcome[-1] == "COMMIT" else net == 200
+    f.expect(is_right or listed(depot), f"kept-or-listed: 100 was doubled and 1 was added ({outcome}), which gave {net}; nothing is listed")
+
+
+@expected_failure
+@case("loss", "SCHEMA-3")
+def running_update_overwrites_migrated_value(f, trigger=True):
+    """An UPDATE is under way when a peer's change of type arrives. It reads the values written since as NULL, and overwrites them."""
+    depot, tablet = f.pair("CREATE TABLE stock (id int PRIMARY KEY, n int)", "INSERT INTO stock VALUES (1, 100)")
+    with connect(tablet.port) as holder, connect(tablet.port) as clerk:
+        holder.execute("BEGIN")
+        holder.execute("SELECT * FROM stock FOR UPDATE")
+        finish = in_background(clerk, "UPDATE stock SET n = coalesce(n, 0) + 1")
+        depot.run(["ALTER TABLE stock ALTER n TYPE numeric(10, 2)"] * trigger + ["UPDATE stock SET n = 200"])
+        lets_merge(tablet)
+        holder.execute("COMMIT")
+        outcome = finish()
+    f.sync()
+    n = depot.one("SELECT n FROM stock")
+    f.expect(n in (101, 200, 201) or listed(depot), f"kept-or-listed: n was 100 and then 200; adding 1 ({outcome}) gave {n}; nothing is listed")
+
+
+@expected_failure
+@case("promise", "SCHEMA-11")
+def open_insert_misses_merged_constraint(f, trigger=True):
+    """A peer adds constraints to a table without keys, while a transaction that has inserted there is open. Its own node never lists the rows."""
+    depot, tablet = f.pair("CREATE TABLE sites (id int PRIMARY KEY)", "CREATE TABLE log (id int, site int)", "INSERT INTO log VALUES (1, NULL)")
+    with connect(tablet.port) as clerk:
+        clerk.execute("BEGIN")
+        trigger or clerk.execute("INSERT INTO sites VALUES (1)")
+        clerk.execute("INSERT INTO log VALUES (1, 5)")
+        depot.rows("ALTER TABLE log ADD PRIMARY KEY (id), ADD FOREIGN KEY (site) REFERENCES sites")
+        lets_merge(tablet)
+        time.sleep(6)  # The background check finishes with the merge.
+        ask(clerk, "COMMIT")
+    f.sync()
+    f.agree([depot, tablet], ["SELECT * FROM log", "SELECT kind, row_data FROM siding.conflicts"], 10)
+
+
+# Offline writes that a migration swallows
+
+LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, mph int)", "INSERT INTO limits VALUES (1, 20), (2, 40)"]
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def late_delete_undone_by_table_rebuild(f, trigger=True):
+    """A tablet deletes a row offline while a depot copies the table and drops the old one. The row is back everywhere, and nothing is listed."""
+    depot = migrated_while_offline(f, LIMITS, ["DELETE FROM limits WHERE id = 1" if trigger else "UPDATE limits SET mph = 5 WHERE id = 1"],
+                                   ["""BEGIN; CREATE TABLE rebuilt (LIKE limits INCLUDING ALL); INSERT INTO rebuilt SELECT * FROM limits;
+                                       DROP TABLE limits; ALTER TABLE rebuilt RENAME TO limits; COMMIT"""])
+    rows = depot.rows("SELECT * FROM limits WHERE id = 1")
+    f.expect(not rows or listed(depot), f"kept-or-listed: the tablet deleted it, but there is {rows} and nothing is listed")
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def late_null_undone_by_column_copy(f, trigger=True):
+    """A tablet clears a value offline while a depot copies the column and drops the old one. The value is back, and nothing is listed."""
+    depot = migrated_while_offline(f, LIMITS, [f"UPDATE limits SET mph = {'NULL' if trigger else 5} WHERE id = 1"],
+                                   ["BEGIN; ALTER TABLE limits ADD kph int; UPDATE limits SET kph = mph * 1.6; ALTER TABLE limits DROP mph; COMMIT"])
+    kph = depot.one("SELECT kph FROM limits WHERE id = 1")
+    f.expect(kph is None or listed(depot), f"kept-or-listed: the tablet lifted the limit, but it is {kph} and nothing is listed")
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def cascade_undoes_late_reparenting(f, trigger=True):
+    """A tablet gives a child another parent offline. A depot renumbers the old parent, and its cascade takes the child back, unlisted."""
+    depot = migrated_while_offline(f, ["CREATE TABLE bridges (id int PRIMARY KEY, name text)", "CREATE TABLE surveys (bridge int REFERENCES bridges ON UPDATE CASCADE)",
+                                       "INSERT INTO bridges VALUES (1, 'Nidd'), (2, 'Crimple'), (3, 'Wharfe')", "INSERT INTO surveys VALUES (1)"],
+                                   ["UPDATE surveys SET bridge = 2"], ["SELECT pg_sleep(0.1)", f"UPDATE bridges SET id = 101 WHERE id = {1 if trigger else 3}"])
+    name = depot.one("SELECT name FROM surveys JOIN bridges ON id = bridge")
+    f.expect(name == "Crimple" or listed(depot), f"kept-or-listed: the tablet moved the survey to Crimple, but it is under {name} and nothing is listed")
+
+
+@expected_failure
+@case("promise", "SCHEMA-12")
+def serial_to_identity_repeats_keys(f, trigger=True):
+    """A depot turns a serial into an identity column and calls setval(max(id)). A tablet is then given again each key that it took offline."""
+    depot, tablet = f.pair("CREATE TABLE notes (id serial PRIMARY KEY, body text)")
+    tablet.cut()
+    tablet.rows("INSERT INTO notes (body) SELECT 'offline' FROM generate_series(1, 1000)")
+    swap = ["ALTER TABLE notes ALTER id DROP DEFAULT", "DROP SEQUENCE notes_id_seq", "ALTER TABLE notes ALTER id ADD GENERATED BY DEFAULT AS IDENTITY"]
+    depot.run(["BEGIN", *swap * trigger, "SELECT setval(pg_get_serial_sequence('notes', 'id'), coalesce(max(id), 1)) FROM notes", "COMMIT"])
+    tablet.heal()
+    f.sync()
+    states = [tablet.state("INSERT INTO notes (body) VALUES ('back')") for _ in range(100)]
+    f.expect(not any(states), f"no-collision: {sum(map(bool, states))} of 100 inserts got {set(states)}")
+
+
+# Two depots that create the same name
+
+@expected_failure
+@case("hole", "SCHEMA-6")
+def second_create_table_removes_scope(f, trigger=True):
+    """A depot that has not yet heard of a scoped table creates it too. The scope rule goes, and new rows reach every region's tablets."""
+    create = "CREATE TABLE IF NOT EXISTS defects (id int PRIMARY KEY, region int NOT NULL, note text)"
+    north, _ = apart(f, [], [create, "SELECT siding.set_scope_column('defects', 'region')"], [create] * trigger)
+    tablet = f.add("tablet", [north], (2,))
+    f.sync()
+    north.rows("INSERT INTO defects VALUES (1, 1, 'for region 1 only')")
+    f.sync()
+    rows = tablet.rows("SELECT * FROM defects")
+    f.expect(not rows, f"stays-in-scope: a tablet of region 2 has {rows}; the rules are {answer(north, 'SELECT * FROM siding.rules')}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-8")
+def same_named_domain_blanks_values(f, trigger=True):
+    """Two depots create a domain of one name over different types. The loser's values read NULL, in a NOT NULL column, and are not listed."""
+    north, _ = apart(f, [], ["CREATE DOMAIN code AS text", "CREATE TABLE assets (id int PRIMARY KEY, code code NOT NULL)", "INSERT INTO assets VALUES (1, 'B-12')"],
+                     [f"CREATE DOMAIN code AS {'int' if trigger else 'text'}"])
+    f.sync()
+    seen = answer(north, "SELECT code::text FROM assets"), listed(north)
+    f.expect("B-12" in str(seen), f"kept-or-listed: the table and siding.conflicts have {seen}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-8")
+def same_named_composite_swaps_fields(f, trigger=True):
+    """Two depots create a composite type of one name with its fields in another order. Latitude becomes longitude, and nothing is listed."""
+    north, _ = apart(f, [], ["CREATE TYPE place AS (lat int, lon int)", "CREATE TABLE sites (id int PRIMARY KEY, at place)", "INSERT INTO sites VALUES (1, (54, -1))"],
+                     [f"CREATE TYPE place AS ({'lon int, lat int' if trigger else 'lat int, lon int'})"])
+    f.sync()
+    lat = north.one("SELECT (at).lat FROM sites")
+    f.expect(lat == 54 or listed(north), f"kept-or-listed: the latitude was 54, is {lat}, and nothing is listed")
+
+
+@expected_failure
+@case("loss", "SCHEMA-8")
+def same_named_column_changes_values(f, trigger=True):
+    """Two depots add one column with different types or defaults. Committed values are rounded, cut short or replaced, and not listed."""
+    columns = "ADD depth numeric, ADD seen timestamp, ADD speed int"
+    north, _ = apart(f, ["CREATE TABLE readings (id int PRIMARY KEY)"],
+                     [f"ALTER TABLE readings {columns}", "INSERT INTO readings VALUES (1, 0.4, '2027-02-01 10:30', NULL)"],
+                     ["ALTER TABLE readings " + ("ADD depth int, ADD seen date, ADD speed int DEFAULT 125" if trigger else columns)])
+    f.sync()
+    rows = answer(north, "SELECT depth, seen, speed FROM readings")
+    f.expect(rows == [("0.4", "2027-02-01 10:30:00", None)] or listed(north), f"kept-or-listed: the row is now {rows}, and nothing is listed")
+
+
+@expected_failure
+@case("promise", "SCHEMA-10")
+def concurrent_constraint_vanishes(f):
+    """Of two different constraints that depots add while apart, one vanishes, so the rows that break it are not listed."""
+    north, _ = apart(f, ["CREATE TABLE gauges (mm int)", "CREATE TABLE tags (code int)", "CREATE DOMAIN share AS int", "CREATE TABLE shares (part share)",
+                         "CREATE TABLE sites (id int PRIMARY KEY)", "CREATE TABLE calls (site int)"],
+                     ["ALTER TABLE gauges ADD CHECK (mm > 0)", "CREATE UNIQUE INDEX ON tags (code)", "ALTER DOMAIN share ADD CONSTRAINT low CHECK (VALUE >= 0)",
+                      "ALTER TABLE calls ADD FOREIGN KEY (site) REFERENCES sites"],
+                     ["ALTER TABLE gauges ADD CHECK (mm < 2000)", "CREATE INDEX ON tags (code)", "ALTER DOMAIN share ADD CONSTRAINT high CHECK (VALUE <= 100)",
+                      "ALTER TABLE sites DROP CONSTRAINT sites_pkey, ADD PRIMARY KEY (id)",
+                      "INSERT INTO gauges VALUES (-1)", "INSERT INTO tags VALUES (7), (7)", "INSERT INTO shares VALUES (-1)", "INSERT INTO calls VALUES (9)"])
+    f.sync()
+    missing = {"gauges", "tags", "shares", "calls"} - {table for _, table, _ in listed(north)}
+    f.expect(not missing, f"listed: nothing is listed for {sorted(missing)}")
+
+
+# Duplicated keys
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def cascade_deletes_children_of_twin(f, trigger=True):
+    """Two regions make one key, and a depot renumbers one row. Deleting the other then deletes the renumbered row's children too."""
+    depot, first = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
+                          "CREATE TABLE readings (defect int REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE, note text)",
+                          "SELECT siding.set_scope_parent('readings', 'defect')")
+    second = f.add("second", [depot], (2,))
+    f.settle()
+    for tablet, region, key in (first, 1, 7), (second, 2, 7 if trigger else 6):
+        tablet.run([f"INSERT INTO defects VALUES ({key}, {region})", f"INSERT INTO readings VALUES ({key}, 'of region {region}')"])
+    f.sync()
+    depot.rows("UPDATE defects SET id = 8 WHERE region = 2")
+    depot.state("DELETE FROM defects WHERE region = 1")
+    f.sync()
+    seen = answer(depot, "SELECT note FROM readings"), listed(depot)
+    f.expect("of region 2" in str(seen), f"kept-or-listed: region 2's defect is still there, but its reading is gone: {seen}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def tablet_cascade_deletes_children_of_unseen_twin(f, trigger=True):
+    """Two regions make one key, with children in an unscoped table. A tablet deletes its own row, and the other region's children go too."""
+    depot, first = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
+                          "CREATE TABLE orders (defect int REFERENCES defects ON DELETE CASCADE, note text)")
+    second = f.add("second", [depot], (2,))
+    f.settle()
+    for tablet, region, key in (first, 1, 7), (second, 2, 7 if trigger else 6):
+        tablet.run([f"INSERT INTO defects VALUES ({key}, {region})", f"INSERT INTO orders VALUES ({key}, 'of region {region}')"])
+    f.sync()
+    first.state("DELETE FROM defects")
+    f.sync()
+    seen = answer(depot, "SELECT note FROM orders"), listed(depot)
+    f.expect("of region 2" in str(seen), f"kept-or-listed: region 2's defect is still there, but its order is gone: {seen}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-7")
+def renumbered_twin_leaves_children_unlisted(f):
+    """The documented repair of a duplicate, within one scope. The renumbered row's children silently become the other row's."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, author text)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "CREATE TABLE readings (defect int REFERENCES defects ON UPDATE CASCADE, author text)", "SELECT siding.set_scope_parent('readings', 'defect')")
+    tablet.cut()
+    for node in depot, tablet:
+        node.run([f"INSERT INTO defects VALUES (7, 1, '{node.name}')", f"INSERT INTO readings VALUES (7, '{node.name}')"])
+    tablet.heal()
+    f.sync()
+    depot.rows("UPDATE defects SET id = 8 WHERE author = 'tablet'")
+    f.sync()
+    wrong = depot.rows("SELECT r.author, d.author FROM readings r JOIN defects d ON d.id = r.defect WHERE r.author <> d.author")
+    f.expect(not wrong or listed(depot), f"right-parent-or-listed: (reading, defect) are now paired as {wrong}, and nothing is listed")
+
+
+# One node
+
+@expected_failure
+@case("wrong", "SCHEMA-9")
+def check_judged_without_settings_is_not_enforced(f, trigger=True):
+    """A CHECK relies on the database's search_path or time zone. Valid rows are listed on a lone node, and UPDATE may then break the CHECK."""
+    node = f.add("alone")
+    node.run(["CREATE SCHEMA rail"] + ["ALTER DATABASE siding SET search_path = rail, public", "ALTER DATABASE siding SET timezone = 'Europe/London'"] * trigger)
+    with connect(node.port) as conn:
+        conn.execute("RESET timezone")
+        conn.execute("CREATE FUNCTION widest() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1445'")
+        conn.execute("CREATE FUNCTION in_gauge(mm int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN mm <= widest(); END'")
+        conn.execute("CREATE TABLE gauges (mm int CHECK (in_gauge(mm))); INSERT INTO gauges VALUES (1435)")
+        conn.execute("CREATE TABLE shifts (began timestamptz, day date, CHECK (began::date = day)); INSERT INTO shifts VALUES ('2027-07-01 00:30', '2027-07-01')")
+        entries = listed(node)
+        f.expect("gauges" not in str(entries), f"listed-rightly: {entries}")
+        for sql in "UPDATE gauges SET mm = 9999", "UPDATE shifts SET day = '1999-01-01'":
+            f.expect((got := ask(conn, sql)) == "ERROR 23514", f"enforced: {sql} gives {got}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-13")
+def cascade_ignores_constraint_it_waited_for(f, trigger=True):
+    """A DELETE's referential action waits for a migration of the child, and then writes by the old definition, past a new NOT NULL."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE crews (id int PRIMARY KEY)", "CREATE TABLE jobs (crew int REFERENCES crews ON DELETE SET NULL)",
+              "INSERT INTO crews VALUES (1)", "INSERT INTO jobs VALUES (1)"])
+    with connect(node.port) as admin, connect(node.port) as clerk:
+        admin.execute("BEGIN; ALTER TABLE jobs ALTER crew SET NOT NULL")
+        trigger or admin.execute("COMMIT")
+        finish = in_background(clerk, "DELETE FROM crews")
+        admin.execute("COMMIT")
+        outcome = finish()
+    f.expect(outcome in ("ERROR 23502", "ERROR 40001"), f"enforced: the DELETE gives {outcome}, and jobs has {answer(node, 'SELECT * FROM jobs')}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-14")
+def serializable_overlooks_constraint_reads(f):
+    """SERIALIZABLE commits histories that no serial order explains, by way of a foreign key and of ON CONFLICT. PostgreSQL gives 40001 for both."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE sites (id int PRIMARY KEY, name text UNIQUE)", "CREATE TABLE calls (site int REFERENCES sites)",
+              "INSERT INTO sites VALUES (1, 'Nidd'), (2, 'old')", "INSERT INTO calls VALUES (1), (1)"])
+    with connect(node.port) as first, connect(node.port) as second:
+        for conn in first, second:
+            conn.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        calls = ask(first, "SELECT count(*) FROM calls WHERE site = 1")
+        second.execute("DELETE FROM calls WHERE site = 1")
+        finish = in_background(first, "DELETE FROM sites WHERE id = 1")
+        outcomes = [ask(second, "COMMIT"), finish(), ask(first, "COMMIT")]
+        f.expect(outcomes != ["COMMIT", "DELETE 1", "COMMIT"], f"serializable: one transaction saw {calls} calls of a site, and yet deleted the site")
+
+        first.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM calls")
+        second.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE sites SET name = 'new' WHERE id = 2; COMMIT")
+        outcomes = [ask(first, sql) for sql in ("INSERT INTO sites VALUES (3, 'new') ON CONFLICT DO NOTHING", "SELECT id FROM sites WHERE name = 'new'", "COMMIT")]
+        f.expect(outcomes != ["INSERT 0 0", [], "COMMIT"], "serializable: one transaction found a name both taken and absent")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-14")
+def strict_serializable_report_misses_receipt(f, trigger=True):
+    """In strict mode, a SERIALIZABLE report sees a batch closed while that commit waits for its peer. A receipt then still joins the closed batch."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE control (batch int)", "INSERT INTO control VALUES (1)", "CREATE TABLE receipts (batch int, amount int)"])
+    node = f.add("strict", [depot], flags=["--strict"] * trigger)
+    f.settle()
+    node.heal(Profile(100, 1000, 0))
+    time.sleep(3)
+    with connect(node.port) as clerk, connect(node.port) as closer, connect(node.port) as report:
+        clerk.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO receipts SELECT batch, 100 FROM control")
+        closer.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE control SET batch = 2")
+        finish = in_background(closer, "COMMIT")
+        f.require(until(lambda: ask(report, "SELECT batch FROM control") == [("2",)], 10, 0.01), "set-up: the batch was not closed")
+        report.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        seen = ask(report, "SELECT batch, (SELECT count(*) FROM receipts WHERE batch = 1) FROM control")
+        outcomes = [finish(), ask(report, "COMMIT"), ask(clerk, "COMMIT")]
+    f.expect(outcomes != ["COMMIT"] * 3, f"serializable: the report saw (batch, receipts of batch 1) = {seen}, and all three committed")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-17")
+def left_join_for_update_pairs_wrong_rows(f):
+    """READ COMMITTED: LEFT JOIN ... FOR UPDATE waits for a row whose join column changes, and returns it with its former partner."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE crews (id int PRIMARY KEY)", "CREATE TABLE jobs (crew int)", "INSERT INTO crews VALUES (1), (2)", "INSERT INTO jobs VALUES (1)"])
+    with connect(node.port) as planner, connect(node.port) as clerk:
+        planner.execute("BEGIN; UPDATE jobs SET crew = 2")
+        finish = in_background(clerk, "SELECT jobs.crew, crews.id FROM jobs LEFT JOIN crews ON crews.id = jobs.crew FOR UPDATE OF jobs")
+        planner.execute("COMMIT")
+        f.expect((rows := finish()) in ([("2", None)], [("2", "2")]), f"join-holds: joined on equality, it gives {rows}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-16")
+def enum_array_literal_ignores_rename(f):
+    """After RENAME VALUE, an array of labels in a default or a view keeps the old text: it fails, or means another label once the name is reused."""
+    node = f.add("alone")
+    node.run(["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TABLE rules (id int, s sev, alert_on sev[] DEFAULT '{high}')",
+              "CREATE VIEW worst AS SELECT id FROM rules WHERE s = ANY ('{high}')", "ALTER TYPE sev RENAME VALUE 'high' TO 'critical'",
+              "ALTER TYPE sev ADD VALUE 'high' BEFORE 'critical'", "INSERT INTO rules VALUES (1, 'critical'), (2, 'high')"])
+    for sql, wanted in ("SELECT DISTINCT alert_on FROM rules", [("{critical}",)]), ("SELECT id FROM worst", [("1",)]):
+        f.expect((got := answer(node, sql)) == wanted, f"as-postgresql: {sql} gives {got}, not {wanted}")

@@ -1,0 +1,266 @@
+"""Strangers at the ports, and logins that are not an administrator's."""
+import hashlib
+import hmac
+import os
+import socket
+import time
+import urllib.parse
+import urllib.request
+from pathlib import Path
+
+import psycopg
+
+import fleet
+from rig import answer, case, errors, expected_failure, now, until
+
+
+# QUIC's first packets are encrypted under keys that anybody can derive (RFC 9001, 5.2). This is just enough to make them.
+
+def _double(byte):
+    return (byte << 1 ^ (0x11B if byte & 0x80 else 0))
+
+
+def _sbox():
+    powers = [1]
+    while len(powers) < 255:
+        powers.append(powers[-1] ^ _double(powers[-1]))
+    inverses = {0: 0, **{power: powers[-exponent] for exponent, power in enumerate(powers)}}
+    spread = [inverses[b] ^ inverses[b] << 1 ^ inverses[b] << 2 ^ inverses[b] << 3 ^ inverses[b] << 4 for b in range(256)]
+    return [(s ^ s >> 8 ^ 0x63) & 0xFF for s in spread]
+
+
+SBOX = _sbox()
+
+
+def xor(one, other):
+    return bytes(a ^ b for a, b in zip(one, other))
+
+
+def aes(key, block):
+    state, constant = xor(block, key), 1
+    for number in range(10):
+        word, words = xor([SBOX[b] for b in key[13:] + key[12:13]], [constant, 0, 0, 0]), b""
+        for at in range(0, 16, 4):
+            words += (word := xor(word, key[at:at + 4]))
+        key, constant, s = words, _double(constant), [SBOX[state[5 * i % 16]] for i in range(16)]
+        if number < 9:
+            s = [c[(i + 1) % 4] ^ c[(i + 2) % 4] ^ c[(i + 3) % 4] ^ _double(c[i] ^ c[(i + 1) % 4])
+                 for at in range(0, 16, 4) for c in [s[at:at + 4]] for i in range(4)]
+        state = xor(s, key)
+    return state
+
+
+def aes_gcm(key, nonce, header, text):
+    stream = b"".join(aes(key, nonce + n.to_bytes(4, "big")) for n in range(1, len(text) // 16 + 3))
+    sealed, factor, tag = xor(text, stream[16:]), int.from_bytes(aes(key, bytes(16)), "big"), 0
+    hashed = b"".join(part + bytes(-len(part) % 16) for part in (header, sealed))
+    hashed += (len(header) << 67 | len(sealed) << 3).to_bytes(16, "big")
+    for at in range(0, len(hashed), 16):
+        x, v, tag = tag ^ int.from_bytes(hashed[at:at + 16], "big"), factor, 0
+        for bit in range(127, -1, -1):
+            tag, v = tag ^ v * (x >> bit & 1), v >> 1 ^ (0xE1 << 120) * (v & 1)
+    return sealed + xor(tag.to_bytes(16, "big"), stream)
+
+
+def initial_packet(destination, source, frames, number=0):
+    def expand(secret, label, length):
+        return hmac.digest(secret, bytes([0, length, 6 + len(label)]) + b"tls13 " + label + b"\0\1", hashlib.sha256)[:length]
+    salt = bytes.fromhex("38762cf7f55934b34d179ae6a4c80cadccbb7f0a")
+    secret = expand(hmac.digest(salt, destination, hashlib.sha256), b"client in", 32)
+    text = frames.ljust(1200, b"\0")
+    header = b"\xc0\0\0\0\1" + bytes([len(destination)]) + destination + bytes([len(source)]) + source + b"\0"
+    header += (0x4000 | len(text) + 17).to_bytes(2, "big") + bytes([number])
+    nonce = xor(expand(secret, b"quic iv", 12), number.to_bytes(12, "big"))
+    sealed = aes_gcm(expand(secret, b"quic key", 16), nonce, header, text)
+    mask = aes(expand(secret, b"quic hp", 16), sealed[3:19])
+    return bytes([header[0] ^ mask[0] & 15]) + header[1:-1] + bytes([number ^ mask[1]]) + sealed
+
+
+START_OF_A_HELLO = bytes([6, 0, 4, 1, 0, 1, 0])
+CONNECTION_CLOSE = bytes([0x1C, 0, 0, 0])
+
+
+def repeat_a_connection_id(port, serial_of_last_call):
+    """Two calls share one route, the first is closed, and a third makes the route anew.
+
+    A route's connection ids count up from two past the last two bytes of its first call's destination id."""
+    def destination(serial):
+        return os.urandom(8) + (serial - 2).to_bytes(2, "big")
+    source, first = os.urandom(8), destination(100)
+    packets = [initial_packet(first, source, START_OF_A_HELLO),
+               initial_packet(destination(500), source, START_OF_A_HELLO),
+               initial_packet(first, source, CONNECTION_CLOSE, 1),
+               initial_packet(destination(serial_of_last_call), source, START_OF_A_HELLO)]
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+        for packet in packets:
+            stranger.sendto(packet, ("127.0.0.1", port))
+            time.sleep(0.3)
+
+
+def sync_after_stranger(f, serial_of_last_call):
+    depot, tablet = f.pair("CREATE TABLE t (id int PRIMARY KEY)")
+    repeat_a_connection_id(depot.sync_port, serial_of_last_call)
+    f.require(depot.proc.poll() is None, f"stays-up: the depot exited with {depot.proc.returncode}: "
+                                         f"{Path(f'{depot.dir}.log').read_text(errors='replace')[-300:]}")
+    tablet.run(["INSERT INTO t VALUES (1)"])
+    has_arrived = until(lambda: answer(depot, "SELECT id FROM t") == [("1",)], 40, 0.5)
+    f.expect(has_arrived, f"sync: the tablet's row has not reached the depot in 40 s: {errors(tablet)}")
+
+
+@expected_failure
+@case("crash", "SEC-1")
+def stranger_repeats_a_connection_id(f):
+    """Four UDP packets from somebody with no key, invite or fleet id must not end a depot."""
+    sync_after_stranger(f, serial_of_last_call=101)
+
+
+@case("held")
+def stranger_calls_thrice_with_other_ids(f):
+    """The control for stranger_repeats_a_connection_id: the same packets, but the last asks for an id that is free."""
+    sync_after_stranger(f, serial_of_last_call=900)
+
+
+# Logins that may write, and are not administrators.
+
+APP = ["CREATE USER app PASSWORD 'app'", "GRANT pg_write_all_data TO app"]
+
+
+def log_in(node, user, password):
+    return psycopg.connect(host="127.0.0.1", port=node.port, user=user, password=password, dbname="siding", autocommit=True)
+
+
+def attempt(conn, *statements):
+    """Runs each statement, and gives the SQLSTATE of the last. A node is free to refuse any of them."""
+    for sql in statements:
+        try:
+            conn.execute(sql)
+            state = None
+        except psycopg.Error as e:
+            state = e.sqlstate
+    return state
+
+
+def takes_password(node, password):
+    try:
+        log_in(node, "siding", password).close()
+        return True
+    except psycopg.OperationalError:
+        return False
+
+
+def default_for_a_late_row(f, body):
+    """`app` adds a column whose default runs `body` for anybody but itself. A tablet then delivers a row that lacks the column."""
+    depot, tablet = f.pair("CREATE TABLE t (id int PRIMARY KEY)", *APP)
+    tablet.cut()
+    tablet.run(["INSERT INTO t VALUES (1)"])
+    with log_in(depot, "app", "app") as app:
+        attempt(app, f"""CREATE FUNCTION stamp() RETURNS int VOLATILE LANGUAGE plpgsql
+                         AS $$ BEGIN IF pg_backend_pid() <> {app.info.backend_pid} THEN {body}; END IF; RETURN 1; END $$""",
+                "ALTER TABLE t ADD stamp int DEFAULT stamp()")
+    tablet.heal()
+    f.sync(tablet)
+    if not f.expect(not until(lambda: takes_password(depot, "chosen"), 3), "administrator: the depot takes the password that app chose"):
+        depot.stop()
+        depot.start()  # That sets the password again, which the final checks need.
+
+
+@expected_failure
+@case("hole", "SEC-3")
+def default_sets_the_administrators_password(f):
+    """A writer must not get the administrator's password changed by a default that the depot evaluates for a late row."""
+    default_for_a_late_row(f, "ALTER ROLE siding PASSWORD 'chosen'")
+
+
+@case("held")
+def default_makes_no_superuser(f):
+    """The control for default_sets_the_administrators_password: the same default cannot change a role's rights."""
+    default_for_a_late_row(f, "ALTER ROLE siding SUPERUSER PASSWORD 'chosen'")
+
+
+@expected_failure
+@case("hole", "SEC-7")
+def trigger_runs_with_the_administrators_rights(f):
+    """A writer's trigger must not make it a superuser, or give it an invite, when an administrator next repairs a row."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, note text)", "INSERT INTO t VALUES (1, 'x')", "CREATE TABLE loot (invite text)", *APP])
+    with log_in(depot, "app", "app") as app:
+        f.require(attempt(app, "SELECT siding.create_invite()") == "42501", "set-up: app could invite from the start")
+        attempt(app, """CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                            BEGIN ALTER ROLE app SUPERUSER; EXCEPTION WHEN OTHERS THEN END;
+                            BEGIN INSERT INTO loot VALUES (siding.create_invite()); EXCEPTION WHEN OTHERS THEN END;
+                            RETURN NULL;
+                        END $$""", "CREATE TRIGGER audit AFTER UPDATE ON t EXECUTE FUNCTION audit()")
+        depot.state("UPDATE t SET note = 'repaired'")
+        f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
+        f.expect(not app.execute("TABLE loot").fetchall(), "invite: app has an invite for a node that holds everything")
+
+
+@expected_failure
+@case("hole", "SEC-8")
+def default_copies_other_scopes_to_a_tablet(f):
+    """A tablet that may change the schema may still read only its own scopes, whatever default a login there adds."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int, note text)", "SELECT siding.set_scope_column('defects', 'region')",
+               "INSERT INTO defects VALUES (1, 1, 'own'), (2, 2, 'secret')"])
+    tablet = f.add("tablet", [depot], (1,), start=False)
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'], may_change_schema => true)")
+    tablet.start()
+    f.settle()
+    tablet.run(APP)
+    with log_in(tablet, "app", "app") as app:
+        attempt(app, "CREATE TABLE loot (note text)",
+                "CREATE FUNCTION stamp() RETURNS int VOLATILE LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects; SELECT 1'",
+                "ALTER TABLE defects ADD stamp int DEFAULT stamp()")
+    f.sync(tablet)
+    has_leaked = until(lambda: ("secret",) in list(answer(tablet, "TABLE loot")), 5)
+    f.expect(not has_leaked, "scopes: the tablet of region 1 shows the note of region 2")
+
+
+# The status port.
+
+def with_status_page(f):
+    port = fleet.free_port()
+    return f.add("depot", flags=["--http-listen", f"127.0.0.1:{port}"]), port
+
+
+def resident_mb(node):
+    return int(Path(f"/proc/{node.proc.pid}/status").read_text().split("RssAnon:")[1].split()[0]) // 1024
+
+
+@expected_failure
+@case("crash", "SEC-12")
+def abandoned_status_requests_pile_up(f):
+    """A stranger who sends requests to the status port and hangs up must not make the node's memory grow without a limit."""
+    depot, port = with_status_page(f)
+    body = b"user=siding&password=" + b"x" * 16000
+    login = b"POST /login HTTP/1.1\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
+    page = b"GET / HTTP/1.1\r\nX-Filler: " + b"x" * 60000 + b"\r\n\r\n"
+    before, end, sent = resident_mb(depot), now() + 30, 0
+    while now() < end and resident_mb(depot) < before + 300:
+        for request in [login, page] * 20:
+            with socket.create_connection(("127.0.0.1", port)) as stranger:
+                stranger.sendall(request)
+        sent += 40
+    f.note(sent, "requests;", before, "MB before and", resident_mb(depot), "after")
+    f.expect(resident_mb(depot) < before + 300, f"memory: it grew by {resident_mb(depot) - before} MB in {sent} requests, with at most 128 connections open")
+
+
+@case("held")
+def status_page_escapes_names_and_rows(f):
+    """Markup in a node's name, a scope, a table's name, a row or a search reaches the page only escaped."""
+    markup = '"><img src=x onerror=alert(1)>'
+    depot, port = with_status_page(f)
+    table = '"%s"' % markup.replace('"', '""')
+    depot.run([f"CREATE TABLE {table} (note text PRIMARY KEY)"])
+    tablet = f.add(markup, [depot], (markup,))
+    f.settle()
+    tablet.cut()
+    for node in depot, tablet:
+        node.rows(f"INSERT INTO {table} VALUES (%s)", [markup])
+    tablet.heal()
+    f.sync(tablet)
+    browser = urllib.request.build_opener(urllib.request.HTTPCookieProcessor())
+    browser.open(f"http://127.0.0.1:{port}/login", urllib.parse.urlencode({"user": "siding", "password": fleet.PASSWORD}).encode())
+    page = browser.open(f"http://127.0.0.1:{port}/?" + urllib.parse.urlencode({"search": markup})).read().decode()
+    f.expect(page.count("&lt;img") >= 6, f"set-up: the markup is on the page {page.count('&lt;img')} times")
+    f.expect("<img" not in page, "escaped: the page has the markup as it was given")

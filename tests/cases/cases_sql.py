@@ -1,0 +1,404 @@
+"""SQL on one node. Every expected answer is PostgreSQL 15's."""
+import threading
+
+import psycopg
+from rig import answer, case, connect, expected_failure, until
+
+SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
+
+
+def outcome(conn, sql):
+    """The last statement's rows as `a|b;c|d`, or its tag if it has no columns, or `ERROR sqlstate`."""
+    result = conn.pgconn.exec_(sql.encode())
+    if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
+        return f"ERROR {(result.error_field(ord('C')) or b'08006').decode()}"
+    if not result.nfields:
+        return result.command_status.decode()
+    cell = lambda r, c: "NULL" if (v := result.get_value(r, c)) is None else bytes(v).decode()  # noqa: E731
+    return ";".join("|".join(cell(r, c) for c in range(result.nfields)) for r in range(result.ntuples))
+
+
+def script(f, conn, *steps):
+    """A step is a statement that must succeed, or a statement and its answer."""
+    for step in steps:
+        if isinstance(step, str):
+            found = outcome(conn, step)
+            f.require(not found.startswith("ERROR"), f"set-up: {step[:200]} gave {found}")
+        else:
+            found = outcome(conn, step[0])
+            f.expect(found == step[1], f"answer {f.report.checks}: got {found[:120]}, not {step[1]}, for {' '.join(step[0].split())}")
+
+
+def session(f, *steps):
+    with connect(f.add("node").port) as conn:
+        script(f, conn, *steps)
+
+
+def copy_in(conn, sql, data):
+    with conn.cursor().copy(sql) as copy:
+        copy.write(data)
+
+
+def after_waiting(f, node, write, query):
+    """The answer of a query that has to wait for a write, which then commits."""
+    with connect(node.port) as writer, connect(node.port) as reader:
+        script(f, writer, "BEGIN", write)
+        found = []
+        thread = threading.Thread(target=lambda: found.append(outcome(reader, query)))
+        thread.start()
+        waits = f"SELECT cardinality(pg_blocking_pids({reader.info.backend_pid})) > 0"
+        has_waited = until(lambda: node.one(waits), 20)
+        script(f, writer, "COMMIT")
+        thread.join()
+        f.require(has_waited, "set-up: the query did not wait for the lock")
+        return found[0]
+
+
+def stays_small(f, name, sql, setup=()):
+    """A node that was told of 1,024 MB may answer or refuse, but must not take more. It is killed at 1,400 MB."""
+    node = f.add(name, flags=SMALL)
+    node.run(setup)
+    node.reset_peak()
+    with connect(node.port) as conn:
+        found = []
+        thread = threading.Thread(target=lambda: found.append(outcome(conn, sql)))
+        thread.start()
+        until(lambda: found or node.usage()[1] > 1400, 90, 0.02)
+        peak, ended = node.usage()[1], found[0][:40] if found else "no answer yet"
+        node.kill()
+        thread.join()
+    f.note(f"{name}: {peak:.0f} MB, {ended}")
+    f.expect(not ended.startswith(("ERROR XX", "ERROR 42")), f"answer of {name}: {ended}")
+    f.expect(peak < 1024, f"memory of {name}: {peak:.0f} MB on a node with --memory-mb 1024, where a statement may have 160")
+
+
+# Jobs that share a depot and a state, which makes the join to `rules` a loop that remembers its rows.
+JOBS = ["CREATE TABLE jobs (id int PRIMARY KEY, depot int, state text)",
+        "CREATE TABLE rules (id int PRIMARY KEY, depot int, from_state text, to_state text)",
+        "CREATE INDEX ON rules (depot)",
+        "CREATE TABLE approvals (job int, rule int, PRIMARY KEY (job, rule))",
+        "INSERT INTO jobs SELECT i, 1, 'open' FROM generate_series(1, 100) i",
+        "INSERT INTO rules SELECT i, i / 3, 'open', 'planned' FROM generate_series(0, 29999) i",
+        "INSERT INTO approvals SELECT i, 100 + j FROM generate_series(1, 3000) i, generate_series(1, 20) j"]
+ADVANCE = """UPDATE jobs j SET state = r.to_state FROM rules r, approvals a
+             WHERE r.depot = j.depot AND r.from_state = j.state AND a.job = j.id AND a.rule = r.id"""
+STATES = "SELECT state, count(*) FROM jobs GROUP BY 1 ORDER BY 1"
+
+
+@expected_failure
+@case("wrong", "SQL-1")
+def update_from_with_returning_changes_other_rows(f):
+    """UPDATE ... FROM changes the same rows with RETURNING as without it, also if it sets a column that it joins on."""
+    both = lambda states: ["BEGIN", ADVANCE, (STATES, states), "ROLLBACK",  # noqa: E731
+                           "BEGIN", ADVANCE + " RETURNING j.id", (STATES, states), "ROLLBACK"]
+    session(f, *JOBS, "INSERT INTO approvals SELECT i, 3 + (i + 1) % 3 FROM generate_series(1, 100) i",
+            *both("planned|100"),
+            # Now only the jobs that have rule 3 may move, and none may be closed.
+            "UPDATE rules SET from_state = 'planned', to_state = 'closed' WHERE id IN (4, 5)",
+            *both("open|67;planned|33"))
+
+
+@expected_failure
+@case("wrong", "SQL-3")
+def for_update_join_loses_rows_after_a_wait(f):
+    """When one row changes while SELECT ... FOR UPDATE waits for it, the other rows keep all their partners in the join."""
+    node = f.add("node")
+    node.run(JOBS)
+    found = after_waiting(f, node, "UPDATE jobs SET state = 'closed' WHERE id = 17",
+                          """SELECT count(*) FROM (SELECT FROM jobs j JOIN rules r ON r.depot = j.depot AND r.from_state = j.state
+                                                   FOR UPDATE OF j) locked""")
+    f.expect(found == "297", f"rows: {found}, not three for each of the 99 open jobs")
+
+
+@expected_failure
+@case("wrong", "SQL-8")
+def for_update_left_join_keeps_the_old_partner(f):
+    """A row that changed while FOR UPDATE waited is not returned beside a row that its LEFT JOIN no longer matches."""
+    node = f.add("node")
+    node.run(["CREATE TABLE crews (id int PRIMARY KEY, name text)", "INSERT INTO crews VALUES (1, 'north'), (2, 'south')",
+              "CREATE TABLE jobs (id int PRIMARY KEY, crew int REFERENCES crews)", "INSERT INTO jobs VALUES (1, 1)"])
+    found = after_waiting(f, node, "UPDATE jobs SET crew = 2",
+                          "SELECT j.crew, c.id, c.name FROM jobs j LEFT JOIN crews c ON c.id = j.crew FOR UPDATE OF j")
+    f.expect(found in ("2|NULL|NULL", "2|2|south"), f"row: {found} does not meet c.id = j.crew")
+
+
+STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",
+            "CREATE FUNCTION status_id(text) RETURNS int STABLE LANGUAGE sql AS 'SELECT id FROM statuses WHERE name = $1'"]
+FILL = "INSERT INTO statuses VALUES (1, 'open'), (2, 'closed')"
+
+
+@expected_failure
+@case("loss", "SQL-2")
+def migration_with_a_stable_lookup_stores_nulls(f):
+    """A STABLE function in ALTER TABLE sees the rows that the transaction's last statement wrote."""
+    convert = "ALTER TABLE defects ALTER status TYPE int USING status_id(status)"
+    converted = ("SELECT id, status FROM defects ORDER BY id", "1|1;2|2")
+    session(f, *STATUSES, "CREATE TABLE defects (id int PRIMARY KEY, status text)",
+            "INSERT INTO defects VALUES (1, 'open'), (2, 'closed')",
+            # With any query in between, it works.
+            "BEGIN", FILL, "SELECT 1", convert, converted, "ROLLBACK",
+            "BEGIN", FILL, convert, "COMMIT", converted,
+            "BEGIN", "INSERT INTO statuses VALUES (3, 'new')", "ALTER TABLE defects ADD next int DEFAULT status_id('new')", "COMMIT",
+            ("SELECT next FROM defects", "3;3"))
+
+
+@expected_failure
+@case("wrong", "SQL-2")
+def stable_function_reads_another_statements_snapshot(f):
+    """A STABLE function sees its own statement's snapshot in COPY, in EXECUTE's arguments and in a held cursor."""
+    with connect(f.add("node").port) as conn:
+        script(f, conn, *STATUSES, "CREATE TABLE defects (id int, status int DEFAULT status_id('open'))", "BEGIN", FILL)
+        copy_in(conn, "COPY defects (id) FROM STDIN", "1\n")
+        script(f, conn, ("SELECT status FROM defects", "1"), "ROLLBACK",
+               "PREPARE echo (int) AS SELECT $1", "BEGIN", FILL, ("EXECUTE echo (status_id('open'))", "1"), "COMMIT",
+               "BEGIN", "DECLARE held CURSOR WITH HOLD FOR SELECT id, status_id(name) FROM statuses ORDER BY id",
+               "UPDATE statuses SET id = id + 10", "SELECT 1", "COMMIT", ("FETCH ALL FROM held", "1|1;2|2"))
+
+
+@expected_failure
+@case("loss", "SQL-9")
+def copy_of_a_file_with_cr_line_ends_loads_nothing(f):
+    """COPY reads a file whose lines end in a bare CR, or refuses it. It does not report success for less."""
+    with connect(f.add("node").port) as conn:
+        script(f, conn, "CREATE TABLE pairs (a text, b text)", "CREATE TABLE codes (a text)")
+        for table, options, data, rows in [("pairs", "(FORMAT csv, HEADER)", "a,b\r1,2\r3,4\r", "2"), ("codes", "", "1\r2\r3\r", "3")]:
+            try:
+                copy_in(conn, f"COPY {table} FROM STDIN {options}", data)
+            except psycopg.Error:
+                continue
+            script(f, conn, (f"SELECT count(*) FROM {table}", rows))
+
+
+@expected_failure
+@case("crash", "SQL-4")
+def small_groups_escape_the_memory_limit(f):
+    """What string_agg, array_agg and json_agg keep is counted, also in groups of fewer than 32 rows."""
+    query = "SELECT count(s) FROM (SELECT {}(repeat('x', 1000) || i{}) s FROM generate_series(1, 1300000) i GROUP BY i / {}) q".format
+    stays_small(f, "groups-of-32", query("array_agg", "", 32))
+    stays_small(f, "groups-of-20", query("array_agg", "", 20))
+    stays_small(f, "texts-of-20", query("string_agg", ", ','", 20))
+
+
+@expected_failure
+@case("crash", "SQL-5")
+def window_arguments_escape_the_memory_limit(f):
+    """The values that a window function is given are counted, or large ones stay unloaded."""
+    photos = ["CREATE TABLE photos (id int PRIMARY KEY, image bytea)",
+              "INSERT INTO photos SELECT i, (i || repeat('x', 1000000))::bytea FROM generate_series(1, 100) i"]
+    # Each of the 100 is used 13 times, which spares the case 1.3 GB of disk.
+    stays_small(f, "photos", "SELECT count(previous) FROM (SELECT lag(image) OVER (ORDER BY i, id) previous "
+                             "FROM photos, generate_series(1, 13) i) q", photos)
+    stays_small(f, "texts", "SELECT max(n) FROM (SELECT count(repeat('x', 3000) || i) OVER () n FROM generate_series(1, 450000) i) q")
+
+
+@expected_failure
+@case("crash", "SQL-14")
+def short_statements_double_in_the_binder(f):
+    """A statement of under 2 kB cannot take all memory by having the binder copy its parts again and again."""
+    table = ["CREATE TABLE t (b bool, n int)"]
+    stays_small(f, "row-comparisons", "SELECT " + "((" * 40 + "b" + ", 1) < (b, 2))" * 40 + " FROM t", table)
+    stays_small(f, "row-lists", "SELECT " + "((" * 30 + "b" + ", 1) IN ((b, 1), (b, 2)))" * 30 + " FROM t", table)
+    views = ["CREATE VIEW v0 AS SELECT n FROM t"] + [f"CREATE VIEW v{i} AS SELECT n + n AS n FROM v{i - 1}" for i in range(1, 40)]
+    stays_small(f, "written-views", "DELETE FROM v39 WHERE n = 0", table + views)
+    stays_small(f, "named-windows", "SELECT " + "(SELECT sum(1) OVER w + count(*) OVER w WINDOW w AS (ORDER BY " * 25 + "n" + "))" * 25
+                + " FROM t", table)
+
+
+@expected_failure
+@case("crash", "SQL-15")
+def other_buffers_escape_the_memory_limit(f):
+    """An index scan's ranges, a row that is being sent, RAISE's message and json_populate_recordset's rows are counted."""
+    stays_small(f, "index-ranges", "SELECT * FROM t WHERE a = ANY (ARRAY(SELECT generate_series(1, 1000000))) AND b = repeat('x', 2000)",
+                ["CREATE TABLE t (a int, b text)", "CREATE INDEX ON t (a, b)", "INSERT INTO t SELECT i, i FROM generate_series(1, 5000) i"])
+    stays_small(f, "wide-row", "SELECT " + ", ".join(["x"] * 1600) + " FROM (SELECT repeat('x', 5000000) || random() AS x) q")
+    stays_small(f, "raise", "DO $$ DECLARE x text := repeat('x', 30000000); BEGIN RAISE '" + "% " * 200 + "'" + ", x" * 200 + "; END $$")
+    stays_small(f, "populate", "SELECT count(*) FROM json_populate_recordset(NULL::t, ('[' || repeat('{},', 300000) || '{}]')::json)",
+                ["CREATE TABLE t (" + ", ".join(f"a{i} text" for i in range(1500)) + ")"])
+
+
+@expected_failure
+@case("stuck", "SQL-6")
+def lock_timeout_set_in_a_function_is_ignored(f):
+    """lock_timeout holds from the moment that a DO block or a function's SET clause sets it."""
+    node = f.add("node")
+    node.run(["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)",
+              "CREATE FUNCTION touch() RETURNS void LANGUAGE sql SET lock_timeout = '200ms' AS 'UPDATE t SET id = 3'"])
+    with connect(node.port) as holder, connect(node.port) as other:
+        script(f, holder, "BEGIN", "UPDATE t SET id = 2")
+        # The statement's time-out (57014) only keeps the case from waiting for ever.
+        script(f, other, "SET statement_timeout = '5s'",
+               ("SET LOCAL lock_timeout = '200ms'; ALTER TABLE t ADD note text", "ERROR 55P03"),
+               ("DO $$ BEGIN SET LOCAL lock_timeout = '200ms'; ALTER TABLE t ADD note text; END $$", "ERROR 55P03"),
+               ("SELECT touch()", "ERROR 55P03"))
+
+
+@expected_failure
+@case("stuck", "SQL-23")
+def some_functions_ignore_statement_timeout(f):
+    """A statement with a time-out of one second has ended after ten seconds of CPU time."""
+    numbers = "(SELECT jsonb_agg(i{}) FROM generate_series(1, 300000) i)".format
+    keys = "(SELECT array_agg((-i)::text) FROM generate_series(1, 300000) i)"
+    for name, sql in [("contains", f"SELECT {numbers('')} @> {numbers(' + 0')}"),
+                      ("has-any", f"SELECT {numbers('::text')} ?| {keys}"),
+                      ("without", f"SELECT {numbers('::text')} - {keys} IS NULL"),
+                      ("position", "SELECT position((repeat('a', 300000) || 'b')::bytea IN repeat('a', 9000000)::bytea)"),
+                      ("btrim", "SELECT length(btrim(repeat('a', 3000000)::bytea, (repeat('b', 3000000) || 'a')::bytea))")]:
+        node = f.add(name)
+        with connect(node.port) as conn:
+            script(f, conn, "SET statement_timeout = '1s'")
+            found, cpu = [], node.usage()[0]
+            thread = threading.Thread(target=lambda: found.append(outcome(conn, sql)))
+            thread.start()
+            until(lambda: found or node.usage()[0] > cpu + 10, 120)
+            f.expect(found, f"time-out of {name}: still running after {node.usage()[0] - cpu:.0f} s of CPU time")
+            node.kill()
+            thread.join()
+
+
+@expected_failure
+@case("wrong", "SQL-7")
+def procedure_out_parameter_keeps_the_callers_value(f):
+    """An OUT parameter of a procedure starts as NULL, whatever the caller's variable holds."""
+    session(f, "CREATE TABLE seen (id int, problem text)",
+            """CREATE PROCEDURE inspect (id int, OUT problem text) LANGUAGE plpgsql
+               AS $$ BEGIN IF id = 1 THEN problem := 'cracked'; END IF; END $$""",
+            """DO $$ DECLARE p text; BEGIN FOR i IN 1..2 LOOP CALL inspect(i, p); INSERT INTO seen VALUES (i, p); END LOOP; END $$""",
+            ("SELECT * FROM seen ORDER BY id", "1|cracked;2|NULL"),
+            ("CALL inspect(2, 'anything')", "NULL"))
+
+
+def block(declarations, body):
+    """A PL/pgSQL body that returns a text, as a query."""
+    return (f"CREATE OR REPLACE FUNCTION block() RETURNS text LANGUAGE plpgsql AS $$ DECLARE {declarations} BEGIN {body} END $$;"
+            "SELECT block()")
+
+
+@expected_failure
+@case("wrong", "SQL-10")
+def plpgsql_counts_and_loop_variables_are_wrong(f):
+    """ROW_COUNT counts CREATE TABLE AS, EXECUTE ... INTO runs its statement to the end, and an empty FOR clears its variable."""
+    session(f, "CREATE TABLE t AS SELECT generate_series(1, 5) AS id", "CREATE TABLE log (id int)",
+            "CREATE FUNCTION logged(int) RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES ($1) RETURNING id'",
+            (block("n int;", "CREATE TEMP TABLE work AS SELECT * FROM t; GET DIAGNOSTICS n = ROW_COUNT; RETURN n;"), "5"),
+            (block("n int;", "EXECUTE 'UPDATE t SET id = id RETURNING id' INTO n; GET DIAGNOSTICS n = ROW_COUNT; RETURN n;"), "5"),
+            (block("n int;", "EXECUTE 'SELECT logged(id) FROM t' INTO n; RETURN (SELECT count(*) FROM log);"), "5"),
+            (block("n int := 9;", "FOR n IN SELECT id FROM t WHERE id > 5 LOOP END LOOP; RETURN n;"), "NULL"))
+
+
+@expected_failure
+@case("wrong", "SQL-11")
+def sql_function_keeps_its_first_reading_of_a_literal(f):
+    """A function in SQL reads 'now', 'today' and local times anew for each statement that calls it."""
+    session(f, "CREATE FUNCTION stamp() RETURNS timestamptz STABLE LANGUAGE sql AS $$ SELECT 'now'::timestamptz $$",
+            "CREATE FUNCTION day() RETURNS date STABLE LANGUAGE sql AS $$ SELECT 'today'::date $$",
+            "CREATE FUNCTION opening() RETURNS timestamptz STABLE LANGUAGE sql AS $$ SELECT '2024-01-01 00:00'::timestamptz $$",
+            "SET TIME ZONE 'Etc/GMT+12'", "SELECT stamp(), day(), opening()", "SELECT pg_sleep(0.01)",
+            ("SELECT stamp() = now()", "t"),
+            # It is always another day there, which stands in for waiting until midnight.
+            "SET TIME ZONE 'Etc/GMT-14'", ("SELECT day() = current_date", "t"), ("SELECT opening()", "2024-01-01 00:00:00+14"))
+
+
+@expected_failure
+@case("wrong", "SQL-13")
+def union_of_rows_takes_the_first_rows_fields(f):
+    """Anonymous rows keep their own field names and values in UNION ALL and VALUES."""
+    session(f, ("""SELECT to_json(x) FROM (SELECT a AS x FROM (SELECT 1 AS id, 'crack' AS kind) a
+                                 UNION ALL SELECT b FROM (SELECT 2.5 AS mm, 'gauge' AS tool) b) q""",
+                '{"id":1,"kind":"crack"};{"mm":2.5,"tool":"gauge"}'),
+            ("SELECT x FROM (VALUES (ROW(date '2024-01-01')), (ROW(timestamp '2024-01-01 10:30'))) v (x)",
+             '(2024-01-01);("2024-01-01 10:30:00")'),
+            "CREATE TABLE pairs AS SELECT 1 AS a, 2 AS b",
+            ("SELECT count(*) FROM pairs WHERE pairs = ROW(1, 2.4)", "ERROR 42804"))
+
+
+@expected_failure
+@case("wrong", "SQL-12")
+def guarded_expressions_are_evaluated_anyway(f):
+    """A window aggregate's FILTER guards its argument, lag's default is lazy, and EXISTS ignores its select list."""
+    session(f, "CREATE TABLE t (id int, n int, s text)", "INSERT INTO t VALUES (1, 0, 'n/a'), (2, 2, '5'), (3, 4, '7')",
+            ("SELECT sum(s::int) FILTER (WHERE s ~ '^[0-9]+$') OVER (ORDER BY id) FROM t ORDER BY id", "NULL;5;12"),
+            ("SELECT sum(8 / n) FILTER (WHERE n <> 0) OVER () FROM t", "6;6;6"),
+            ("SELECT lag(n, 1, 8 / n) OVER (ORDER BY id DESC) FROM t ORDER BY id", "2;4;2"),
+            ("SELECT EXISTS (SELECT 8 / n FROM t ORDER BY 1)", "t"))
+
+
+@expected_failure
+@case("wrong", "SQL-21")
+def volatile_window_key_is_evaluated_twice(f):
+    """A window's partitions and peers are those of the values that its rows were sorted by."""
+    session(f, ("""SELECT count(*) FROM (SELECT row_number() OVER (PARTITION BY floor(random() * 2)) AS n
+                                         FROM generate_series(1, 1000)) q WHERE n = 1""", "2"),
+            ("SELECT max(r) FROM (SELECT dense_rank() OVER (ORDER BY floor(random() * 2)) AS r FROM generate_series(1, 1000)) q", "2"))
+
+
+@expected_failure
+@case("wrong", "SQL-17")
+def cascade_skips_a_key_that_is_only_respelled(f):
+    """ON UPDATE CASCADE passes on a new key that compares equal to the old, as a change of case in a citext does."""
+    session(f, "CREATE EXTENSION citext", "CREATE TABLE people (name citext PRIMARY KEY)",
+            "CREATE TABLE shifts (name citext REFERENCES people ON UPDATE CASCADE)",
+            "INSERT INTO people VALUES ('smith')", "INSERT INTO shifts VALUES ('smith')", "UPDATE people SET name = 'Smith'",
+            ("SELECT name FROM shifts", "Smith"))
+
+
+@expected_failure
+@case("wrong", "SQL-16")
+def triggers_that_do_not_fire(f):
+    """UPDATE OF a generated column fires, and an AFTER trigger's WHEN is judged as each row is written."""
+    session(f, "CREATE TABLE log (name text)",
+            "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log VALUES (tg_name); RETURN NULL; END $$",
+            "CREATE TABLE lines (qty int, total int GENERATED ALWAYS AS (qty * 2) STORED)", "INSERT INTO lines VALUES (1)",
+            "CREATE TRIGGER total AFTER UPDATE OF total ON lines FOR EACH ROW EXECUTE FUNCTION note()",
+            "UPDATE lines SET qty = 5", ("SELECT count(*) FROM log WHERE name = 'total'", "1"),
+            "CREATE FUNCTION how_many() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM lines'",
+            "CREATE TRIGGER third AFTER INSERT ON lines FOR EACH ROW WHEN (how_many() = 3) EXECUTE FUNCTION note()",
+            "INSERT INTO lines SELECT generate_series(1, 4)", ("SELECT count(*) FROM log WHERE name = 'third'", "1"))
+
+
+@expected_failure
+@case("wrong", "SQL-18")
+def values_that_must_be_refused_are_stored(f):
+    """Domains are checked in a function's composite result and in an array literal, and nothing is rounded or cut to fit."""
+    session(f, "CREATE TYPE pair AS (low int, high int)", "CREATE DOMAIN span AS pair CHECK ((VALUE).low < (VALUE).high)",
+            "CREATE DOMAIN present AS int NOT NULL", "CREATE TABLE t (s span, a present[])",
+            "CREATE FUNCTION make(int, int) RETURNS span LANGUAGE plpgsql AS $$ BEGIN RETURN ROW($1, $2); END $$",
+            ("INSERT INTO t (s) VALUES (make(2, 1))", "ERROR 23514"),
+            ("INSERT INTO t (a) VALUES ('{1,NULL}')", "ERROR 23502"),
+            "CREATE FUNCTION widths() RETURNS TABLE (mm int) LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 1435.6; END $$",
+            ("SELECT * FROM widths()", "ERROR 42804"),
+            ("SELECT to_number('4959557.34', '990.00')", "ERROR 22003"))
+
+
+@expected_failure
+@case("wrong", "SQL-20")
+def settings_end_up_with_other_values(f):
+    """RESET ALL keeps the role, a time zone's interval keeps its unit, and SET outlasts a function's own SET clause."""
+    session(f, "CREATE ROLE report", "SET ROLE report", "RESET ALL", ("SELECT current_user", "report"), "RESET ROLE", "DROP ROLE report",
+            "SET TIME ZONE INTERVAL '5' HOUR", ("SELECT timestamptz '2024-07-01 00:00Z'", "2024-07-01 05:00:00+05"),
+            "SET TIME ZONE 'UTC'",
+            """CREATE FUNCTION go() RETURNS void LANGUAGE plpgsql SET timezone = 'Asia/Tokyo'
+               AS $$ BEGIN SET timezone = 'Europe/Paris'; END $$""",
+            "BEGIN", "SELECT go()", ("SHOW timezone", "Europe/Paris"), "ROLLBACK",
+            "BEGIN", "SET LOCAL app.crew = '7'", "COMMIT", ("SELECT current_setting('app.crew') = ''", "t"))
+
+
+@expected_failure
+@case("wrong", "SQL-19")
+def lock_table_on_a_view_locks_no_table(f):
+    """LOCK TABLE on a view also locks the tables that it reads."""
+    node = f.add("node")
+    node.run(["CREATE TABLE t (id int)", "CREATE VIEW v AS SELECT * FROM t"])
+    with connect(node.port) as holder, connect(node.port) as other:
+        script(f, holder, "BEGIN", "LOCK TABLE v IN EXCLUSIVE MODE")
+        script(f, other, "SET lock_timeout = '200ms'", ("INSERT INTO t VALUES (1)", "ERROR 55P03"))
+
+
+@expected_failure
+@case("crash", "SQL-22")
+def two_catalogs_panic(f):
+    """pg_authid and pg_statio_user_tables can be read."""
+    node = f.add("node")
+    node.run(["CREATE TABLE t (id int)"])
+    for name in "pg_authid", "pg_statio_user_tables":
+        found = answer(node, f"SELECT * FROM {name}")
+        f.expect(isinstance(found, list), f"{name}: {found}")

@@ -1,0 +1,556 @@
+"""The store: failing and full disks, damage and salvage, and commits beside merges, with tables that are large enough to be packed."""
+import random
+import shutil
+import struct
+import subprocess
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import psycopg
+from rig import Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, now, until
+
+READINGS = ["CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL, mm int, note text)",
+            "SELECT siding.set_scope_column('readings', 'region')"]
+
+# While the file $SYNC_FAULT exists, the next fsync of RocksDB's list of files fails, once.
+FAILING_SYNC = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static __thread int has_linked;
+int link(const char *from, const char *to) { has_linked = 1; return syscall(SYS_linkat, -100, from, -100, to, 0); }
+static int sync_or_fail(long call, int fd) {
+    char name[64], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    if (has_linked && readlink(name, path, sizeof path - 1) > 0 && strstr(path, "MANIFEST")) {
+        has_linked = 0;
+        if (!unlink(getenv("SYNC_FAULT"))) return errno = EIO, -1;
+    }
+    return syscall(call, fd);
+}
+int fsync(int fd) { return sync_or_fail(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_or_fail(SYS_fdatasync, fd); }
+"""
+
+
+def preloaded(f, source):
+    (f.dir / "shim.c").write_text(source)
+    if subprocess.run(["cc", "-O", "-shared", "-fPIC", "-o", f.dir / "shim.so", f.dir / "shim.c"]).returncode:
+        raise Skip("no C compiler")
+    return str(f.dir / "shim.so")
+
+
+def insert(first, last, mm=0):
+    return f"INSERT INTO readings SELECT i, 1, {mm}, md5(i::text) FROM generate_series({first}, {last}) i"
+
+
+def log(node):
+    return Path(f"{node.dir}.log").read_text(errors="replace")
+
+
+def comes_back(node, seconds):
+    return until(lambda: not isinstance(answer(node, "SELECT 1"), str), seconds, 0.5)
+
+
+def manifest(node):
+    return node.dir / "rows" / (node.dir / "rows" / "CURRENT").read_text().strip()
+
+
+def records(path):
+    """Where each record of one of RocksDB's logs starts and ends."""
+    data, at, found = path.read_bytes(), 0, []
+    while at + 7 <= len(data):
+        if 32768 - at % 32768 < 7:
+            at += 32768 - at % 32768
+            continue
+        length, kind = struct.unpack_from("<HB", data, at + 4)
+        if not kind:
+            break
+        found.append((at, at + 7 + length))
+        at += 7 + length
+    return found
+
+
+def overwrite(path, at, data):
+    with open(path, "r+b") as file:
+        file.seek(at)
+        file.write(data)
+
+
+def flip(path, at, bit=1):
+    overwrite(path, at, bytes([path.read_bytes()[at] ^ bit]))
+
+
+def salvage(f, node):
+    done = subprocess.run([f.opts.bin, "salvage", "--data", node.dir], capture_output=True, text=True)
+    f.note("siding salvage:", done.stdout.splitlines()[:1], done.stderr.splitlines()[-1:])
+    return done
+
+
+@contextmanager
+def small_disk(f, node, mb):
+    """Moves the stopped node's folder to a file system of its own."""
+    disk = f.dir / f"{node.name}-disk"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mb}m", "none", disk], stderr=subprocess.DEVNULL).returncode:
+        raise Skip("cannot mount a tmpfs")
+    try:
+        shutil.move(node.dir, disk / "data")
+        node.dir.symlink_to(disk / "data")
+        yield disk
+    finally:
+        node.proc.kill()
+        node.proc.wait()
+        subprocess.run(["umount", "-l", disk])
+
+
+@expected_failure
+@case("stuck", "STORE-3")
+def failed_fsync_of_ingest_wrecks_database(f):
+    """One fsync fails while an offline tablet commits 5,000 rows. The disk is sound afterwards, so the node must come back by itself."""
+    depot, tablet = f.pair(*READINGS)
+    tablet.stop()
+    tablet.env = {"LD_PRELOAD": preloaded(f, FAILING_SYNC), "SYNC_FAULT": str(f.dir / "fault")}
+    tablet.start().cut()
+    tablet.rows(insert(1, 500))  # Few files: a compaction that ends just after the fault would write a new list, and so hide it.
+    (f.dir / "fault").touch()
+    state = tablet.state(insert(10001, 15000))
+    if (f.dir / "fault").exists():
+        raise Skip("the commit did not sync the list of files")
+    f.expect(state == "58030", f"answer: {state}")
+    works = until(lambda: not tablet.state(insert(20001, 20001)), 30, 0.5)
+    f.expect(works, f"recovers: 30 s later {answer(tablet, 'SELECT 1')}; {[l for l in log(tablet).splitlines() if 'damaged' in l][:1]}")
+    tablet.heal()
+    comes_back(tablet, 60)
+    f.sync()
+    found = answer(depot, "SELECT count(*) FROM readings WHERE id <= 500")
+    f.expect(found == [("500",)], f"durable: the depot has {found} of 500 acknowledged rows")
+
+
+@expected_failure
+@case("loss", "STORE-4")
+def spoilt_last_manifest_record_drops_commit(f):
+    """One bit flips in the length of the last record of RocksDB's list of files. The commit that it names must not vanish unnoticed."""
+    depot, tablet = f.pair(*READINGS)
+    tablet.cut()
+    tablet.run([insert(1, 5000)] + [insert(i, i) for i in range(5001, 5011)])
+    tablet.stop()
+    start, _ = records(manifest(tablet))[-1]
+    flip(manifest(tablet), start + 5, 0x10)
+    tablet.heal()
+    tablet.start()
+    f.sync(seconds=30)
+    for node in tablet, depot:
+        found = answer(node, "SELECT count(*) FROM readings")
+        f.expect(found == [("5010",)], f"durable: {node.name} has {found} of 5010 acknowledged rows; damage was logged: {'damaged' in log(tablet)}")
+
+
+@expected_failure
+@case("loss", "STORE-9")
+def salvage_skips_packed_updates(f):
+    """A tablet's list of files is damaged, and every row is readable. Its offline update of 60,000 rows must be salvaged."""
+    depot, tablet = f.pair(*READINGS, insert(1, 60000))
+    tablet.cut()
+    tablet.run([f"UPDATE readings SET mm = 1 WHERE id BETWEEN {i} AND {i + 9}" for i in range(1, 60000, 1000)])
+    tablet.run(["UPDATE readings SET mm = 2"])
+    tablet.stop()
+    flip(manifest(tablet), records(manifest(tablet))[1][0] + 9)
+    tablet.heal()
+    tablet.start()
+    f.sync(seconds=30)
+    for node in tablet, depot:
+        found = answer(node, "SELECT mm, count(*) FROM readings GROUP BY 1 ORDER BY 1")
+        f.expect(found == [("2", "60000")], f"durable: {node.name} has (mm, rows) = {found}, and lists {listed(node)}")
+
+
+@expected_failure
+@case("wrong", "STORE-8")
+def salvage_revives_deleted_rows(f):
+    """The only depot's list of files is damaged. `siding salvage` must not bring back rows that were deleted and collected."""
+    depot, tablet = f.pair(*READINGS, flags=["--collect-every-ms", "100"])
+    depot.rows(insert(1, 500))
+    depot.stop()
+    depot.start().rows("DELETE FROM readings WHERE id <= 100")
+    f.sync()
+    time.sleep(6)
+    depot.stop()
+    flip(manifest(depot), records(manifest(depot))[1][0] + 9)
+    salvage(f, depot)
+    depot.start()
+    f.sync(seconds=30)
+    time.sleep(5)
+    for node in depot, tablet:
+        found = answer(node, "SELECT count(*) FILTER (WHERE id <= 100), count(*) FROM readings")
+        f.expect(found == [("0", "400")], f"deleted: {node.name} has (deleted rows, all rows) = {found}")
+
+
+def folder_mb(node):
+    return sum(path.stat().st_size for path in (node.dir / "rows").iterdir()) / 2**20
+
+
+def tables(node):
+    """RocksDB's files, the largest last."""
+    return sorted((node.dir / "rows").glob("*.sst"), key=lambda path: path.stat().st_size)
+
+
+def limping_tablet(f):
+    """A stopped, offline tablet that has found one bad block among 300,000 rows, and works on."""
+    depot, tablet = f.pair(*READINGS, insert(1, 300000))
+    tablet.cut()
+    time.sleep(3)  # No compaction is then due at the next start.
+    tablet.stop()
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    tablet.start()
+    f.require(until(lambda: "is damaged" in log(tablet), 10), "set-up: the damage was not found")
+    f.require(until(lambda: not tablet.state(insert(400001, 400010)), 20, 0.5), "set-up: the damaged tablet should still take writes")
+    tablet.stop()
+    return tablet
+
+
+def mending_on_a_disk_of(f, folders):
+    tablet = limping_tablet(f)
+    with small_disk(f, tablet, int(folder_mb(tablet) * folders)):
+        tablet.start().heal()
+        time.sleep(15)
+        works = until(lambda: not tablet.state(insert(400011, 400011)), 45, 1)
+        f.expect(works, f"usable: after 60 s {answer(tablet, 'SELECT 1')}; {log(tablet).splitlines()[-1][28:260]}")
+
+
+@expected_failure
+@case("stuck", "STORE-5")
+def mending_locks_node_out_for_lack_of_room(f):
+    """A working tablet with one bad block has a disk of three times its folder. It must get mended, or else go on working."""
+    mending_on_a_disk_of(f, 3)
+
+
+@expected_failure
+@case("stuck", "STORE-6")
+def brief_contact_locks_damaged_tablet_out(f):
+    """A working tablet with one bad block reaches its depot for a few seconds over a poor link. Offline again, it must still work."""
+    tablet = limping_tablet(f).start()
+    tablet.heal(Profile(1, 200, 0))
+    until(lambda: (tablet.dir / "damaged").exists(), 15)
+    time.sleep(3)
+    tablet.cut()
+    works = until(lambda: not tablet.state(insert(400011, 400011)), 60, 1)
+    f.expect(works, f"usable: after 60 s offline {answer(tablet, 'SELECT 1')}")
+    tablet.kill()
+
+
+@expected_failure
+@case("stuck", "STORE-7")
+def compaction_at_start_condemns_offline_tablet(f):
+    """An offline tablet starts with one bad block of a user's rows, and with a compaction due. It must serve all else."""
+    depot, tablet = f.pair(*READINGS)
+    tablet.cut()
+    tablet.run([insert(1, 20000), insert(20001, 20010)])
+    tablet.stop()
+    tablet.start().rows(insert(30001, 30010))  # The next start makes a fifth file of this.
+    tablet.stop()
+    shutil.copytree(tablet.dir, f.dir / "copy", ignore=shutil.ignore_patterns("*.sock"))
+    for percent in 5, 10, 20, 30, 40, 50:  # Where the block lies decides how far the start has come when compaction meets it.
+        shutil.rmtree(tablet.dir)
+        shutil.copytree(f.dir / "copy", tablet.dir)
+        flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size * percent // 100)
+        tablet.start(wait=False)
+        f.require(comes_back(tablet, 20), f"usable: with the bad block {percent}% into the file, {answer(tablet, 'SELECT 1')}")
+        tablet.kill()
+
+
+@contextmanager
+def timed(node, statement, pause=0.1):
+    """Runs statement(0), statement(1)... meanwhile, and lists when each began, the seconds that it took, and its SQLSTATE."""
+    times, done = [], threading.Event()
+
+    def loop():
+        while not done.wait(pause):
+            began = now()
+            state = node.state(statement(len(times)))
+            times.append((began, round(now() - began, 2), state))
+    (thread := threading.Thread(target=loop)).start()
+    try:
+        yield times
+    finally:
+        done.set()
+        thread.join()
+
+
+def updates_on_a_disk_of(f, folders):
+    depot = f.add("depot", flags=["--cache-mb", "64"])
+    depot.run(READINGS + ["CREATE INDEX ON readings (note)"] + [insert(i, i + 49999) for i in range(1, 600000, 50000)])
+    time.sleep(5)
+    depot.stop()
+    with small_disk(f, depot, int(folder_mb(depot) * folders)) as disk:
+        depot.start()
+        r, states = random.Random(f.opts.seed), []
+        for _ in range(250):
+            first, began = r.randrange(590000), now()
+            states.append(depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 2999}"))
+            usage = shutil.disk_usage(disk)
+            f.require(now() - began < 10, f"no-stall: an update of 3,000 rows took {now() - began:.0f} s, with {usage.free >> 20} of "
+                      f"{usage.total >> 20} MB free and {len(tables(depot))} files; {states.count('53100')} earlier ones got 53100")
+            time.sleep(0.05)
+        f.expect(not any(states[-20:]), f"recovers: the table has not grown, and the last updates got {set(states[-20:])}")
+
+
+@expected_failure
+@case("stuck", "STORE-2")
+def compaction_stops_on_a_disk_of_twice_the_folder(f):
+    """A disk has the documented room, twice the folder. A table that does not grow is updated, 3,000 rows at a time."""
+    updates_on_a_disk_of(f, 2)
+
+
+def offline_week(f):
+    """A stopped tablet with 80 commits of 50 rows that no peer has, all in one of RocksDB's files."""
+    depot, tablet = f.pair(*READINGS)
+    tablet.cut()
+    tablet.run([insert(50 * n + 1, 50 * n + 50, n) for n in range(80)])
+    tablet.stop()
+    tablet.start().stop()
+    return depot, tablet
+
+
+def mended(f, tablet):
+    tablet.heal()
+    tablet.start(wait=False)
+    f.require(until(lambda: "salvaged the rows" in log(tablet), 40), "set-up: the damage was not found")
+    comes_back(tablet, 30)
+    f.sync(seconds=30)
+    f.note([line.split("had ")[1].split(" hint")[0] for line in log(tablet).splitlines() if "salvaged the rows" in line])
+
+
+@expected_failure
+@case("loss", "STORE-10")
+def one_bit_in_a_footer_loses_the_whole_file(f):
+    """One bit flips in the last bytes of a file, and every block of rows is sound. The offline work must be saved, or its loss be listed."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size - 3)
+    mended(f, tablet)
+    rows = depot.one("SELECT count(*) FROM readings")
+    f.expect(rows == 4000 or listed(tablet), f"durable: {rows} of 4000 acknowledged rows are left, no conflict is listed, "
+             f"and reached_depot() is {tablet.one('SELECT siding.reached_depot()')}")
+
+
+@expected_failure
+@case("promise", "STORE-11")
+def salvage_spreads_torn_transactions_unlisted(f):
+    """One bit flips in a block of rows. A transaction that has lost some of its rows must not be shown in part, unless it is listed."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    mended(f, tablet)
+    torn = depot.rows("SELECT mm, count(*) FROM readings GROUP BY 1 HAVING count(*) <> 50")
+    f.expect(not torn or listed(depot), f"whole: the depot shows (transaction, rows of its 50) = {torn}, and lists nothing")
+
+
+@expected_failure
+@case("stuck", "STORE-12")
+def passing_read_error_stops_compaction_for_ever(f):
+    """The only depot reads one block wrongly, once. After `siding salvage` has found every file sound, the node must be sound too."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 100000)])
+    time.sleep(2)
+    depot.stop()
+    file = tables(depot)[-1]
+    flip(file, file.stat().st_size // 5)
+    depot.start()
+    f.require(until(lambda: "is damaged" in log(depot), 10), "set-up: the damage was not found")
+    depot.stop()
+    flip(file, file.stat().st_size // 5)
+    f.require("No file is damaged" in salvage(f, depot).stdout, "set-up: the file should be sound again")
+    Path(f"{depot.dir}.log").write_text("")
+    depot.start().run([f"UPDATE readings SET note = md5('{n}' || id) WHERE id <= 5000" for n in range(60)])
+    time.sleep(5)
+    f.expect(len(tables(depot)) < 60, f"compacts: {len(tables(depot))} files and {folder_mb(depot):.0f} MB for 100,000 rows")
+    f.expect("is damaged" not in log(depot), "sound: the node still says that a file is damaged")
+
+
+@contextmanager
+def updating(node, clients, width, rows):
+    """Each client updates `width` of its own rows at a time, without a pause."""
+    done = threading.Event()
+
+    def loop(client):
+        r = random.Random(client)
+        with connect(node.port) as conn:
+            while not done.is_set():
+                first = width * (r.randrange(rows // width // clients) * clients + client)
+                conn.execute(f"UPDATE readings SET n = {r.randrange(9999)} WHERE id BETWEEN {first} AND {first + width - 1}")
+    threads = [threading.Thread(target=loop, args=(client,)) for client in range(clients)]
+    [thread.start() for thread in threads]
+    try:
+        yield
+    finally:
+        done.set()
+        [thread.join() for thread in threads]
+
+
+def slowest(times):
+    return max(seconds for _, seconds, _ in times)
+
+
+def merge_beside(f, clients, width=500, rows=100000):
+    indexes = [f"CREATE INDEX ON readings ({columns})" for columns in ("note", "mm", "region, note", "mm, id")]
+    depot, tablet = f.pair(*READINGS, "ALTER TABLE readings ADD n int", *indexes, "CREATE TABLE other (n int)", insert(1, rows))
+    tablet.cut()
+    depot.rows("UPDATE readings SET note = md5(note), mm = id")
+    with timed(tablet, lambda n: f"INSERT INTO other VALUES ({n})", 0.02) as small, \
+            timed(tablet, lambda n: "INSERT INTO other SELECT generate_series(1, 600)") as medium, updating(tablet, clients, width, rows):
+        time.sleep(8)
+        usual, began = (slowest(small), slowest(medium)), now()
+        tablet.heal()
+        is_merged = lambda: tablet.one("SELECT mm FROM readings WHERE id = 7") == 7  # noqa: E731
+        until(lambda: is_merged() or now() - medium[-1][0] > 15, 90, 0.2)
+        f.note(f"after {now() - began:.0f} s the merge is {'' if is_merged() else 'not '}visible")
+        time.sleep(2)
+    for size, times, before in (1, small, usual[0]), (600, medium, usual[1]):
+        f.expect(slowest(times) < 4 * before + 2, f"no-stall: {size} rows in another table took {slowest(times)} s, and at most {before} s before the merge")
+
+
+@expected_failure
+@by_hand("it measures time, and needs three cores to itself")
+@case("promise", "STORE-1")
+def small_commits_outrun_merge_and_stall_others(f):
+    """A tablet merges 100,000 rows while two clients commit 500 rows at a time. Commits to another table must not stall."""
+    merge_beside(f, 2)
+
+
+COLUMNS = ["region", "a0", "a1", "a2", "a3", "a4", "s", "u"]
+FRESH = [1] + [None] * 7
+
+
+class Model:
+    """What table t must hold in a snapshot. Each writer owns a column or some ids, so the commits that the snapshot shows decide it."""
+
+    def __init__(self, f, rows, effects):
+        self.f, self.effects, self.shown, self.rows = f, effects, set(), {i: list(FRESH) for i in range(1, rows + 1)}
+
+    def advance(self, conn):
+        shown = set(conn.execute("SELECT writer, txn FROM log").fetchall())
+        self.f.expect(self.shown <= shown, f"durable: commits have gone: {sorted(self.shown - shown)[:5]}")
+        for commit in sorted(shown - self.shown):  # The writers that insert come first.
+            (kind, *cell), ids = self.effects[commit]
+            for i in ids:
+                if kind == "insert":
+                    self.rows[i] = list(FRESH)
+                elif kind == "delete":
+                    self.rows.pop(i, None)
+                elif i in self.rows:
+                    self.rows[i][cell[0]] = cell[1]
+        self.shown = shown
+
+    def compare(self, conn, where, test):
+        found = sorted(conn.execute(f"SELECT id, {', '.join(COLUMNS)} FROM t WHERE {where}").fetchall(), key=lambda row: row[0])
+        wanted = [(i, *row) for i, row in sorted(self.rows.items()) if test(i, row)]
+        self.f.expect(found == wanted, f"model: WHERE {where} differs in {list(set(found) ^ set(wanted))[:4]}")
+
+
+@case("held")
+def packed_rows_match_a_model(f, rows=100000, seconds=60):
+    """Commits of all sizes, merges, repacking, DDL, collection and kill -9, with a small cache. Every snapshot matches a model."""
+    f.opts.tablet_cache_mb, flags = "16", ["--collect-every-ms", "200"]
+    depot = f.add("depot", flags=flags + ["--cache-mb", "16"])
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, region int NOT NULL, a0 int, a1 int, a2 int, a3 int, a4 int, s text, u text)",
+               "SELECT siding.set_scope_column('t', 'region')", "CREATE TABLE log (writer int, txn int)",
+               "CREATE INDEX ON t (a1, a3)", "CREATE INDEX ON t (a4) WHERE a2 IS NOT NULL", "CREATE INDEX ON t (length(s), a2)",
+               f"INSERT INTO t (id, region) SELECT i, 1 FROM generate_series(1, {rows}) i"])
+    tablet = f.add("tablet", [depot], (1, 2), flags=flags)
+    f.settle()
+    end, effects, acknowledged = now() + seconds, {}, set()
+
+    def some(r, sizes):
+        count, step = r.choice(sizes), r.choice([1, 1, 1, 2, 5, 17])
+        first = r.randrange(1, max(2, rows - count * step))
+        return f"id BETWEEN {first} AND {first + count * step} AND mod(id, {step}) = 0"
+
+    def updates(column, sizes):
+        def make(r, txn):
+            texts = [None, "", f"v{txn}", "x" * r.choice([130, 380, 440, 600])]
+            value = r.choice([1, 2] if column == "region" else [None, txn, -txn * 1000] if column[0] == "a" else texts)
+            return f"UPDATE t SET {column} = %s WHERE {some(r, sizes)}", [value], ("set", COLUMNS.index(column), value)
+        return make
+
+    def deletes(sizes):
+        return lambda r, txn: (f"DELETE FROM t WHERE {some(r, sizes)}", None, ("delete",))
+
+    def inserts(base, sizes):
+        return lambda r, txn: (f"INSERT INTO t (id, region) SELECT {base + txn * 1000} + i, 1 FROM generate_series(1, {r.choice(sizes)}) i",
+                               None, ("insert",))
+
+    def writing(writer, make):
+        numbers = iter(range(1, 10**6))
+
+        def work(r, conn):
+            commit = writer, next(numbers)
+            sql, values, effect = make(r, commit[1])
+            with conn.transaction():
+                effects[commit] = effect, [i for i, in conn.execute(sql + " RETURNING id", values)]
+                conn.execute("INSERT INTO log VALUES (%s, %s)", commit)
+            acknowledged.add(commit)
+        return work
+
+    def reading(model):
+        def work(r, conn):
+            conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            model.advance(conn)
+            for _ in range(r.choice([1, 3, 8])):
+                first = r.randrange(rows)
+                a1, a4 = (model.rows.get(first, FRESH)[column] or 1 for column in (2, 5))
+                model.compare(conn, *r.choice([("true", lambda i, row: True), (f"a1 = {a1}", lambda i, row: row[2] == a1),
+                                               (f"a4 = {a4} AND a2 IS NOT NULL", lambda i, row: row[5] == a4 and row[3] is not None),
+                                               ("length(s) = 440", lambda i, row: len(row[6] or "") == 440),
+                                               (f"id BETWEEN {first} AND {first + 3000}", lambda i, row: first <= i <= first + 3000)]))
+                time.sleep(r.choice([0, 0, 0.7]))
+            conn.execute("COMMIT")
+        return work
+
+    def altering(r, conn):
+        conn.execute(r.choice(["ALTER TABLE t ADD IF NOT EXISTS x int DEFAULT 7", "ALTER TABLE t DROP IF EXISTS x",
+                               "CREATE INDEX IF NOT EXISTS by_u ON t (u)", "DROP INDEX IF EXISTS by_u"]))
+
+    def loop(seed, node, pause, work):
+        r = random.Random(f.opts.seed * 100 + seed)
+        while now() < end:
+            try:
+                with connect(node.port) as conn:
+                    while now() < end:
+                        work(r, conn)
+                        time.sleep(r.uniform(0, 2 * pause))
+            except psycopg.Error as e:
+                f.expect(e.sqlstate in (None, "40001", "40P01", "57P01", "57P03"), f"errors: {e}")
+                time.sleep(0.2)
+
+    small, medium, large = [1, 5, 20, 60, 300], [600, 2000, 9000], [3000, 25000, 70000]
+    writers = [(tablet, .05, inserts(10**8, [1, 9, 30, 30, 600])), (depot, .2, inserts(2 * 10**8, [1, 9, 50, 700])),
+               (tablet, .03, updates("a0", small)), (tablet, .5, updates("a1", medium)), (tablet, 5, updates("a2", large)),
+               (depot, .03, updates("a3", small)), (depot, 2.5, updates("a4", large)), (depot, .7, updates("s", small + medium)),
+               (tablet, .1, updates("u", small)), (depot, 1, updates("region", [1, 5, 200])),
+               (tablet, .4, deletes([1, 5, 40, 700])), (depot, .8, deletes([1, 40, 900]))]
+    models = {node: Model(f, rows, effects) for node in (depot, tablet)}
+    jobs = [(node, pause, writing(number, make)) for number, (node, pause, make) in enumerate(writers)]
+    jobs += [(node, 0.3, reading(model)) for node, model in models.items()] + [(depot, 2, altering)]
+    threads = [threading.Thread(target=loop, args=(seed, *job)) for seed, job in enumerate(jobs)]
+    [thread.start() for thread in threads]
+    r = random.Random(f.opts.seed)
+    while now() < end:
+        time.sleep(r.uniform(1, 6))
+        if r.random() < 0.4:
+            (node := r.choice([depot, tablet])).kill()
+            node.start()
+        else:
+            tablet.cut()
+            time.sleep(r.uniform(1, 7))
+            tablet.heal()
+    [thread.join() for thread in threads]
+    f.sync()
+    for node, model in models.items():
+        with connect(node.port) as conn:
+            model.advance(conn)
+            model.compare(conn, "true", lambda i, row: True)
+        f.expect(acknowledged <= model.shown, f"durable: {node.name} lacks {sorted(acknowledged - model.shown)[:5]}")
+    f.note(len(acknowledged), "commits")

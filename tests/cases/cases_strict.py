@@ -1,0 +1,482 @@
+"""Strict mode, serial keys over a fleet's life, and long absences."""
+import os
+import shutil
+import subprocess
+import threading
+import time
+
+from rig import LAN, Link, Profile, Skip, answer, case, connect, errors, expected_failure, fleet, skewed, until
+
+DAY = 86400
+DEFECTS = ["CREATE TABLE defects (id serial PRIMARY KEY, region int NOT NULL, status text)",
+           "SELECT siding.set_scope_column('defects', 'region')"]
+# The smallint column keeps the values of kinds.id under 2^15, so most tablets have to borrow them.
+KINDS = ["CREATE TABLE kinds (id serial PRIMARY KEY)", "CREATE TABLE uses (kind smallint REFERENCES kinds)"]
+
+
+def restart(node, **changes):
+    node.stop()
+    for name, value in changes.items():
+        setattr(node, name, value)
+    node.start()
+
+
+def back_up(node):
+    node.stop()
+    shutil.copytree(node.dir, f"{node.dir}.copy")
+    node.start()
+
+
+def restore(node):
+    if node.proc.poll() is None:
+        node.kill()
+    shutil.rmtree(node.dir)
+    os.rename(f"{node.dir}.copy", node.dir)
+    node.start()
+
+
+def rebuild(f, depot, peer):
+    """The depot loses its folder, and joins again through `peer`."""
+    depot.kill()
+    depot.peers, depot.links = [peer], {peer.name: Link(f.emu, peer.sync_port, LAN)}
+    depot.enrol()
+    f.sync()
+
+
+def add_defects(count):
+    return f"INSERT INTO defects (region) SELECT 1 FROM generate_series(1, {count})"
+
+
+def commit_unconfirmed(f, writer, peer, sql):
+    """Cuts the link once the peer has stored the transaction, so that the writer commits it and answers 08007."""
+    link, states = writer.links[peer.name], []
+    link.heal(Profile(1000, 800, 0))
+    client = threading.Thread(target=lambda: states.append(writer.state(sql)))
+    with connect(peer.port) as conn:
+        client.start()
+        until(lambda: conn.execute("SELECT * FROM siding.in_doubt").fetchall() or states, 10, 0.005)
+    link.cut(up=True, down=False)
+    client.join()
+    link.cut()
+    f.require(states == ["08007"], f"set-up: the commit got {states}")
+
+
+def strict_pair(f):
+    depot = f.add("depot")
+    depot.run(DEFECTS + ["INSERT INTO defects VALUES (1, 1, 'open')"])
+    writer = f.add("writer", [depot], (1,), flags=["--strict"])
+    f.settle()
+    return depot, writer
+
+
+# Serial keys
+
+
+def replace_depots(f, are_rebuilt):
+    first = f.add("depot-1")
+    first.run(DEFECTS)
+    second = f.add("depot-2", [first])
+    f.settle()
+    if are_rebuilt:
+        rebuild(f, first, second)
+        rebuild(f, second, first)
+    first.rows("SELECT * FROM siding.create_invites(30, ARRAY['1'])")
+    tablet = f.add("tablet", [first], (1,))
+    f.sync()
+    inserted = until(lambda: not tablet.state(add_defects(1)), 20, 1)
+    f.expect(inserted, f"tablet-inserts: while connected to a depot: {answer(tablet, add_defects(1))}")
+    taken = answer(second, "SELECT count(nextval('defects_id_seq')) FROM generate_series(1, 300000)")
+    f.expect(taken == [("300000",)], f"depot-inserts: {taken}")
+
+
+@expected_failure
+@case("stuck", "STRICT-2")
+def no_serial_values_after_depots_are_rebuilt(f):
+    """Each of two depots loses its folder once and joins again. New tablets, and the depots, must still get serial values."""
+    replace_depots(f, are_rebuilt=True)
+
+
+@case("held")
+def serial_values_with_the_first_depots(f):
+    """The control: the same with the depots that the fleet began with."""
+    replace_depots(f, are_rebuilt=False)
+
+
+def enrol_many(f, founder_retires):
+    founder = f.add("old-server")
+    founder.run(DEFECTS)
+    depot = f.add("new-server", [founder])
+    f.settle()
+    if founder_retires:
+        founder.stop()
+        depot.rows("SELECT siding.revoke('old-server')")
+        restart(depot, peers=[], links={})
+    depot.rows("SELECT * FROM siding.create_invites(95, ARRAY['1'])")
+    for number in range(96, 111):
+        tablet = f.add(f"tablet-{number}", [depot], (1,))
+        f.sync(tablet)
+        inserted = until(lambda: not tablet.state(add_defects(1)), 20, 1)
+        f.require(inserted, f"inserts: {tablet.name}, while connected: {answer(tablet, add_defects(1))}")
+        time.sleep(1)
+        tablet.stop()
+
+
+@expected_failure
+@case("stuck", "STRICT-2")
+def no_serial_values_after_the_founder_retires(f):
+    """The only depot moves to a new server by an invite. The 96th to 110th tablets that it enrols must be able to insert."""
+    enrol_many(f, founder_retires=True)
+
+
+@case("held")
+def serial_values_while_the_founder_lives(f):
+    """The control: the old server stays."""
+    enrol_many(f, founder_retires=False)
+
+
+def insert_after_restore(f, calls_setval):
+    depot, tablet = f.pair("CREATE TABLE jobs (id bigserial PRIMARY KEY, title text)")
+    insert = "INSERT INTO jobs (title) SELECT 'job' FROM generate_series(1, {})"
+    depot.rows(insert.format(100))
+    backup = f.dir / "depot.backup"
+    subprocess.run([f.opts.bin, "backup", "--data", depot.dir, backup], check=True, capture_output=True)
+    depot.rows(insert.format(1000))
+    f.sync()
+    tablet.cut()
+    depot.kill()
+    shutil.rmtree(depot.dir)
+    subprocess.run([f.opts.bin, "restore", "--data", depot.dir, backup], check=True, capture_output=True)
+    depot.start()
+    if calls_setval:
+        depot.rows("SELECT setval('jobs_id_seq', max(id)) FROM jobs")
+    depot.rows(insert.format(10))
+    tablet.heal()
+    f.sync()
+    repeated = depot.one("SELECT count(*) - count(DISTINCT id) FROM jobs")
+    f.expect(repeated == 0, f"serial-keys: {repeated} of 10 keys were handed out twice")
+    refused = [state for _ in range(50) if (state := depot.state(insert.format(1)))]
+    f.expect(not refused, f"inserts: after catching up, {len(refused)} of 50 inserts failed with {set(refused)}")
+
+
+@expected_failure
+@case("promise", "STRICT-3")
+def setval_after_a_restore_repeats_keys(f):
+    """The only depot is restored and calls setval(max(id)) before its tablets are back. Its bigserial must not repeat their rows' keys."""
+    insert_after_restore(f, calls_setval=True)
+
+
+@case("held")
+def restore_without_setval_repeats_nothing(f):
+    """The control: no setval."""
+    insert_after_restore(f, calls_setval=False)
+
+
+@expected_failure
+@case("promise", "STRICT-7")
+def restored_founder_repeats_bigserial_keys(f):
+    """The only depot is restored, and the day's migration is run again. Its bigserial must not repeat the keys that tablets bring back."""
+    depot, tablet = f.pair(*DEFECTS)
+    back_up(depot)
+    migration = ["CREATE TABLE jobs (id bigserial PRIMARY KEY, title text)",
+                 "INSERT INTO jobs (title) SELECT md5(random()::text) FROM generate_series(1, 100)"]
+    depot.run(migration)
+    f.sync()
+    tablet.cut()
+    restore(depot)
+    depot.run(migration)
+    tablet.heal()
+    f.sync()
+    counts = answer(depot, "SELECT count(*), count(DISTINCT id) FROM jobs")
+    f.expect(counts == [("200", "200")], f"serial-keys: rows and distinct keys: {counts}")
+
+
+def tablet_with_a_loan(f):
+    founder = f.add("founder")
+    founder.run(DEFECTS + KINDS)
+    depot = f.add("depot", [founder])
+    tablet = f.add("tablet", [depot], (1,))
+    wait_for_loans(f)
+    return depot, tablet
+
+
+def wait_for_loans(f):
+    f.settle()
+    time.sleep(6)
+    f.settle()
+
+
+def inserts_offline(f, tablet):
+    found = answer(tablet, "INSERT INTO kinds DEFAULT VALUES")
+    f.expect(found == [], f"inserts-offline: {found}")
+
+
+@expected_failure
+@case("promise", "STRICT-8")
+def loan_is_lost_with_a_scope(f):
+    """A tablet that lives on borrowed values is moved to another region, goes offline and restarts. It must still insert."""
+    depot, tablet = tablet_with_a_loan(f)
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    wait_for_loans(f)
+    tablet.cut()
+    restart(tablet)
+    inserts_offline(f, tablet)
+
+
+@expected_failure
+@case("promise", "STRICT-8")
+def loan_is_lost_in_a_copy(f):
+    """The same for one whose folder is put back from a copy in the field."""
+    _, tablet = tablet_with_a_loan(f)
+    tablet.cut()
+    back_up(tablet)
+    restore(tablet)
+    inserts_offline(f, tablet)
+
+
+@case("held")
+def loan_outlasts_a_restart(f):
+    """The control: it only restarts."""
+    _, tablet = tablet_with_a_loan(f)
+    tablet.cut()
+    restart(tablet)
+    inserts_offline(f, tablet)
+
+
+@expected_failure
+@case("stuck", "STRICT-9")
+def smallint_reference_stops_all_inserts(f):
+    """A new table refers by a smallint to a serial that has passed 32,767. As in PostgreSQL, the parent must go on taking rows."""
+    depot, tablet = f.pair(KINDS[0], "INSERT INTO kinds SELECT nextval('kinds_id_seq') FROM generate_series(1, 40000)")
+    depot.state(KINDS[1])
+    f.sync()
+    for node in (depot, tablet):
+        insert = "INSERT INTO kinds DEFAULT VALUES"
+        f.expect(until(lambda: not node.state(insert), 10, 1), f"inserts: {node.name}: {answer(node, insert)}")
+
+
+@expected_failure
+@case("promise", "STRICT-10")
+def restored_tablet_repeats_a_week_of_keys(f):
+    """A tablet is restored from a backup that is 48,000 inserts old, a week of 20 a minute, and works offline. Its keys must be new."""
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    tablet = f.add("tablet", [f.add("depot", [founder])], (1,))
+    tablet.rows(add_defects(1))
+    back_up(tablet)
+    tablet.rows(add_defects(48000))
+    f.sync()
+    tablet.cut()
+    restore(tablet)
+    tablet.rows(add_defects(1000))
+    tablet.heal()
+    f.sync()
+    repeated = founder.one("SELECT count(*) - count(DISTINCT id) FROM defects")
+    f.expect(repeated == 0, f"serial-keys: {repeated} of 1000 keys were handed out twice")
+
+
+# Strict mode
+
+
+@expected_failure
+@case("promise", "STRICT-4")
+def strict_retry_is_acknowledged_without_peers(f):
+    """A strict UPDATE ends in doubt, and the client sends it again while the link is still down. Success must mean that the peer shows it."""
+    depot, writer = strict_pair(f)
+    update = "UPDATE defects SET status = 'closed' WHERE id = 1"
+    commit_unconfirmed(f, writer, depot, update)
+    state, shown = writer.state(update), depot.one("SELECT status FROM defects")
+    f.expect(state or shown == "closed", f"strict: the commit succeeded, and the required peer shows '{shown}'")
+
+
+@expected_failure
+@case("promise", "STRICT-4")
+def strict_update_of_relayed_value_skips_peers(f):
+    """A cut-off strict depot writes the value that a tablet has just brought it. Success must mean that its peer shows that value."""
+    peer = f.add("peer")
+    peer.run(DEFECTS + ["INSERT INTO defects VALUES (1, 1, 'open')"])
+    writer = f.add("writer", [peer], flags=["--strict"])
+    f.settle()
+    tablet = f.add("tablet", [writer], (1,))
+    f.settle()
+    writer.cut()
+    update = "UPDATE defects SET status = 'closed' WHERE id = 1"
+    tablet.rows(update)
+    f.sync(tablet)
+    state, shown = writer.state(update), peer.one("SELECT status FROM defects")
+    f.expect(state or shown == "closed", f"strict: the commit succeeded, and the required peer shows '{shown}'")
+
+
+def load_behind_a_quorum(f, lag):
+    near = f.add("near")
+    near.run(["CREATE TABLE readings (id int, value text)", "CREATE TABLE ticks (n int)"])
+    far = f.add("far", [near])
+    writer = f.add("writer", [near, far], flags=["--strict", "--strict-quorum", "1", "--strict-timeout-ms", "60000"])
+    f.settle()
+    far.cut()  # From `near` only: it now hears of everything from the writer.
+    writer.links["far"].heal(Profile(4, 20, 0))
+    writer.rows("INSERT INTO readings SELECT i, md5(i::text) || md5((-i)::text) FROM generate_series(1, 900000) i")
+    done = threading.Event()
+
+    def commit():
+        with connect(writer.port) as conn:
+            while not done.is_set():
+                conn.execute("DO $$ BEGIN FOR i IN 1..20 LOOP INSERT INTO ticks VALUES (i); COMMIT; PERFORM pg_sleep(0.012); END LOOP; END $$")
+
+    clients = [threading.Thread(target=commit) for _ in range(16)]
+    for client in clients:
+        client.start()
+    try:
+        until(lambda: writer.one("SELECT count(*) FROM ticks") > lag, 90, 0.5)
+        if far.one("SELECT count(*) FROM readings"):
+            raise Skip("this machine commits too slowly for the peer to lag that far")
+        writer.links["far"].heal(Profile(100, 20, 0))
+        arrived = until(lambda: far.one("SELECT count(*) FROM readings"), 60, 1)
+        f.expect(arrived, f"catches-up: {far.one('SELECT count(*) FROM siding.in_doubt')} copies in doubt; {errors(writer)}")
+    finally:
+        done.set()
+        for client in clients:
+            client.join()
+
+
+@expected_failure
+@case("stuck", "STRICT-5")
+def strict_peer_that_lags_is_cut_off(f):
+    """A bulk load puts a peer outside the quorum 20,000 strict commits behind. Once its link is fast it must catch up, while commits go on."""
+    load_behind_a_quorum(f, lag=20000)
+
+
+@case("held")
+def strict_peer_that_lags_less_catches_up(f):
+    """The control: it is 5,000 commits behind."""
+    load_behind_a_quorum(f, lag=5000)
+
+
+@expected_failure
+@case("loss", "STRICT-11")
+def unconfirmed_commit_is_dropped_for_a_restored_writer(f):
+    """A commit gets 08007, 'do not run it again', and its writer is restored. The peer must show it or keep it in doubt."""
+    depot, writer = strict_pair(f)
+    back_up(writer)
+    commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (2, 1, 'new')")
+    writer.kill()
+    writer.heal(LAN)
+    restore(writer)
+    f.sync()
+    time.sleep(3)
+    is_kept = depot.rows("SELECT * FROM siding.in_doubt") or depot.rows("SELECT * FROM defects WHERE id = 2")
+    f.expect(is_kept, "durable: the only copy of a committed transaction was thrown away")
+
+
+@expected_failure
+@case("wrong", "STRICT-12")
+def unconfirmed_commit_notifies_nobody(f):
+    """A transaction that gets 08007 is committed and visible, so its NOTIFY must be delivered."""
+    depot, writer = strict_pair(f)
+    with connect(writer.port) as listener:
+        listener.execute("LISTEN work")
+        commit_unconfirmed(f, writer, depot, "UPDATE defects SET status = 'closed'; NOTIFY work")
+        f.require(writer.one("SELECT status FROM defects") == "closed", "set-up: the transaction is not visible")
+        f.expect(list(listener.notifies(timeout=3, stop_after=1)), "notify: the listener heard nothing")
+
+
+# Long absences
+
+
+def return_with_a_new_invite(f, days):
+    depot, tablet = f.pair(*DEFECTS)
+    tablet.cut()
+    tablet.rows(add_defects(10))
+    depot.rows("SELECT siding.revoke('tablet')")
+    restart(tablet, invite=depot.one("SELECT siding.create_invite(ARRAY['1'])"))
+    for node in (depot, tablet):
+        restart(node, env=skewed(days * DAY))
+    tablet.heal()
+    tablet.sync(8)
+    restart(tablet, invite=depot.one("SELECT siding.create_invite(ARRAY['1'])"))
+    delivered = until(lambda: depot.one("SELECT count(*) FROM defects") == 10, 30, 0.5)
+    f.expect(delivered, f"delivers: with a fresh invite in --join: {errors(tablet)}")
+
+
+@expected_failure
+@case("stuck", "STRICT-6")
+def expired_new_invite_shuts_a_tablet_out(f):
+    """A revoked tablet is given a new invite, and next connects eight days later. One more invite must let it deliver its work."""
+    return_with_a_new_invite(f, days=8)
+
+
+@case("held")
+def new_invite_in_time_lets_a_tablet_in(f):
+    """The control: it connects after six days."""
+    return_with_a_new_invite(f, days=6)
+
+
+def return_to_a_new_server(f, days):
+    old = f.add("old-server")
+    old.run(DEFECTS)
+    tablet = f.add("tablet", [old], (1,))
+    f.settle()
+    tablet.cut()
+    tablet.rows(add_defects(10))
+    new = f.add("new-server", [old])
+    f.sync(new)
+    old.stop()
+    new.rows("SELECT siding.revoke('old-server')")
+    restart(new, peers=[], links={}, env=skewed(days * DAY))
+    restart(tablet, peers=[new], links={new.name: Link(f.emu, new.sync_port, LAN)}, env=skewed(days * DAY))
+    delivered = until(lambda: new.one("SELECT count(*) FROM defects") == 10, 30, 0.5)
+    f.expect(delivered, f"delivers: {errors(tablet)}")
+
+
+@expected_failure
+@case("stuck", "STRICT-1")
+def tablet_is_refused_for_greeting_the_new_depot(f):
+    """The depot moves to a new server while a tablet is away, and the old one is revoked. Back 31 days later, the tablet must deliver."""
+    return_to_a_new_server(f, days=31)
+
+
+@case("held")
+def tablet_greets_the_new_depot_in_time(f):
+    """The control: it is back after 29 days."""
+    return_to_a_new_server(f, days=29)
+
+
+def meet_a_mate(f, is_distrusted):
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    depot = f.add("depot", [founder])
+    tablet = f.add("tablet", [founder], (1,))
+    f.settle()
+    tablet.cut()
+    tablet.rows(add_defects(10))
+
+    mate = f.add("mate", [depot], (1,), start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    f.sync(mate, depot)
+    mate.cut()
+    depot.stop()  # The founder has all that it ever signed.
+    founder.rows("SELECT siding.revoke('depot')")
+    if is_distrusted:
+        founder.rows("SELECT siding.distrust('depot')")
+
+    to_founder = tablet.links
+    restart(tablet, links={mate.name: Link(f.emu, mate.sync_port, LAN)})
+    f.sync(tablet)
+    mate.stop()
+    restart(tablet, links=to_founder)
+    tablet.heal()
+    delivered = until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 30, 0.5)
+    f.expect(delivered, f"delivers: {errors(tablet)}")
+
+
+@expected_failure
+@case("stuck", "STRICT-1")
+def tablet_is_refused_for_greeting_a_mate(f):
+    """In the field a tablet meets a mate whom all depots know, and whose inviter is then distrusted. Its work must still be delivered."""
+    meet_a_mate(f, is_distrusted=True)
+
+
+@case("held")
+def tablet_greets_a_mate_of_a_revoked_depot(f):
+    """The control: the inviter is only revoked."""
+    meet_a_mate(f, is_distrusted=False)

@@ -1,0 +1,477 @@
+"""Honest peers that stop syncing, answer too early, or acknowledge too much."""
+import contextlib
+import itertools
+import os
+import shutil
+import socket
+import subprocess
+import threading
+import time
+
+import fleet
+from rig import LAN, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, until
+
+DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)",
+           "SELECT siding.set_scope_column('defects', 'region')"]
+TWO_DEFECTS = "INSERT INTO defects VALUES (1, 1, 'a'), (2, 2, 'a')"
+NOTES = "CREATE TABLE notes (id int PRIMARY KEY, note text)"
+# With CONTROL=1 in the environment, the cases that say so leave out their trigger, and then pass.
+CONTROL = bool(os.environ.get("CONTROL"))
+
+
+def siding(f, *words):
+    subprocess.run([f.opts.bin, *map(str, words)], check=True, capture_output=True)
+
+
+def founder(f, *statements, name="depot", flags=()):
+    depot = f.add(name, flags=flags)
+    depot.run(statements)
+    return depot
+
+
+def listening(f, name, peers, scopes):
+    """A regional depot, or a tablet that its mates can call."""
+    node = f.add(name, peers, scopes, start=False)
+    node.sync_port = fleet.free_port()
+    return node.enrol()
+
+
+def behind(f, name, depot, hub, scopes):
+    """A tablet that the depot has invited, and whose only --peer is the regional depot."""
+    node = f.add(name, [depot, hub], scopes, start=False)
+    del node.links[depot.name]
+    return node.enrol()
+
+
+def leave(node, *depots):
+    """The node loses its links to these depots. The restart makes sure that nothing stays queued on them."""
+    for depot in depots:
+        node.links[depot.name].cut()
+    node.stop()
+    node.start()
+
+
+def back_up(f, node):
+    siding(f, "backup", "--data", node.dir, f"{node.dir}.backup")
+
+
+def restore(f, node, wait=True):
+    node.kill()
+    shutil.rmtree(node.dir)
+    siding(f, "restore", "--data", node.dir, f"{node.dir}.backup")
+    return node.start(wait)
+
+
+def comes_to(f, what, node, sql, wanted, seconds=60):
+    until(lambda: answer(node, sql) == wanted, seconds, 0.5)
+    got = answer(node, sql)
+    return f.expect(got == wanted, f"{what}: after {seconds} s, {node.name} has {got} and not {wanted}; {errors(node)}")
+
+
+def first_answer(node, sql, seconds):
+    """What the node says as soon as it takes a login. Its links are made fast after `seconds`, so that one that waits gets there."""
+    if not until(node.usable, seconds, 0.05):
+        for other in node.fleet.nodes:
+            other.heal(LAN)
+        node.ready()
+    return answer(node, sql)
+
+
+def joins(f, node, depot, seconds):
+    if not f.expect(until(node.usable, seconds, 1), f"joins: {errors(depot)}"):
+        node.kill()
+
+
+def bulk(region, count, first=100):
+    """About 17 bytes a row on the link."""
+    return f"INSERT INTO defects SELECT i, {region}, md5(i::text) FROM generate_series({first}, {first + count - 1}) i"
+
+
+@expected_failure
+@case("stuck", "SYNC-1")
+def mates_at_two_depots_hold_each_other(f):
+    """Tablets of two regions meet offline, and return to two depots. Each depot waits for ever for the half that the other holds back."""
+    a = founder(f, *DEFECTS, NOTES, name="a")
+    b = f.add("b", [a])
+    north = listening(f, "north", [a], (1,))
+    home = a if CONTROL else b
+    south = f.add("south", [home, north], (2,))
+    f.settle()
+    leave(north, a)
+    leave(south, home)
+    for region, tablet in enumerate((north, south), 1):
+        tablet.run(["BEGIN", f"INSERT INTO defects VALUES ({region}, {region}, 'a')", f"INSERT INTO notes VALUES ({region}, 'a')", "COMMIT"])
+    f.require(until(lambda: all(t.one("SELECT count(*) FROM notes") == 2 for t in (north, south)), 30), "set-up: the mates did not sync")
+    north.rows("UPDATE notes SET note = 'b'")
+    north.heal()
+    south.heal()
+    if comes_to(f, "converges", a, "SELECT * FROM notes ORDER BY id", [("1", "b"), ("2", "b")]):
+        f.sync()
+
+
+@expected_failure
+@case("stuck", "SYNC-1")
+def halves_at_two_depots_never_meet(f):
+    """A depot dies after giving two tablets their halves of one transaction. They fall back to two other depots, which never join the halves."""
+    a = founder(f, *DEFECTS, TWO_DEFECTS, name="a")
+    b = f.add("b", [a])
+    dying = f.add("dying", [a])
+    spares = (a, a if CONTROL else b)
+    tablets = [f.add(f"tablet{region}", [dying, spare], (region,)) for region, spare in enumerate(spares, 1)]
+    f.settle()
+    leave(dying, a)
+    for tablet, spare in zip(tablets, spares):
+        leave(tablet, spare)
+    dying.rows("UPDATE defects SET note = 'b'")
+    for tablet in tablets:
+        f.require(until(lambda: answer(tablet, "SELECT note FROM defects") == [("b",)], 30), "set-up: a tablet did not get its half")
+    dying.kill()
+    tablets[0].rows("UPDATE defects SET note = 'mended'")
+    for tablet in tablets:
+        tablet.heal()
+    comes_to(f, "converges", a, "SELECT note FROM defects ORDER BY id", [("mended",), ("b",)])
+
+
+@expected_failure
+@case("loss", "SYNC-2")
+def strict_peer_is_never_dialled_again(f):
+    """A depot's address leads to the other depot for a while. A strict node never dials it again, and acknowledges commits that it lacks."""
+    a = founder(f, NOTES, name="a")
+    b = f.add("b", [a])
+    writer = f.add("writer", [a, b], (1,), ["--strict"], start=False)
+    address = f.proxied(writer, a)
+    writer.enrol()
+    f.settle()
+    names = lambda: answer(writer, "SELECT name FROM siding.peers WHERE connected")
+    b.cut()
+    a.stop()
+    if not CONTROL:
+        own, address.target = address.target, ("127.0.0.1", b.sync_port)
+        until(lambda: names() == [("b",), ("b",)], 20)
+        address.target = own
+        time.sleep(10)
+    a.start()
+    until(lambda: ("a",) in names(), 30)
+    state = writer.state("INSERT INTO notes VALUES (1, 'acknowledged')")
+    f.expect(state is None, f"strict-commits: both peers are up, and COMMIT gave {state}")
+    f.expect(state or answer(a, "SELECT id FROM notes") == [("1",)], f"strict-copies: acknowledged, but not on a; the writer's peers are {names()}")
+    f.expect(state or not writer.sync(10) or answer(a, "SELECT id FROM notes") == [("1",)], "wait_for_sync: true, but a lacks the row")
+
+
+@expected_failure
+@case("stuck", "SYNC-3")
+def new_invite_is_ignored_after_issuer_is_lost(f):
+    """A depot enrols a tablet, dies before it tells anybody, and is revoked. The tablet is refused for good, even with a new invite."""
+    a = founder(f, *DEFECTS, name="a")
+    b = f.add("b", [a])
+    f.settle()
+    leave(b, a)
+    tablet = f.add("tablet", [b, a], (1,), start=False)
+    tablet.links["a"].cut()
+    tablet.enrol()
+    tablet.stop()
+    b.kill()
+    tablet.start()
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'a week of work')")
+    if not CONTROL:
+        a.rows("SELECT siding.revoke('b')")
+    tablet.stop()
+    tablet.heal()
+    tablet.invite = a.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.start()
+    arrived = until(lambda: answer(a, "SELECT id FROM defects") == [("1",)], 60, 0.5)
+    f.expect(arrived, f"delivers: {errors(tablet)}")
+
+
+@expected_failure
+@case("stuck", "SYNC-4")
+def regional_depot_cannot_be_released(f):
+    """Half a transaction is lost with a tablet, and a regional depot holds its mate's batch back. siding.release works on no node."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    lost = listening(f, "lost", [depot], (1, 2))
+    home = depot if CONTROL else hub
+    tablet = f.add("tablet", [depot, hub, lost], (1,), start=False)
+    del tablet.links[hub.name if CONTROL else depot.name]
+    tablet.enrol()
+    f.settle()
+    leave(lost, depot)
+    lost.rows("UPDATE defects SET note = 'b'")
+    f.require(until(lambda: answer(tablet, "SELECT note FROM defects") == [("b",)], 30), "set-up: the tablet did not get its half")
+    lost.kill()
+    depot.rows("SELECT siding.revoke('lost')")
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    f.require(until(lambda: answer(home, "SELECT name FROM siding.peers WHERE held_back") == [("tablet",)], 30), "set-up: nothing is held back")
+    time.sleep(5)
+    said = [answer(node, f"SELECT siding.release('{name}')") for node, name in ((depot, "tablet"), (depot, "hub"), (hub, "tablet"))]
+    f.note("siding.release said", said)
+    comes_to(f, "converges", depot, "SELECT note FROM defects WHERE id = 1", [("mended",)])
+
+
+@expected_failure
+@case("stuck", "SYNC-6")
+def grant_is_held_back_with_its_batch(f):
+    """The depot is restored to before it gave a tablet a second scope. It waits for that scope's rows, and does not let the tablet send them."""
+    depot, tablet = f.pair(*DEFECTS, NOTES)
+    steps = [lambda: back_up(f, depot), lambda: depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")]
+    for step in steps[::-1] if CONTROL else steps:
+        step()
+    f.settle()
+    tablet.run(["BEGIN", "INSERT INTO defects VALUES (1, 2, 'a')", "INSERT INTO notes VALUES (1, 'a')", "COMMIT"])
+    f.settle()
+    restore(f, depot)
+    tablet.rows("INSERT INTO defects VALUES (2, 2, 'later')")
+    comes_to(f, "converges", depot, "SELECT id FROM defects ORDER BY id", [("1",), ("2",)])
+
+
+@expected_failure
+@case("stuck", "SYNC-5")
+def scope_that_nobody_takes_stops_downloads(f):
+    """A region is taken from a regional depot and from its tablet, which is offline. The tablet never gets another row of the region that it keeps."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1, 2))
+    f.settle()
+    if not CONTROL:
+        leave(tablet, hub)
+    for name in "tablet", "hub":
+        depot.rows(f"SELECT siding.set_scopes('{name}', ARRAY['1'])")
+        f.sync(hub, *[tablet] * CONTROL)
+    depot.rows("UPDATE defects SET note = 'b'")
+    depot.rows("INSERT INTO defects VALUES (3, 1, 'later')")
+    f.sync(hub)
+    tablet.heal()
+    comes_to(f, "converges", tablet, "SELECT id, note FROM defects WHERE region = 1 ORDER BY id", [("1", "b"), ("3", "later")])
+
+
+@expected_failure
+@case("stuck", "SYNC-5")
+def moved_crew_never_gets_its_new_region(f):
+    """A crew is moved to another region and its regional depot. After a migration of both regions, its tablet takes nothing from there."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    old, new = (listening(f, f"hub{region}", [depot], (region,)) for region in (1, 2))
+    tablet = behind(f, "tablet", depot, old, (1,))
+    f.settle()
+    tablet.stop()
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    if not CONTROL:
+        depot.run(["BEGIN", "ALTER TABLE defects ADD state text", "UPDATE defects SET state = 'open'", "COMMIT"])
+    f.sync(old, new)
+    tablet.links = {new.name: fleet.Link(f.emu, new.sync_port, LAN)}
+    tablet.start()
+    comes_to(f, "converges", tablet, "SELECT id FROM defects WHERE region = 2", [("2",)])
+
+
+@expected_failure
+@case("stuck", "SYNC-11")
+def new_scope_stops_downloads(f):
+    """A tablet that has half of an absent mate's transaction is given the other half's scope. It then takes nothing at all from its depot."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    leave(mate, depot)
+    mate.rows("UPDATE defects SET note = 'b'")
+    f.require(until(lambda: answer(tablet, "SELECT note FROM defects") == [("b",)], 30), "set-up: the tablet did not get its half")
+    mate.stop()
+    if not CONTROL:
+        depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
+    time.sleep(5)
+    depot.rows("INSERT INTO defects VALUES (3, 1, 'urgent')")
+    comes_to(f, "receives", tablet, "SELECT note FROM defects WHERE id = 3", [("urgent",)])
+
+
+@expected_failure
+@case("wrong", "SYNC-7")
+def emptied_depot_answers_after_one_tablet(f):
+    """A depot that has no --peer is replaced. It answers as soon as one tablet has called, while the other depot's copy is still arriving."""
+    a = founder(f, *DEFECTS, TWO_DEFECTS, bulk(2, 100_000), name="a")
+    b = f.add("b", [a])
+    tablet = f.add("tablet", [a], (1,))
+    f.settle()
+    a.kill()
+    if CONTROL:
+        tablet.stop()
+    b.heal(Profile(1, 20, 0))
+    a.invite = b.one("SELECT siding.create_invite()")
+    a.enrol(wait=False)
+    got = first_answer(a, "SELECT count(*) FROM defects", 40)
+    f.expect(got == [("100002",)], f"catches-up-first: its first answer is {got}, and b has 100002")
+
+
+@expected_failure
+@case("wrong", "SYNC-8")
+def restored_tablet_answers_without_its_new_scope(f):
+    """A tablet is restored to before it was moved to another region. It answers from its old rows, before its own later commits are back."""
+    depot, tablet = f.pair(*DEFECTS, NOTES)
+    back_up(f, tablet)
+    if not CONTROL:
+        tablet.run(["BEGIN", "INSERT INTO defects VALUES (1, 1, 'a')", "INSERT INTO notes VALUES (1, 'a')", "COMMIT"])
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.settle()
+    tablet.rows(bulk(2, 100_000))
+    f.settle()
+    tablet.heal(Profile(1, 20, 0))
+    restore(f, tablet, wait=False)
+    got = first_answer(tablet, "SELECT count(*) FROM defects", 40)
+    f.expect(got == [("100000",)], f"catches-up-first: its first answer is {got}, and it had committed 100000")
+
+
+@expected_failure
+@case("wrong", "SYNC-8")
+def old_folder_gives_up_on_a_working_link(f):
+    """A restored node answers from its old rows after 30 s, although its peer is connected and is sending at the link's full speed."""
+    depot, tablet = f.pair("CREATE TABLE photos (id int PRIMARY KEY, image bytea)")
+    back_up(f, tablet)
+    with connect(tablet.port) as conn:
+        for key in range(3):
+            conn.execute("INSERT INTO photos VALUES (%s, %s)", (key, os.urandom(3_000_000)))
+    f.settle()
+    tablet.heal(Profile(10 if CONTROL else 1, 60, 0))
+    restore(f, tablet, wait=False)
+    got = first_answer(tablet, "SELECT count(*) FROM photos", 50)
+    f.expect(got == [("3",)], f"catches-up-first: its first answer is {got}, and it had committed 3")
+
+
+@expected_failure
+@case("wrong", "SYNC-14")
+def reached_depot_is_false_for_ever(f):
+    """A crew is moved to another region, and hands its last work to its old regional depot. reached_depot() never becomes true again."""
+    depot = founder(f, *DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1,))
+    f.settle()
+    leave(tablet, hub)
+    tablet.rows(bulk(1, 20_000))
+    depot.rows(f"SELECT siding.set_scopes('tablet', ARRAY['{2 if CONTROL else 3}'])")
+    f.sync(hub)
+    tablet.heal(Profile(1, 20, 0))
+    f.require(until(lambda: answer(tablet, "SELECT count(*) FROM defects") == [("0",)], 60), "set-up: the tablet did not hand its scope over")
+    tablet.stop()
+    tablet.links = {"depot": fleet.Link(f.emu, depot.sync_port, LAN)}
+    tablet.start()
+    f.sync()
+    f.require(depot.one("SELECT count(*) FROM defects") == 20_000, "set-up: the depot lacks the rows")
+    comes_to(f, "reached_depot", tablet, "SELECT siding.reached_depot()", [("t",)], 20)
+
+
+@expected_failure
+@case("wrong", "SYNC-12")
+def overtaking_lists_conflicts_that_never_were(f):
+    """A tablet uses a key again that a held-back transaction has freed. Its insert passes alone, and the depot lists a duplicate."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    if not CONTROL:
+        leave(mate, depot)
+    mate.rows("DELETE FROM defects")
+    f.require(until(lambda: answer(tablet, "SELECT id FROM defects") == [], 30), "set-up: the tablet did not get its half")
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'again')")
+    until(lambda: listed(depot), 10, 0.5)
+    f.expect(not listed(depot), f"no-false-conflict: {listed(depot)}")
+
+
+@expected_failure
+@case("stuck", "SYNC-16")
+def rejoined_depot_waits_for_itself(f):
+    """A revoked depot joins again, with its own address among its peers. wait_for_sync() is then false until it is restarted."""
+    a = founder(f, NOTES, name="a")
+    b = f.add("b", [a], start=False)
+    if not CONTROL:
+        b.flags = ["--peer", f"127.0.0.1:{b.sync_port}"]
+    b.enrol()
+    f.settle()
+    b.stop()
+    a.rows("SELECT siding.revoke('b')")
+    b.invite = a.one("SELECT siding.create_invite()")
+    b.heal(Profile(100, 100, 0))
+    b.start()
+    f.expect(b.sync(30), f"wait_for_sync: false, with {answer(b, 'SELECT name, connected, in_sync FROM siding.peers')}")
+
+
+@expected_failure
+@case("stuck", "SYNC-15")
+def quota_stops_downloads_too(f):
+    """A tablet is over its --peer-quota-mb. The depot hangs up at each of its calls, so what the depot has for it only trickles in."""
+    depot, tablet = f.pair(*DEFECTS, flags=["--peer-quota-mb", "100" if CONTROL else "1"])
+    tablet.rows(bulk(1, 30_000))
+    f.require(until(lambda: depot.one("SELECT count(*) FROM defects") == 30_000, 60), "set-up: the first batch did not arrive")
+    tablet.heal(Profile(5, 60, 0))
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'over the quota')")
+    time.sleep(5)
+    depot.rows(bulk(1, 200_000, first=100_000))
+    comes_to(f, "receives", tablet, "SELECT count(*) FROM defects WHERE id >= 100000", [("200000",)])
+
+
+def with_tcp(f, tablet, depot):
+    """From now on the tablet's --peer address passes TCP too, at full speed."""
+    def pump(source, sink):
+        try:
+            while data := source.recv(65536):
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+        except OSError:
+            pass
+
+    def accept(server):
+        while True:
+            ends = server.accept()[0], socket.create_connection(("127.0.0.1", depot.sync_port))
+            for pair in ends, ends[::-1]:
+                threading.Thread(target=pump, args=pair, daemon=True).start()
+    for _ in range(20):
+        link = fleet.Link(f.emu, depot.sync_port, LAN)
+        with contextlib.suppress(OSError):
+            threading.Thread(target=accept, args=(socket.create_server(("127.0.0.1", link.port)),), daemon=True).start()
+            break
+    tablet.stop()
+    tablet.links[depot.name] = link
+    tablet.start()
+    f.settle()
+
+
+@expected_failure
+@case("promise", "SYNC-13")
+def throttled_udp_is_kept_beside_open_tcp(f):
+    """A network polices UDP to 32 kbit/s and leaves TCP alone. A backlog that TCP carries in a second takes over seven minutes."""
+    depot, tablet = f.pair(*DEFECTS)
+    with_tcp(f, tablet, depot)
+    tablet.cut() if CONTROL else tablet.heal(Profile(0.032, 20, 0, 400))
+    tablet.rows(bulk(1, 100_000))
+    comes_to(f, "converges", depot, "SELECT count(*) FROM defects", [("100000",)])
+
+
+@expected_failure
+@by_hand("it takes 3 minutes")
+@case("stuck", "SYNC-9")
+def first_copy_outgrows_memory_for_heads(f):
+    """A depot's transactions have crossed 512 regions, in 45 runs. It has 2,560 rows, and no new depot can ever join."""
+    depot = founder(f, *DEFECTS, "INSERT INTO defects SELECT i, i / 5, 'a' FROM generate_series(0, 2559) i")
+    for run in range(5 if CONTROL else 45):
+        with connect(depot.port) as conn:
+            for blocks in itertools.combinations(range(8), 2):
+                for rows_of_a_region in 1, 5:  # Small and medium commits have different writers.
+                    conn.execute(f"UPDATE defects SET note = random() WHERE region / 64 IN {blocks} AND id % 5 < {rows_of_a_region}")
+        depot.stop()
+        depot.start()
+    new = f.add("new", [depot], wait=False)
+    joins(f, new, depot, 90)
+
+
+@expected_failure
+@by_hand("it takes 15 minutes and over 7 GB")
+@case("stuck", "SYNC-10")
+def first_copy_outgrows_its_frame(f):
+    """13.6M rows that had changed their scope were deleted and collected. No new tablet can ever join. It takes 15 minutes and over 7 GB, so set SLOW=1."""
+    if not os.environ.get("SLOW"):
+        raise Skip("set SLOW=1 to run it")
+    depot = founder(f, "CREATE TABLE readings (region int NOT NULL)", flags=["--collect-every-ms", "100"])
+    # A node that has never had a peer gives its rows scopes in another way.
+    f.add("retired", [depot], (1,)).stop()
+    depot.rows("SELECT siding.revoke('retired')")
+    for _ in range(3 if CONTROL else 136):
+        depot.rows("INSERT INTO readings SELECT 1 FROM generate_series(1, 100000)")
+    depot.run(["SELECT siding.set_scope_column('readings', 'region')", "TRUNCATE readings"])
+    f.require(until(lambda: not depot.rows("SELECT * FROM siding.collection"), 3000, 1), "set-up: the rows were not collected")
+    new = f.add("new", [depot], (1,), wait=False)
+    joins(f, new, depot, 180)

@@ -1,0 +1,206 @@
+"""Node processes, connections and the verdict. They use only what a user can."""
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import psycopg
+from psycopg.types.string import TextLoader
+
+from link import LAN, Emulator, Link
+
+PASSWORD = "scratch-password"
+PORTS = range(16384, 32000)
+now = time.monotonic
+
+
+class Report:
+    def __init__(self):
+        self.checks, self.failed, self.figures = 0, [], {}
+
+    def check(self, name, ok, detail=""):
+        self.checks += 1
+        if not ok:
+            self.failed.append(name)
+            if self.failed.count(name) <= 3:
+                print(f"FAILED {name}: {str(detail)[:500]}", flush=True)
+        return ok
+
+    def none(self, name, problems):
+        """A checker's output: (promise, detail) pairs."""
+        self.checks += 1
+        for promise, detail in problems:
+            self.check(promise, False, f"[{name}] {detail}")
+
+
+def connect(port, text=False):
+    conn = psycopg.connect(host="127.0.0.1", port=port, user="siding", dbname="siding", password=PASSWORD,
+                           autocommit=True, connect_timeout=10)
+    conn.execute("SET TIME ZONE 'UTC'")
+    for name in "int2 int4 int8 numeric bool date timestamptz uuid jsonb".split() if text else ():
+        conn.adapters.register_loader(name, TextLoader)
+    return conn
+
+
+def until(test, seconds, step=0.1):
+    """The first true result of test(), or its last false one."""
+    end = now() + seconds
+    while not (result := test()) and now() < end:
+        time.sleep(step)
+    return result
+
+
+def free_port(claims=[]):
+    """A port that stays ours until this process ends. The claim is that of crates/fleet/src/port.rs, so the two never collide."""
+    for _ in range(10_000):
+        port = random.SystemRandom().choice(PORTS)
+        claim = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        try:
+            claim.bind(f"\0siding-port-{port}")
+            for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                with socket.socket(type=kind) as s:
+                    s.bind(("127.0.0.1", port))
+        except OSError:
+            claim.close()
+            continue
+        claims.append(claim)
+        return port
+    raise RuntimeError(f"no port is free in {PORTS}")
+
+
+class Node:
+    def __init__(self, fleet, name, peers, scopes, flags):
+        self.fleet, self.name, self.peers, self.scopes, self.flags, self.env = fleet, name, peers, scopes, flags, {}
+        self.dir, self.port, self.sync_port = fleet.dir / name, free_port(), None if scopes else free_port()
+        self.links = {p.name: Link(fleet.emu, p.sync_port, LAN) for p in peers}
+        self.proc = self.invite = None
+
+    def enrol(self, wait=True):
+        """Start on an empty folder, with a fresh invite."""
+        shutil.rmtree(self.dir, ignore_errors=True)
+        self.dir.mkdir()
+        if self.peers:
+            arg = "ARRAY[%s]" % ",".join(f"'{s}'" for s in self.scopes) if self.scopes else ""
+            self.invite = self.peers[0].one(f"SELECT siding.create_invite({arg})")
+        return self.start(wait)
+
+    def start(self, wait=True):
+        cmd = [self.fleet.opts.bin, "serve", "--data", self.dir, "--name", self.name, "--listen", f"127.0.0.1:{self.port}", *self.flags]
+        cmd += ["--sync-listen", f"127.0.0.1:{self.sync_port}"] if self.sync_port else []
+        cmd += ["--join", self.invite] if self.invite else []
+        cmd += ["--cache-mb", self.fleet.opts.tablet_cache_mb] if self.scopes else []
+        for link in self.links.values():
+            cmd += ["--peer", f"127.0.0.1:{link.port}"]
+        env = {k: v for k, v in os.environ.items() if not k.startswith("SIDING_")}
+        with open(f"{self.dir}.log", "ab") as log:
+            self.proc = subprocess.Popen(map(str, cmd), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                         env={**env, "SIDING_PASSWORD": PASSWORD, **self.env})
+        return self.ready() if wait else self
+
+    def usable(self):
+        if self.proc.poll() is not None:
+            raise RuntimeError(f"{self.name} exited with {self.proc.returncode}: {Path(f'{self.dir}.log').read_text(errors='replace')[-300:]}")
+        try:
+            connect(self.port).close()
+            return True
+        except psycopg.OperationalError as e:
+            self.refusal = e
+
+    def ready(self):
+        if not until(self.usable, self.fleet.patience):
+            raise RuntimeError(f"{self.name} never accepted a login: {self.refusal}")
+        return self
+
+    def stop(self, sig=signal.SIGTERM):
+        self.fleet.report.check("node-stays-up", self.proc.poll() is None, f"{self.name} had exited with {self.proc.returncode}")
+        self.proc.send_signal(sig)
+        self.proc.wait(self.fleet.patience)
+
+    def kill(self):
+        self.stop(signal.SIGKILL)
+
+    def cut(self):
+        for link in self.links.values():
+            link.cut()
+
+    def heal(self, profile=None):
+        for link in self.links.values():
+            link.heal(profile)
+
+    def rows(self, sql, args=None):
+        with connect(self.port) as conn:
+            cur = conn.execute(sql, args)
+            return cur.fetchall() if cur.description else cur.rowcount
+
+    def run(self, statements):
+        with connect(self.port) as conn:
+            for sql in statements:
+                conn.execute(sql)
+
+    def one(self, sql, args=None):
+        return self.rows(sql, args)[0][0]
+
+    def state(self, sql):
+        """The statement's SQLSTATE, or None if it succeeds."""
+        try:
+            self.rows(sql)
+        except psycopg.Error as e:
+            return e.sqlstate or "08006"
+
+    def sync(self, seconds=60):
+        return self.one(f"SELECT siding.wait_for_sync(interval '{seconds:.0f} seconds')")
+
+    def usage(self):
+        """CPU seconds so far, and peak resident MB since reset_peak()."""
+        stat = Path(f"/proc/{self.proc.pid}/stat").read_text().rsplit(")")[-1].split()
+        peak = Path(f"/proc/{self.proc.pid}/status").read_text().split("VmHWM:")[1].split()[0]
+        return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK"), int(peak) / 1024
+
+    def reset_peak(self):
+        Path(f"/proc/{self.proc.pid}/clear_refs").write_text("5")
+
+
+class Fleet:
+    def __init__(self, opts, report):
+        self.opts, self.report, self.nodes = opts, report, []
+        self.patience = 60 + 1800 * opts.scale * opts.size
+
+    def __enter__(self):
+        self.emu = Emulator(self.opts.seed)
+        self.dir = Path(tempfile.mkdtemp(prefix="siding-case-", dir=self.opts.dir))
+        return self
+
+    def add(self, name, peers=(), scopes=None, flags=(), start=True, wait=True):
+        self.nodes.append(node := Node(self, name, peers, scopes, flags))
+        return node.enrol(wait) if start else node
+
+    def settle(self):
+        """Set-up only: no verdict rests on wait_for_sync."""
+        for node in [n.ready() for n in self.nodes if n.peers] * 2:
+            if not node.sync(self.patience):
+                raise RuntimeError(f"{node.name} did not sync during set-up")
+
+    def own_opinion(self):
+        """The product's own checks must pass too; they are never enough."""
+        seen = {}
+        for n in self.nodes:
+            self.report.check("siding.check", not (bad := n.rows("SELECT * FROM siding.check()")), (n.name, bad[:3]))
+            for key, arg in [(n.scopes, "")] + [(s, f"'{s}'") for s in n.scopes or (1, 2)]:
+                mine = n.one(f"SELECT siding.fingerprint({arg})")
+                self.report.check("fingerprint", seen.setdefault(key, mine) == mine, f"{n.name}, scope {key}")
+
+    def __exit__(self, *exc):
+        for n in self.nodes:
+            if n.proc:
+                n.proc.kill()
+                n.proc.wait()
+        self.emu.close()
+        if self.opts.keep:
+            print("kept", self.dir)
+        else:
+            shutil.rmtree(self.dir, ignore_errors=True)

@@ -1,0 +1,112 @@
+#!/usr/bin/env python3
+"""Reproductions of Siding's bugs, with real nodes and clients. See README.md."""
+import argparse
+import importlib
+import subprocess
+import sys
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+import rig  # noqa: E402
+
+for module in sorted(Path(__file__).parent.glob("cases_*.py")):
+    importlib.import_module(module.stem)
+
+# How the process of one case ends. Python itself ends with 1 or 2.
+PASSED, FAILED, UNPROVEN, BROKEN = 0, 10, 11, 12
+SECONDS_MAX = 3600
+
+
+def labels_of(name):
+    """All that --case may say to choose this case."""
+    kind, function = rig.CASES[name]
+    labels = {name, kind, function.__module__.removeprefix("cases_"), function.bug}
+    return (labels | {"open"} if function.is_expected_to_fail else labels) - {None}
+
+
+def run_here(name, opts):
+    report = rig.fleet.Report()
+    try:
+        with rig.Rig(opts, report) as f:
+            rig.CASES[name][1](f)
+            f.sound()
+    except rig.Skip as why:
+        print(why)
+        return UNPROVEN
+    except rig.Stop:
+        pass
+    except Exception:
+        traceback.print_exc()
+        return FAILED if report.failed else BROKEN
+    return FAILED if report.failed else PASSED
+
+
+def verdict_on(name, status):
+    """An open bug must fail one of its case's checks. A case that breaks down before that shows nothing."""
+    if status == UNPROVEN:
+        return "skipped"
+    if rig.CASES[name][1].is_expected_to_fail:
+        return {PASSED: "PASSED UNEXPECTEDLY", FAILED: "failed as expected"}.get(status, "FAILED")
+    return "ok" if status == PASSED else "FAILED"
+
+
+def run_apart(name, opts):
+    command = [sys.executable, __file__, "--here", name, "--bin", opts.bin, "--seed", str(opts.seed), "--ports", opts.ports]
+    command += ["--dir", opts.dir] * bool(opts.dir) + ["--keep"] * opts.keep
+    began = rig.now()
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace", timeout=SECONDS_MAX)
+    verdict = verdict_on(name, done.returncode)
+    output = "" if opts.quick and verdict in ("ok", "failed as expected") else done.stdout
+    print(f"{output}case {name} ({rig.CASES[name][1].bug or 'control'}, {rig.now() - began:.0f} s) ... {verdict}\n", end="", flush=True)
+    return verdict
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bin", default="target/release/siding")
+    parser.add_argument("--case", action="append", metavar="NAME",
+                        help="a case, a bug (SYNC-1), an area (sync), a kind (loss) or `open`; may be repeated. Default: all")
+    parser.add_argument("--quick", action="store_true", help="leave out the cases that are run by hand, as scripts/test does")
+    parser.add_argument("--list", action="store_true")
+    parser.add_argument("--jobs", type=int, default=4, help="cases at once")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--ports", default="16384-31999")
+    parser.add_argument("--dir", help="where the scratch folders go")
+    parser.add_argument("--keep", action="store_true")
+    parser.add_argument("--here", help=argparse.SUPPRESS)
+    opts = parser.parse_args()
+    opts.bin, opts.scale, opts.size, opts.tablet_cache_mb = str(Path(opts.bin).resolve()), 0, 0, "128"
+    if opts.here:
+        rig.use_ports(*map(int, opts.ports.split("-")))
+        return run_here(opts.here, opts)
+
+    for label in opts.case or ():
+        if label != "open" and not any(label in labels_of(name) for name in rig.CASES):
+            parser.error(f"no case goes by {label}")
+    names = [name for name in rig.CASES if not opts.case or labels_of(name) & set(opts.case)]
+    if opts.list:
+        for name in names:
+            kind, function = rig.CASES[name]
+            state = "open" if function.is_expected_to_fail else ""
+            print(f"{function.bug or '':10} {state:4} {kind:8} {name:32} {function.__doc__.splitlines()[0]}")
+        return 0
+
+    together = [name for name in names if not rig.CASES[name][1].why_by_hand]
+    alone = [name for name in names if name not in together and not opts.quick]
+    with ThreadPoolExecutor(opts.jobs) as pool:
+        verdicts = dict(zip(together, pool.map(lambda name: run_apart(name, opts), together)))
+    verdicts.update((name, run_apart(name, opts)) for name in alone)
+
+    wrong = [name for name, verdict in verdicts.items() if verdict.isupper()]
+    for name in wrong:
+        print(f"{verdicts[name]}: {name}")
+    count = Counter(verdicts.values())
+    print(f"{count['failed as expected']} cases of open bugs failed, as expected")
+    print(f"cases: {count['ok']} passed, {len(wrong)} failed, {count['skipped']} skipped")
+    return bool(wrong)
+
+
+sys.exit(main())
