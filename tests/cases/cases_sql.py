@@ -85,7 +85,6 @@ ADVANCE = """UPDATE jobs j SET state = r.to_state FROM rules r, approvals a
 STATES = "SELECT state, count(*) FROM jobs GROUP BY 1 ORDER BY 1"
 
 
-@expected_failure
 @case("wrong", "SQL-1")
 def update_from_with_returning_changes_other_rows(f):
     """UPDATE ... FROM changes the same rows with RETURNING as without it, also if it sets a column that it joins on."""
@@ -98,7 +97,6 @@ def update_from_with_returning_changes_other_rows(f):
             *both("open|67;planned|33"))
 
 
-@expected_failure
 @case("wrong", "SQL-3")
 def for_update_join_loses_rows_after_a_wait(f):
     """When one row changes while SELECT ... FOR UPDATE waits for it, the other rows keep all their partners in the join."""

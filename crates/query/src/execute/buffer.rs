@@ -156,3 +156,40 @@ impl KeyTable {
         self.numbers.clear();
     }
 }
+
+/// What an operator has overwritten in its input's slots, to be put back before the input is asked for another row.
+///
+/// A loop below may still be testing its inner rows against those slots, and a memo may be recording what it finds
+/// under their old values.
+#[derive(Default)]
+pub struct Overwritten(Vec<(Slot, Value)>);
+
+impl Overwritten {
+    pub fn set(&mut self, frame: &mut [Value], slot: Slot, value: Value) {
+        self.0
+            .push((slot, std::mem::replace(&mut frame[slot], value)));
+    }
+
+    /// Sets the slots from `first` on.
+    pub fn set_row(
+        &mut self,
+        frame: &mut [Value],
+        first: Slot,
+        row: impl IntoIterator<Item = Value>,
+    ) {
+        for (slot, value) in (first..).zip(row) {
+            self.set(frame, slot, value);
+        }
+    }
+
+    pub fn put_back(&mut self, frame: &mut [Value]) {
+        while let Some((slot, value)) = self.0.pop() {
+            frame[slot] = value;
+        }
+    }
+
+    /// For an input that starts again, and so has no use for its last row.
+    pub fn forget(&mut self) {
+        self.0.clear();
+    }
+}

@@ -3,6 +3,7 @@
 use siding_tables::Locked;
 use siding_values::{Result, Value};
 
+use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
 use crate::plan::{Lock, Recheck};
@@ -10,15 +11,20 @@ use crate::plan::{Lock, Recheck};
 pub struct LockRows<'p> {
     input: Input<'p>,
     lock: &'p Lock,
+    overwritten: Overwritten,
 }
 
 impl<'p> LockRows<'p> {
     pub fn new(input: Input<'p>, lock: &'p Lock) -> Self {
-        Self { input, lock }
+        Self {
+            input,
+            lock,
+            overwritten: Overwritten::default(),
+        }
     }
 
     /// Locks the rows that make up the current row, and says whether it is still wanted.
-    fn lock_current(&self, run: &Run, frame: &mut [Value]) -> Result<bool> {
+    fn lock_current(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let mut has_changed = false;
         for (slots, mode, wait) in &self.lock.tables {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else {
@@ -33,39 +39,50 @@ impl<'p> LockRows<'p> {
             )? {
                 Locked::Same(_) => {}
                 Locked::Changed(row) => {
-                    frame[slots.columns()].clone_from_slice(&row.values);
+                    self.overwritten.set_row(frame, slots.first, row.values);
                     has_changed = true;
                 }
                 Locked::Deleted | Locked::WrittenHere | Locked::Skipped => return Ok(false),
             }
         }
-        Ok(!has_changed || still_qualifies(&self.lock.recheck, run, frame)?)
+        Ok(!has_changed || still_qualifies(&self.lock.recheck, run, frame, &mut self.overwritten)?)
     }
 }
 
 impl<'p> Operator<'p> for LockRows<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        self.overwritten.forget();
         self.input.open(run, frame)
     }
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        while self.input.next(run, frame)? {
+        loop {
+            self.overwritten.put_back(frame);
+            if !self.input.next(run, frame)? {
+                return Ok(false);
+            }
             if self.lock_current(run, frame)? {
                 return Ok(true);
             }
         }
-        Ok(false)
     }
 }
 
-/// Whether a row would have been chosen as it is now. Its new values stay in the frame: any further row that a loop
-/// below makes of them is locked, found changed and checked in the same way.
-pub fn still_qualifies(recheck: &[Recheck], run: &Run, frame: &mut [Value]) -> Result<bool> {
+/// Whether a row would have been chosen as it is now.
+pub fn still_qualifies(
+    recheck: &[Recheck],
+    run: &Run,
+    frame: &mut [Value],
+    overwritten: &mut Overwritten,
+) -> Result<bool> {
     for step in recheck {
         match step {
             Recheck::Test(condition) if !condition.test(frame, run)? => return Ok(false),
             Recheck::Test(_) => {}
-            Recheck::Compute(slot, expr) => frame[*slot] = expr.eval_lazily(frame, run)?,
+            Recheck::Compute(slot, expr) => {
+                let value = expr.eval_lazily(frame, run)?;
+                overwritten.set(frame, *slot, value);
+            }
         }
     }
     Ok(true)

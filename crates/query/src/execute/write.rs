@@ -6,6 +6,7 @@ use std::sync::Arc;
 use siding_tables::{Locked, LockedRow, RowId, RowLock, Table, Wait};
 use siding_values::{Result, Value, bail, error};
 
+use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
 use super::lock::still_qualifies;
 use super::scan::{as_row_id, row_id_value};
@@ -22,6 +23,7 @@ pub struct WriteRows<'p> {
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
     row: Vec<Value>,
+    overwritten: Overwritten,
 }
 
 /// The row that an UPDATE or DELETE is about to change.
@@ -56,6 +58,7 @@ impl<'p> WriteRows<'p> {
             is_main,
             writers: [None, None, None],
             row: Vec::new(),
+            overwritten: Overwritten::default(),
         }
     }
 
@@ -115,8 +118,12 @@ impl<'p> WriteRows<'p> {
                 return self.act(&clause.action, Some(Old::Stored(row)), run, frame);
             }
             Locked::Changed(row) => {
-                frame[write.first..write.row_id()].clone_from_slice(&row.values);
-                (Some(row), still_qualifies(&write.recheck, run, frame)?)
+                self.overwritten
+                    .set_row(frame, write.first, row.values.iter().cloned());
+                (
+                    Some(row),
+                    still_qualifies(&write.recheck, run, frame, &mut self.overwritten)?,
+                )
             }
             Locked::WrittenHere if write.command == Command::Merge => {
                 let error = error!(
@@ -262,9 +269,11 @@ impl<'p> WriteRows<'p> {
         if write.returning.is_empty() && write.view_checks.is_empty() {
             return Ok(());
         }
-        frame[write.first..write.row_id()].swap_with_slice(&mut self.row);
+        self.overwritten
+            .set_row(frame, write.first, self.row.drain(..));
         if let Some(id) = id {
-            frame[write.row_id()] = row_id_value(id);
+            self.overwritten
+                .set(frame, write.row_id(), row_id_value(id));
         }
         for (view, condition) in &write.view_checks {
             if !condition.test(frame, run)? {
@@ -307,11 +316,16 @@ impl<'p> Operator<'p> for WriteRows<'p> {
                     Some(effects(run).begin(run.session(), &self.write.target, event, &updated)?);
             }
         }
+        self.overwritten.forget();
         self.input.open(run, frame)
     }
 
     fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
-        while self.input.next(run, frame)? {
+        loop {
+            self.overwritten.put_back(frame);
+            if !self.input.next(run, frame)? {
+                return Ok(false);
+            }
             if !self.apply(run, frame)? {
                 continue;
             }
@@ -325,6 +339,5 @@ impl<'p> Operator<'p> for WriteRows<'p> {
                 return Ok(true);
             }
         }
-        Ok(false)
     }
 }
