@@ -569,7 +569,6 @@ def strict_serializable_report_misses_receipt(f, trigger=True):
     f.expect(outcomes != ["COMMIT"] * 3, f"serializable: the report saw (batch, receipts of batch 1) = {seen}, and all three committed")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-17")
 def left_join_for_update_pairs_wrong_rows(f):
     """READ COMMITTED: LEFT JOIN ... FOR UPDATE waits for a row whose join column changes, and returns it with its former partner."""

@@ -108,7 +108,6 @@ def for_update_join_loses_rows_after_a_wait(f):
     f.expect(found == "297", f"rows: {found}, not three for each of the 99 open jobs")
 
 
-@expected_failure
 @case("wrong", "SQL-8")
 def for_update_left_join_keeps_the_old_partner(f):
     """A row that changed while FOR UPDATE waited is not returned beside a row that its LEFT JOIN no longer matches."""

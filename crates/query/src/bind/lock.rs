@@ -2,7 +2,7 @@
 
 use siding_syntax::ast::{self, LockWait};
 use siding_tables::{RowLock, TableLock, Wait};
-use siding_values::{Result, bail, error};
+use siding_values::{Expr, ExprKind, Result, Test, Type, bail, error};
 
 use super::{Binder, at};
 use crate::plan::{JoinKind, Lock, Node, Recheck, Step, TableSlots};
@@ -125,9 +125,7 @@ fn find_tables<'a>(
 
 /// The conditions and computations that led to a node's rows, in order.
 pub fn recheck(node: &Node) -> Vec<Recheck> {
-    let tests = |conditions: &[siding_values::Expr]| {
-        conditions.iter().cloned().map(Recheck::Test).collect()
-    };
+    let tests = |conditions: &[Expr]| conditions.iter().cloned().map(Recheck::Test).collect();
     let (inputs, own): (&[Node], Vec<Recheck>) = match &node.step {
         Step::Filter(conditions) => (&node.inputs, tests(conditions)),
         Step::Project(all) => (
@@ -137,9 +135,51 @@ pub fn recheck(node: &Node) -> Vec<Recheck> {
                 .collect(),
         ),
         Step::Join(join) if join.kind == JoinKind::Inner => (&node.inputs, tests(&join.conditions)),
-        Step::Join(join) if join.kind == JoinKind::Left => (&node.inputs[..1], Vec::new()),
+        Step::Join(join) if join.kind == JoinKind::Left => (
+            &node.inputs[..1],
+            vec![recheck_partner(&node.inputs[1], &join.conditions)],
+        ),
         Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => (&node.inputs, Vec::new()),
         _ => (&[], Vec::new()),
     };
     inputs.iter().flat_map(recheck).chain(own).collect()
+}
+
+/// Whether the right row of a left join still matches. As in PostgreSQL, no other partner is looked for.
+fn recheck_partner(right: &Node, conditions: &[Expr]) -> Recheck {
+    let mut steps = Vec::new();
+    // The right side cannot be locked, so its own conditions can only have changed if it is lateral.
+    if !right.outer_reads([]).is_empty() {
+        add_presence_tests(right, &mut steps);
+        steps.extend(recheck(right));
+    }
+    steps.extend(conditions.iter().cloned().map(Recheck::Test));
+    Recheck::Optional {
+        steps,
+        slots: right.writes().into_iter().collect(),
+    }
+}
+
+/// Tests that fail if the join made the row up, so that its computed columns stay NULL.
+fn add_presence_tests(node: &Node, steps: &mut Vec<Recheck>) {
+    let inputs = match &node.step {
+        Step::Scan(scan) => {
+            let operand = Box::new(Expr::column(scan.slots.row_id(), Type::UUID));
+            let kind = ExprKind::Is {
+                operand,
+                test: Test::NotNull,
+            };
+            steps.push(Recheck::Test(Expr::new(kind, Type::BOOL)));
+            return;
+        }
+        Step::Join(join) if join.kind == JoinKind::Inner => &node.inputs[..],
+        Step::Join(join) if join.kind == JoinKind::Left => &node.inputs[..1],
+        Step::Filter(_) | Step::Project(_) | Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => {
+            &node.inputs[..]
+        }
+        _ => return,
+    };
+    for input in inputs {
+        add_presence_tests(input, steps);
+    }
 }

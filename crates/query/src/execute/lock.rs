@@ -79,6 +79,13 @@ pub fn still_qualifies(
         match step {
             Recheck::Test(condition) if !condition.test(frame, run)? => return Ok(false),
             Recheck::Test(_) => {}
+            Recheck::Optional { steps, slots } => {
+                if !still_qualifies(steps, run, frame, overwritten)? {
+                    for slot in slots {
+                        overwritten.set(frame, *slot, Value::Null);
+                    }
+                }
+            }
             Recheck::Compute(slot, expr) => {
                 let value = expr.eval_lazily(frame, run)?;
                 overwritten.set(frame, *slot, value);

@@ -81,7 +81,7 @@ impl Step {
             Self::Lock(lock) => lock
                 .recheck
                 .iter()
-                .for_each(|step| visit(step.expression())),
+                .for_each(|step| step.for_each_expression(visit)),
             Self::Write(write) => write.for_each_expression(visit),
         }
     }

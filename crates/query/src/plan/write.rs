@@ -69,6 +69,11 @@ pub struct OnConflict {
 pub enum Recheck {
     Test(Expr),
     Compute(Slot, Expr),
+    /// The right side of a left join. If its steps fail, the row stays, with NULL in that side's slots.
+    Optional {
+        steps: Vec<Recheck>,
+        slots: Vec<Slot>,
+    },
 }
 
 impl Action {
@@ -83,9 +88,12 @@ impl Action {
 }
 
 impl Recheck {
-    pub fn expression(&self) -> &Expr {
+    pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
-            Self::Test(expr) | Self::Compute(_, expr) => expr,
+            Self::Test(expr) | Self::Compute(_, expr) => visit(expr),
+            Self::Optional { steps, .. } => steps
+                .iter()
+                .for_each(|step| step.for_each_expression(visit)),
         }
     }
 }
@@ -140,7 +148,7 @@ impl Write {
         }
         self.recheck
             .iter()
-            .for_each(|step| visit(step.expression()));
+            .for_each(|step| step.for_each_expression(visit));
         let visible = self
             .on_conflict
             .iter()
