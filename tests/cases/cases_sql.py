@@ -124,7 +124,6 @@ STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",
 FILL = "INSERT INTO statuses VALUES (1, 'open'), (2, 'closed')"
 
 
-@expected_failure
 @case("loss", "SQL-2")
 def migration_with_a_stable_lookup_stores_nulls(f):
     """A STABLE function in ALTER TABLE sees the rows that the transaction's last statement wrote."""
@@ -139,7 +138,6 @@ def migration_with_a_stable_lookup_stores_nulls(f):
             ("SELECT next FROM defects", "3;3"))
 
 
-@expected_failure
 @case("wrong", "SQL-2")
 def stable_function_reads_another_statements_snapshot(f):
     """A STABLE function sees its own statement's snapshot in COPY, in EXECUTE's arguments and in a held cursor."""

@@ -17,6 +17,7 @@ use crate::statement::{Inputs, PlanCache, Results};
 impl Runner {
     /// Runs a statement, or for a query or a write only starts it.
     pub fn execute(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
+        self.forget_snapshot();
         match statement {
             Statement::Data(statement) => self.start(statement, inputs),
             Statement::Definition(definition) => self.define(definition, inputs).map(Results::done),

@@ -90,6 +90,8 @@ impl Runner {
                     );
                 }
                 let table = self.lock_table(table, TableLock::RowExclusive)?;
+                // Stable functions in defaults, checks and triggers see none of the rows that are being copied.
+                self.snapshot();
                 Import::new(self, table, columns, filter.as_ref(), &copy.options)?.run(client)
             }
             CopyDirection::OutOfTable {

@@ -156,7 +156,8 @@ impl Cursor {
             match self.origin.take() {
                 Some((plan, snapshot, values)) if passed_too && self.position > 0 => {
                     self.results = Results::Running {
-                        rows: plan.run(runner, snapshot, values)?,
+                        rows: plan.run(runner, snapshot.clone(), values)?,
+                        snapshot: Some(snapshot),
                         plan,
                     };
                     self.exhausted = false;
@@ -294,10 +295,7 @@ impl Runner {
         let portal = self.session.portal(name, "cursor")?;
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
         let mut cursor = portal.cursor(self)?;
-        let snapshot = cursor
-            .origin
-            .as_ref()
-            .map(|(_, snapshot, _)| snapshot.clone());
+
         let mut visit = |row: &[Value]| {
             count += 1;
             if !discard {
@@ -306,9 +304,7 @@ impl Runner {
             }
             Ok(())
         };
-        self.resuming(snapshot, || {
-            cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit)
-        })?;
+        cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit)?;
         Ok(match discard {
             true => Results::done(format!("MOVE {count}")),
             false => Results::listed(

@@ -351,8 +351,9 @@ impl Runner {
         let outcome = self.triggers.hiding_transition_tables(run);
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
-        self.in_stable_function.set(was_stable);
-        if snapshot.is_some() {
+        let is_stable = self.in_stable_function.replace(was_stable);
+        // If the statement had no snapshot yet, it keeps the one that a stable function took for it.
+        if snapshot.is_some() || !is_stable {
             self.current_snapshot.replace(snapshot);
         }
         let value = outcome.map_err(Error::without_position)?;

@@ -46,7 +46,9 @@ pub struct Runner {
     /// How many functions, triggers and DO blocks are running.
     pub depth: Cell<usize>,
     pub statement_started_at: Cell<i64>,
-    /// The snapshot of the innermost running statement.
+    /// Whether anything has read or run, after which a read-only transaction stays so.
+    pub has_queried: Cell<bool>,
+    /// The snapshot of the innermost running statement. One that is no query takes it when a stable function first reads.
     pub current_snapshot: RefCell<Option<Snapshot>>,
     /// Whether a function that is not volatile is running. It reads its caller's snapshot, and may not write.
     pub in_stable_function: Cell<bool>,
@@ -96,6 +98,7 @@ impl Runner {
             in_block: Cell::new(false),
             depth: Cell::new(0),
             statement_started_at: Cell::new(now),
+            has_queried: Cell::new(false),
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
             is_atomic: Cell::new(false),
@@ -131,6 +134,7 @@ impl Runner {
 
     /// What a statement that starts now reads.
     pub fn snapshot(&self) -> Snapshot {
+        self.has_queried.set(true);
         let mut current = self.current_snapshot.borrow_mut();
         match &*current {
             Some(snapshot) if self.in_stable_function.get() => snapshot.clone(),
@@ -138,13 +142,20 @@ impl Runner {
         }
     }
 
-    /// Goes on with a query that was put aside, so that the stable functions which it calls read what it reads.
-    pub fn resuming<T>(&self, snapshot: Option<Snapshot>, work: impl FnOnce() -> T) -> T {
-        let outer = self.current_snapshot.replace(snapshot);
-        let outcome = work();
-        if outer.is_some() {
-            self.current_snapshot.replace(outer);
+    /// Before any statement: the stable functions that it calls must see all that earlier statements wrote.
+    ///
+    /// A stable function's own statements go on reading its caller's snapshot.
+    pub fn forget_snapshot(&self) {
+        if !self.in_stable_function.get() {
+            self.current_snapshot.take();
         }
+    }
+
+    /// Goes on with a query, so that the stable functions which it calls read what it reads, whatever has run in between.
+    pub fn resuming<T>(&self, snapshot: &mut Option<Snapshot>, work: impl FnOnce() -> T) -> T {
+        std::mem::swap(snapshot, &mut self.current_snapshot.borrow_mut());
+        let outcome = work();
+        std::mem::swap(snapshot, &mut self.current_snapshot.borrow_mut());
         outcome
     }
 
@@ -229,7 +240,7 @@ impl Runner {
             read_only: given.read_only.unwrap_or(old.read_only),
             deferrable: given.deferrable.unwrap_or(old.deferrable),
         };
-        if old.read_only && !new.read_only && self.current_snapshot.borrow().is_some() {
+        if old.read_only && !new.read_only && self.has_queried.get() {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "transaction read-write mode must be set before any query"

@@ -250,6 +250,7 @@ impl Session {
             .runner
             .get_or_insert_with(|| Runner::begin(&self.state, now));
         runner.statement_started_at.set(now);
+        runner.forget_snapshot();
         let deadline = runner
             .values()
             .statement_timeout

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows};
 use siding_syntax::ast::{self, DataStatement};
-use siding_tables::{Oid, Table};
+use siding_tables::{Oid, Snapshot, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
 
 use crate::memory::{Budget, statement_bytes};
@@ -294,9 +294,14 @@ impl Runner {
 
     pub fn start_plan(&self, plan: Rc<Prepared>, values: &[Value]) -> Result<Results> {
         self.check_may_run(&plan)?;
+        let snapshot = self.snapshot();
         let rows =
-            self.while_running(&plan, || plan.run(self, self.snapshot(), values.to_vec()))?;
-        Ok(Results::Running { plan, rows })
+            self.while_running(&plan, || plan.run(self, snapshot.clone(), values.to_vec()))?;
+        Ok(Results::Running {
+            plan,
+            rows,
+            snapshot: Some(snapshot),
+        })
     }
 
     /// Does some of a plan's work, and if it writes, keeps its tables from being altered by the functions that it calls.
@@ -392,6 +397,8 @@ pub enum Results {
     Running {
         plan: Rc<Prepared>,
         rows: Rows,
+        /// What the query reads. It is lent to the runner while a row is made.
+        snapshot: Option<Snapshot>,
     },
     Listed {
         columns: Option<Vec<OutputColumn>>,
@@ -441,8 +448,14 @@ impl Results {
         runner: &Runner,
     ) -> Result<Option<(&[Value], &[OutputColumn])>> {
         Ok(match self {
-            Self::Running { plan, rows } => runner
-                .while_running(plan, || rows.next(runner))?
+            Self::Running {
+                plan,
+                rows,
+                snapshot,
+            } => runner
+                .resuming(snapshot, || {
+                    runner.while_running(plan, || rows.next(runner))
+                })?
                 .map(|row| (row, plan.columns().unwrap_or_default())),
             Self::Listed {
                 columns,
@@ -480,7 +493,7 @@ impl Results {
     pub fn tag(&self, returned: u64) -> Cow<'static, str> {
         match self {
             Self::Listed { tag, .. } => tag.clone(),
-            Self::Running { plan, rows } => match plan.command() {
+            Self::Running { plan, rows, .. } => match plan.command() {
                 Command::Select => format!("SELECT {returned}").into(),
                 Command::Insert => format!("INSERT 0 {}", rows.count()).into(),
                 command => format!("{} {}", command_name(command), rows.count()).into(),

@@ -61,9 +61,7 @@ impl Frame<'_> {
     pub fn evaluate_lazily(&self, sql: &Sql) -> Result<(Value, Type)> {
         if let Some(expr) = sql.expression() {
             // Most expressions need no snapshot. If a stable function asks for one, it must show all writes so far.
-            if !self.runner.in_stable_function.get() {
-                self.runner.current_snapshot.take();
-            }
+            self.runner.forget_snapshot();
             return self.runner.evaluate_lazily(expr, None, self.inputs(sql));
         }
         let mut results = self.runner.execute(&sql.statement, self.inputs(sql))?;

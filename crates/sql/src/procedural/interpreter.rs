@@ -264,6 +264,7 @@ impl<'a> Frame<'a> {
         self.runner.check_interrupt()?;
         for step in steps {
             self.place = (step.line, step.action.description());
+            self.runner.forget_snapshot();
             match self.step(&step.action)? {
                 Flow::Next => {}
                 flow => return Ok(flow),
@@ -491,7 +492,7 @@ impl<'a> Frame<'a> {
             }
             Loop::Rows { targets, source } => {
                 let (runner, mut results) = (self.runner, self.start(source)?);
-                let snapshot = runner.current_snapshot.borrow().clone();
+
                 let mut budget = Budget::new(runner);
                 if self.may_end_transaction() {
                     results = Results::listed(
@@ -502,7 +503,7 @@ impl<'a> Frame<'a> {
                 }
                 Box::new(move |frame| {
                     let _kept_with_the_rows = &budget;
-                    match runner.resuming(snapshot.clone(), || results.next_with_columns(runner))? {
+                    match results.next_with_columns(runner)? {
                         Some((row, columns)) => {
                             frame.assign_row(targets, Some(row), columns).map(|()| true)
                         }

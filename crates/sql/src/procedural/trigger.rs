@@ -214,6 +214,7 @@ impl Runner {
                 } = &*postponed;
                 self.defer(Effect::Fired(Rc::clone(&postponed)));
                 if self.catalog().definition(trigger.oid).is_some() {
+                    self.forget_snapshot();
                     self.run_trigger(trigger, row_type, rows.clone(), operation, Vec::new())?;
                 }
             }

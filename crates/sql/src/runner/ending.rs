@@ -102,6 +102,7 @@ impl Runner {
         self.lasting_values.replace(Rc::clone(&values));
         self.put_in_force(values);
         self.current_snapshot.take();
+        self.has_queried.set(false);
         self.id.take();
         self.new_labels.take();
         self.effects_memory.take();
