@@ -178,7 +178,6 @@ def running_statement_reads_a_new_enum_label_as_null(f):
                 script(f, other, (stored, label))
 
 
-@expected_failure
 @case("wrong", "ENGINE-4")
 def held_cursor_repeats_and_skips_rows(f):
     """A cursor gives each row once and in one order, also across a COMMIT (WITH HOLD) or a step back."""

@@ -15,6 +15,7 @@ mod host;
 mod memory;
 mod plan;
 mod planner;
+mod row_log;
 mod statement;
 
 pub use bind::{check_collation, column_name, row_type};
@@ -23,6 +24,7 @@ pub use explain::ExplainOptions;
 use host::fires;
 pub use host::{Event, Firing, Host, Relation, VirtualRelation};
 pub use memory::{Memory, MemoryPool, Reservation};
+pub use row_log::RowLog;
 pub use statement::{
     Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression,
 };

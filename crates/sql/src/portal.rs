@@ -1,16 +1,17 @@
 //! Portals and cursors, which are one thing under one set of names: a statement with its arguments, part of the way
 //! through its rows.
 //!
-//! A cursor streams, and keeps no rows while it only moves forwards. The first time that it must go back, or outlive
-//! its transaction, it runs its query again on the same snapshot and keeps the whole result.
+//! A cursor streams, and logs the rows that it passes unless it is NO SCROLL. The first time that it must go back, or
+//! outlive its transaction, it reads the rest and keeps the whole result. Its query never runs twice, since a second run
+//! could give other rows, or the same in another order.
 
 use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{OutputColumn, Prepared};
+use siding_query::{OutputColumn, RowLog};
 use siding_syntax::ast::{self, FetchDirection};
-use siding_tables::{Oid, Snapshot};
+use siding_tables::Oid;
 use siding_values::{Context, Error, Result, Value, error};
 
 use crate::Format;
@@ -41,8 +42,10 @@ pub struct Portal {
 /// A place in a statement's rows.
 pub struct Cursor {
     pub results: Results,
-    /// How to run the query again.
-    origin: Option<(Rc<Prepared>, Snapshot, Vec<Value>)>,
+    /// The rows before its position, if it may go back and they are not yet in `kept`.
+    passed: Option<RowLog>,
+    /// Why those could not be logged. The cursor can then only go forwards.
+    passed_lost: Option<Error>,
     /// Rows count from 1, with a place before the first and one after the last.
     position: usize,
     exhausted: bool,
@@ -119,7 +122,8 @@ impl Cursor {
     fn new(results: Results) -> Self {
         Self {
             results,
-            origin: None,
+            passed: None,
+            passed_lost: None,
             position: 0,
             exhausted: false,
             failed: false,
@@ -145,24 +149,29 @@ impl Cursor {
             .next_with_columns(runner)
             .inspect_err(|_| self.failed = true)?;
         self.exhausted = row.is_none();
+        if let (Some(passed), Some((row, _))) = (&mut self.passed, row)
+            && let Err(error) = passed.push(row)
+        {
+            self.passed = None;
+            self.passed_lost = Some(error.with_detail("The rows that the cursor has passed could not be kept, so it can only scan forward."));
+        }
         Ok(row)
     }
 
-    /// Keeps every row from now on. Those that were passed are left empty unless they are wanted.
-    fn keep(&mut self, runner: &Runner, passed_too: bool) -> Result<&[Vec<Value>]> {
+    /// Keeps every row from now on. Those that were passed are left empty unless they were logged.
+    fn keep(&mut self, runner: &Runner) -> Result<&[Vec<Value>]> {
         if self.kept.is_none() {
             let mut rows = Vec::new();
             let mut budget = Budget::of(runner, self.position * size_of::<Vec<Value>>())?;
-            match self.origin.take() {
-                Some((plan, snapshot, values)) if passed_too && self.position > 0 => {
-                    self.results = Results::Running {
-                        rows: plan.run(runner, snapshot.clone(), values)?,
-                        snapshot: Some(snapshot),
-                        plan,
-                    };
-                    self.exhausted = false;
-                }
-                _ => rows.resize(self.position - usize::from(self.exhausted), Vec::new()),
+            match self.passed.take() {
+                Some(passed) => passed
+                    .drain(|row| {
+                        budget.spend(&row)?;
+                        rows.push(row);
+                        Ok(())
+                    })
+                    .inspect_err(|_| self.failed = true)?,
+                None => rows.resize(self.position - usize::from(self.exhausted), Vec::new()),
             }
             if !self.exhausted {
                 rows.append(
@@ -224,7 +233,10 @@ impl Cursor {
         visit: Visitor,
     ) -> Result<()> {
         let position = self.position as i64;
-        let rows = self.keep(runner, true)?;
+        if let Some(error) = &self.passed_lost {
+            return Err(error.clone());
+        }
+        let rows = self.keep(runner)?;
         let back = |count: i64| position.saturating_sub(count.saturating_abs()).max(0);
         let (first, last) = match direction {
             FetchDirection::Forward(count) | FetchDirection::Backward(count) if count != 0 => {
@@ -281,10 +293,11 @@ impl Runner {
         let columns = portal.columns.as_ref().map_or(0, Vec::len);
         portal.reserve(self, statement_bytes(Some(&declare.statement), columns))?;
         (portal.hold, portal.scroll) = (declare.hold, declare.scroll);
-        let mut cursor = Cursor::new(self.start_plan(Rc::clone(&plan), inputs.values)?);
-        cursor.origin = Some((plan, self.snapshot(), inputs.values.to_vec()));
-        if declare.scroll == Some(true) {
-            cursor.keep(self, true)?;
+        let mut cursor = Cursor::new(self.start_plan(plan, inputs.values)?);
+        match declare.scroll {
+            Some(true) => _ = cursor.keep(self)?,
+            Some(false) => {}
+            None => cursor.passed = Some(RowLog::new(&self.session.memory)),
         }
         *portal.cursor.get_mut() = Some(cursor);
         self.session.keep_portal(&declare.name, portal)
@@ -359,7 +372,7 @@ impl Runner {
             .retain(|_, portal| portal.hold);
         for (_, portal) in self.cursors() {
             if let Ok(mut cursor) = portal.cursor(self) {
-                cursor.keep(self, portal.scroll != Some(false))?;
+                cursor.keep(self)?;
             }
         }
         Ok(())
