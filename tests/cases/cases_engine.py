@@ -222,7 +222,6 @@ def volatile_with_query_is_reused_for_other_rows(f):
                *numbers("SELECT id, (SELECT number FROM gen_random_uuid(), next_number(o.branch) number) FROM orders o"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-5")
 def for_update_loop_skips_rows_that_its_body_has_touched(f):
     """A PL/pgSQL loop over a few rows FOR UPDATE sees them all, although its body updates a row that they share."""

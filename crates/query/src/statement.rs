@@ -137,6 +137,15 @@ impl Prepared {
         self.bound.uses.writes
     }
 
+    /// Whether it writes or locks any rows, temporary ones included.
+    pub fn writes_or_locks(&self) -> bool {
+        let mut is_found = false;
+        self.bound
+            .plan
+            .walk(&mut |node| is_found |= matches!(node.step, Step::Lock(_) | Step::Write(_)));
+        is_found
+    }
+
     /// The tables, views, columns, functions and types that the statement names, in order and once each.
     pub fn dependencies(&self) -> Vec<Oid> {
         self.bound.uses.dependencies.iter().copied().collect()

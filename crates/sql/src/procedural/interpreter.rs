@@ -1,7 +1,9 @@
 //! Runs a PL/pgSQL program: its blocks, branches, loops and returns.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
+use siding_query::OutputColumn;
 use siding_syntax::ast::FetchDirection;
 use siding_values::{Array, Context, Error, Result, SqlState, Type, Value, bail, error};
 
@@ -491,24 +493,15 @@ impl<'a> Frame<'a> {
                 })
             }
             Loop::Rows { targets, source } => {
-                let (runner, mut results) = (self.runner, self.start(source)?);
-
-                let mut budget = Budget::new(runner);
-                if self.may_end_transaction() {
-                    results = Results::listed(
-                        results.columns().unwrap_or_default().to_vec(),
-                        results.rest(runner, &mut budget)?,
-                        "",
-                    );
-                }
+                let results = self.start(source)?;
+                let mut rows = LoopRows::new(self.runner, results, self.may_end_transaction());
                 Box::new(move |frame| {
-                    let _kept_with_the_rows = &budget;
-                    match results.next_with_columns(runner)? {
-                        Some((row, columns)) => {
-                            frame.assign_row(targets, Some(row), columns).map(|()| true)
-                        }
-                        None => Ok(false),
-                    }
+                    let Some(row) = rows.next(frame.runner)? else {
+                        return Ok(false);
+                    };
+                    frame
+                        .assign_row(targets, Some(&row), rows.columns())
+                        .map(|()| true)
                 })
             }
             Loop::Elements {
@@ -553,3 +546,62 @@ impl<'a> Frame<'a> {
 }
 
 type Advance<'a> = Box<dyn FnMut(&mut Frame<'a>) -> Result<bool> + 'a>;
+
+/// The rows of `FOR ... IN query`, which are read ahead of the loop's body where that makes a difference.
+///
+/// If the body may end the transaction, all are read first. A query that locks rows drops those that the body has
+/// written by then, so it is read ahead exactly as far as in PostgreSQL: 10 rows, and then 50 at a time.
+struct LoopRows {
+    results: Results,
+    ahead: VecDeque<Vec<Value>>,
+    budget: Budget,
+    /// How many rows to read next, and how many each time after that.
+    batches: (usize, usize),
+    is_exhausted: bool,
+}
+
+impl LoopRows {
+    fn new(runner: &Runner, results: Results, may_end_transaction: bool) -> Self {
+        let batches = match &results {
+            _ if may_end_transaction => (usize::MAX, usize::MAX),
+            Results::Running { plan, .. } if plan.writes_or_locks() => (10, 50),
+            _ => (1, 1),
+        };
+        Self {
+            results,
+            ahead: VecDeque::new(),
+            budget: Budget::new(runner),
+            batches,
+            is_exhausted: false,
+        }
+    }
+
+    fn columns(&self) -> &[OutputColumn] {
+        self.results.columns().unwrap_or_default()
+    }
+
+    fn next(&mut self, runner: &Runner) -> Result<Option<Vec<Value>>> {
+        if self.ahead.is_empty() && !self.is_exhausted {
+            self.read_batch(runner)?;
+        }
+        Ok(self.ahead.pop_front())
+    }
+
+    fn read_batch(&mut self, runner: &Runner) -> Result<()> {
+        let count = std::mem::replace(&mut self.batches.0, self.batches.1);
+        self.budget.resize(0)?;
+        while self.ahead.len() < count {
+            let Some(row) = self.results.next(runner)? else {
+                // The query's snapshot must not outlast a commit in the body.
+                self.results = Results::listed(self.columns().to_vec(), Vec::new(), "");
+                self.is_exhausted = true;
+                break;
+            };
+            if count > 1 {
+                self.budget.spend(row)?;
+            }
+            self.ahead.push_back(row.to_vec());
+        }
+        Ok(())
+    }
+}
