@@ -239,7 +239,6 @@ def for_update_loop_skips_rows_that_its_body_has_touched(f):
                "SELECT post(1)", ("SELECT total FROM orders", "60"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-9")
 def repeated_subquery_condition_multiplies_rows(f):
     """A condition with a subquery that comes twice, in HAVING or through an updatable view, means what it means once."""

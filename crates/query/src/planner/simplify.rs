@@ -4,6 +4,8 @@
 //! IN among the conditions of a WHERE become semi joins, and NOT EXISTS an anti join, for the planner to reorder.
 //! What a condition computes from parameters and the clock alone is hoisted out of it, to be computed once.
 
+use std::collections::BTreeSet;
+
 use siding_values::{Category, Context, Expr, ExprKind, Volatility};
 
 use super::statistics::is_known_early;
@@ -40,17 +42,28 @@ pub fn simplify(plan: &mut Plan, context: &dyn Context) {
             .for_each(|subquery| inline(&mut subquery.node, common_tables));
         inline(root, common_tables);
     }
-    rewrite(root, subqueries, hoisted, context);
-    common_tables
-        .iter_mut()
-        .flatten()
-        .for_each(|table| rewrite(&mut table.node, subqueries, hoisted, context));
+    rewrite(root, subqueries, hoisted, &mut BTreeSet::new(), context);
+    common_tables.iter_mut().flatten().for_each(|table| {
+        rewrite(
+            &mut table.node,
+            subqueries,
+            hoisted,
+            &mut BTreeSet::new(),
+            context,
+        )
+    });
     // A subquery has a higher id than those within it, which it copies as they were bound.
     for id in (0..subqueries.len()).rev() {
         let (inner, rest) = subqueries.split_at_mut(id);
-        rest[0]
-            .iter_mut()
-            .for_each(|subquery| rewrite(&mut subquery.node, inner, hoisted, context));
+        rest[0].iter_mut().for_each(|subquery| {
+            rewrite(
+                &mut subquery.node,
+                inner,
+                hoisted,
+                &mut BTreeSet::new(),
+                context,
+            )
+        });
     }
     if !matches!(root.step, Step::Unit) {
         outputs.iter_mut().for_each(|output| fold(output, context));
@@ -101,10 +114,12 @@ fn hoist(expr: &mut Expr, hoisted: &mut Vec<Expr>) {
     hoisted.extend((place == hoisted.len()).then_some(whole));
 }
 
+/// `joined` has the subqueries that have become joins in this frame.
 fn rewrite(
     node: &mut Node,
     subqueries: &[Option<Subquery>],
     hoisted: &mut Vec<Expr>,
+    joined: &mut BTreeSet<usize>,
     context: &dyn Context,
 ) {
     let fold = |expr: &mut Expr| fold(expr, context);
@@ -124,7 +139,7 @@ fn rewrite(
             let mut joins = Vec::new();
             conditions.retain(|condition| {
                 let join = (joins.len() < JOIN_LIMIT)
-                    .then(|| as_join(condition, subqueries))
+                    .then(|| as_join(condition, subqueries, joined))
                     .flatten();
                 join.map(|join| joins.push(join)).is_none()
             });
@@ -155,7 +170,7 @@ fn rewrite(
     }
     node.inputs
         .iter_mut()
-        .for_each(|input| rewrite(input, subqueries, hoisted, context));
+        .for_each(|input| rewrite(input, subqueries, hoisted, joined, context));
     node.height = 1 + node
         .inputs
         .iter()
@@ -168,6 +183,7 @@ fn rewrite(
 fn as_join(
     condition: &Expr,
     subqueries: &[Option<Subquery>],
+    joined: &mut BTreeSet<usize>,
 ) -> Option<(JoinKind, Node, Vec<Expr>)> {
     let (negated, condition) = if let ExprKind::Not(operand) = &condition.kind {
         (true, &**operand)
@@ -197,6 +213,10 @@ fn as_join(
             .iter()
             .any(|operand| crate::bind::is_volatile(operand, subqueries))
     {
+        return None;
+    }
+    // Two joins would write the same slots, so any other use of the subquery stays a condition.
+    if !joined.insert(*id) {
         return None;
     }
     let mut test = subquery.result.clone();
