@@ -250,7 +250,6 @@ def some_functions_ignore_statement_timeout(f):
             thread.join()
 
 
-@expected_failure
 @case("wrong", "SQL-7")
 def procedure_out_parameter_keeps_the_callers_value(f):
     """An OUT parameter of a procedure starts as NULL, whatever the caller's variable holds."""

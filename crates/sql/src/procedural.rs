@@ -75,9 +75,27 @@ pub fn is_output(parameter: &Parameter) -> bool {
     )
 }
 
+fn is_input(parameter: &Parameter) -> bool {
+    !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+}
+
+/// Of one item for each parameter that is passed, those that the body is given. What CALL passes for an OUT parameter
+/// only holds its place.
+fn inputs_among<T: Clone>(routine: &Routine, passed: &[T]) -> Vec<T> {
+    let parameters = routine
+        .parameters
+        .iter()
+        .filter(|parameter| is_passed(routine, parameter));
+    parameters
+        .zip(passed)
+        .filter(|(parameter, _)| is_input(parameter))
+        .map(|(_, item)| item.clone())
+        .collect()
+}
+
 /// Whether a caller passes a value for it. CALL has a place for every parameter.
 fn is_passed(routine: &Routine, parameter: &Parameter) -> bool {
-    routine.is_procedure || !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+    routine.is_procedure || is_input(parameter)
 }
 
 /// CALL, as the query that reads the procedure like a function.
@@ -320,7 +338,11 @@ impl Runner {
     /// For CREATE FUNCTION: finds what mistakes can be found without running the body.
     pub fn check_body(&self, function: &Arc<Function>) -> Result<()> {
         let checked = self.body(function, 0).and_then(|body| match &*body {
-            Body::Sql(script) => script.check(self, &self.signature(function)?),
+            Body::Sql(script) => {
+                let mut signature = self.signature(function)?;
+                signature.arguments = inputs_among(&function.routine, &signature.arguments);
+                script.check(self, &signature)
+            }
             Body::Procedural(_) => Ok(()),
         });
         checked.map_err(Error::without_position)
@@ -410,6 +432,12 @@ impl Runner {
             self.hold(argument, LARGE_VARIABLE_BYTES)?;
         }
         self.nested(Some(routine), || match &*self.body(&function, 0)? {
+            Body::Sql(script) if routine.is_procedure => script.run(
+                self,
+                &inputs_among(routine, &types),
+                &inputs_among(routine, call.values),
+                wanted,
+            ),
             Body::Sql(script) => script.run(self, &types, call.values, wanted),
             Body::Procedural(program) => {
                 let mut frame = Frame::new(
@@ -436,7 +464,14 @@ impl Runner {
                     };
                     let passed = is_passed(routine, parameter)
                         .then(|| arguments.next())
-                        .flatten();
+                        .flatten()
+                        .map(|(value, ty)| {
+                            if is_input(parameter) {
+                                (value, ty)
+                            } else {
+                                (Value::Null, ty)
+                            }
+                        });
                     frame.give(
                         slot,
                         passed.unwrap_or((Value::Null, declared)),

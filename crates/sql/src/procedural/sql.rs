@@ -6,7 +6,7 @@ use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, Routine};
 use siding_values::{Coercion, Result, Type, Value, can_coerce, error};
 
-use super::{Wanted, is_passed, row_as};
+use super::{Wanted, is_input, row_as};
 use crate::memory::Budget;
 use crate::runner::Runner;
 use crate::statement::{Inputs, PlanCache};
@@ -23,7 +23,7 @@ fn variables(name: &str, routine: &Routine) -> Vec<Variable> {
     let inputs = routine
         .parameters
         .iter()
-        .filter(|parameter| is_passed(routine, parameter))
+        .filter(|parameter| is_input(parameter))
         .enumerate();
     let variable = |(index, input): (usize, &Parameter)| {
         Some(Variable {
@@ -48,7 +48,7 @@ impl Runner {
         let inputs = routine
             .parameters
             .iter()
-            .filter(|parameter| is_passed(routine, parameter));
+            .filter(|parameter| is_input(parameter));
         let types = inputs.map(|input| self.current(&input.data_type)).collect();
         Parameters {
             types,
