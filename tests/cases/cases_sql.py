@@ -150,7 +150,6 @@ def stable_function_reads_another_statements_snapshot(f):
                "UPDATE statuses SET id = id + 10", "SELECT 1", "COMMIT", ("FETCH ALL FROM held", "1|1;2|2"))
 
 
-@expected_failure
 @case("loss", "SQL-9")
 def copy_of_a_file_with_cr_line_ends_loads_nothing(f):
     """COPY reads a file whose lines end in a bare CR, or refuses it. It does not report success for less."""
@@ -162,6 +161,28 @@ def copy_of_a_file_with_cr_line_ends_loads_nothing(f):
             except psycopg.Error:
                 continue
             script(f, conn, (f"SELECT count(*) FROM {table}", rows))
+
+
+@case("loss", "SQL-9")
+def copy_takes_its_line_end_from_the_first_line(f):
+    """COPY reads LF, CR and CRLF, however the data is cut into pieces, and refuses a file that mixes them."""
+    def load(options, pieces):
+        script(f, conn, "TRUNCATE codes")
+        try:
+            with conn.cursor().copy(f"COPY codes FROM STDIN {options}") as copy:
+                for piece in pieces:
+                    copy.write(piece)
+        except psycopg.Error as error:
+            return error.sqlstate
+        return outcome(conn, "SELECT a FROM codes ORDER BY a")
+
+    with connect(f.add("node").port) as conn:
+        script(f, conn, "CREATE TABLE codes (a text)")
+        for options, data, wanted in [("", "1\r2\r", "1;2"), ("", "1\r\n2\r\n", "1;2"), ("", "1\r2", "1;2"), ("", "1\r\\.\r", "1"),
+                                      ("(FORMAT csv)", '"1\n"\r"2\r"\r', "1\n;2\r"), ("", "1\n2\r3\n", "22P04"),
+                                      ("(FORMAT csv)", "1\r2\n3\r", "22P04"), ("(FORMAT csv)", "1\r\n2\r3\r\n", "22P04")]:
+            for pieces in [data], list(data):
+                f.expect((found := load(options, pieces)) == wanted, f"{pieces!r}: got {found!r}, not {wanted!r}")
 
 
 @expected_failure

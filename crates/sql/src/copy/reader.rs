@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use memchr::{memchr2, memchr3};
-use siding_values::{Result, bail};
+use siding_values::{Result, bail, error};
 
 use super::options::{CopyFormat, Options};
 
@@ -40,6 +40,14 @@ impl Record {
     }
 }
 
+/// How lines end. The first line decides, and any other line break must be quoted or escaped.
+#[derive(Clone, Copy, PartialEq)]
+enum LineEnd {
+    Lf,
+    Cr,
+    CrLf,
+}
+
 pub struct Reader<'a> {
     options: &'a Options,
     buffer: Vec<u8>,
@@ -48,6 +56,7 @@ pub struct Reader<'a> {
     /// How far past `start` the search for the end of a line has come, and whether that is inside quotes.
     searched: usize,
     in_quotes: bool,
+    line_end: Option<LineEnd>,
     header_due: bool,
     input_ended: bool,
     /// The end marker was read.
@@ -64,6 +73,7 @@ impl<'a> Reader<'a> {
             start: 0,
             searched: 0,
             in_quotes: false,
+            line_end: None,
             header_due,
             input_ended: false,
             finished: false,
@@ -114,15 +124,49 @@ impl<'a> Reader<'a> {
     fn next_line(&mut self) -> Result<Option<Range<usize>>> {
         let rest = self.buffer.len() - self.start;
         let (length, taken) = match self.find_newline() {
-            Some(length) => (length, length + 1),
+            Some(length) => match self.read_line_end(length)? {
+                Some(LineEnd::CrLf) => (length, length + 2),
+                Some(_) => (length, length + 1),
+                None => return Ok(None),
+            },
             None if !self.input_ended || rest == 0 => return Ok(None),
             None if self.in_quotes => bail!(BAD_COPY_FILE_FORMAT, "unterminated CSV quoted field"),
             None => (rest, rest),
         };
-        let line = &self.buffer[self.start..self.start + length];
-        let line = self.start..self.start + line.strip_suffix(b"\r").unwrap_or(line).len();
+        let line = self.start..self.start + length;
         (self.start, self.searched) = (self.start + taken, 0);
         Ok(Some(line))
+    }
+
+    /// The line break that is `at` bytes into the line, or `None` if the next piece must show what it is.
+    fn read_line_end(&mut self, at: usize) -> Result<Option<LineEnd>> {
+        let found = match &self.buffer[self.start + at..] {
+            [b'\n', ..] => LineEnd::Lf,
+            _ if self.line_end == Some(LineEnd::Cr) => LineEnd::Cr,
+            [_, b'\n', ..] => LineEnd::CrLf,
+            [_] if !self.input_ended => {
+                self.searched = at;
+                return Ok(None);
+            }
+            _ => LineEnd::Cr,
+        };
+        if *self.line_end.get_or_insert(found) != found {
+            let kind = if self.options.format == CopyFormat::Csv {
+                "unquoted"
+            } else {
+                "literal"
+            };
+            let character = if found == LineEnd::Lf {
+                "newline"
+            } else {
+                "carriage return"
+            };
+            let error = error!(BAD_COPY_FILE_FORMAT, "{kind} {character} found in data");
+            return Err(error.with_hint(
+                "End all lines in the same way, and quote or escape the line breaks within values.",
+            ));
+        }
+        Ok(Some(found))
     }
 
     fn find_newline(&mut self) -> Option<usize> {
@@ -134,10 +178,10 @@ impl<'a> Reader<'a> {
         );
         loop {
             let unsearched = data.get(self.searched..)?;
-            let found = if csv {
-                memchr3(b'\n', quote, escape, unsearched)
-            } else {
-                memchr2(b'\n', b'\\', unsearched)
+            let found = match (csv, self.in_quotes) {
+                (true, true) => memchr2(quote, escape, unsearched),
+                (true, false) => memchr3(b'\n', b'\r', quote, unsearched),
+                (false, _) => memchr3(b'\n', b'\r', b'\\', unsearched),
             };
             let Some(at) = found.map(|offset| self.searched + offset) else {
                 self.searched = data.len();
@@ -145,7 +189,7 @@ impl<'a> Reader<'a> {
             };
             self.searched = at + 1;
             match data[at] {
-                b'\n' if !self.in_quotes => return Some(at),
+                b'\n' | b'\r' if !self.in_quotes => return Some(at),
                 byte if csv && byte == quote => self.in_quotes = !self.in_quotes,
                 byte if !csv || (byte == escape && self.in_quotes) => self.searched += 1,
                 _ => {}
