@@ -288,7 +288,6 @@ def block(declarations, body):
             "SELECT block()")
 
 
-@expected_failure
 @case("wrong", "SQL-10")
 def plpgsql_counts_and_loop_variables_are_wrong(f):
     """ROW_COUNT counts CREATE TABLE AS, EXECUTE ... INTO runs its statement to the end, and an empty FOR clears its variable."""

@@ -485,7 +485,11 @@ impl Results {
         while self.next(runner)?.is_some() {}
         Ok(match self {
             Self::Running { rows, .. } => rows.count(),
-            Self::Listed { rows, .. } => rows.len() as u64,
+            // CREATE TABLE AS returns no rows, and counts those that it stored in its tag.
+            Self::Listed { rows, tag, .. } => tag
+                .strip_prefix("SELECT ")
+                .and_then(|count| count.parse().ok())
+                .unwrap_or(rows.len() as u64),
         })
     }
 

@@ -356,6 +356,10 @@ impl Frame<'_> {
         let Source::Written(sql) = source else {
             let mut results = self.start(source)?;
             self.row_count = self.consume(&mut results, into, false)?;
+            // Unlike a written query, one that EXECUTE is given runs to its end whatever INTO takes from it.
+            if into.is_some() {
+                self.row_count = results.finish(self.runner)?;
+            }
             return Ok(());
         };
         let mut run = || {

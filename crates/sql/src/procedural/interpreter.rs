@@ -480,28 +480,29 @@ impl<'a> Frame<'a> {
             }
             Loop::Rows { targets, source } if let Some(cursor) = self.cursor_of(kind) => {
                 self.open(cursor, source)?;
+                let mut is_first = true;
                 Box::new(move |frame| {
                     let mut results = frame.runner.fetch(
                         frame.cursor_name(cursor)?,
                         FetchDirection::Forward(1),
                         false,
                     )?;
-                    let Some((row, columns)) = results.next_with_columns(frame.runner)? else {
-                        return Ok(false);
-                    };
-                    frame.assign_row(targets, Some(row), columns).map(|()| true)
+                    let row = results.next(frame.runner)?.map(<[Value]>::to_vec);
+                    frame.start_round(
+                        targets,
+                        row,
+                        results.columns().unwrap_or_default(),
+                        std::mem::take(&mut is_first),
+                    )
                 })
             }
             Loop::Rows { targets, source } => {
                 let results = self.start(source)?;
                 let mut rows = LoopRows::new(self.runner, results, self.may_end_transaction());
+                let mut is_first = true;
                 Box::new(move |frame| {
-                    let Some(row) = rows.next(frame.runner)? else {
-                        return Ok(false);
-                    };
-                    frame
-                        .assign_row(targets, Some(&row), rows.columns())
-                        .map(|()| true)
+                    let row = rows.next(frame.runner)?;
+                    frame.start_round(targets, row, rows.columns(), std::mem::take(&mut is_first))
                 })
             }
             Loop::Elements {
@@ -533,6 +534,20 @@ impl<'a> Frame<'a> {
                 })
             }
         })
+    }
+
+    /// Gives a loop's variables the next row, and says whether there is one. With no rows at all they become NULL.
+    fn start_round(
+        &mut self,
+        targets: &[Target],
+        row: Option<Vec<Value>>,
+        columns: &[OutputColumn],
+        is_first: bool,
+    ) -> Result<bool> {
+        if row.is_some() || is_first {
+            self.assign_row(targets, row.as_deref(), columns)?;
+        }
+        Ok(row.is_some())
     }
 
     fn bound(&self, sql: &Sql) -> Result<i64> {
