@@ -185,7 +185,6 @@ def copy_takes_its_line_end_from_the_first_line(f):
                 f.expect((found := load(options, pieces)) == wanted, f"{pieces!r}: got {found!r}, not {wanted!r}")
 
 
-@expected_failure
 @case("crash", "SQL-4")
 def small_groups_escape_the_memory_limit(f):
     """What string_agg, array_agg and json_agg keep is counted, also in groups of fewer than 32 rows."""
@@ -193,6 +192,7 @@ def small_groups_escape_the_memory_limit(f):
     stays_small(f, "groups-of-32", query("array_agg", "", 32))
     stays_small(f, "groups-of-20", query("array_agg", "", 20))
     stays_small(f, "texts-of-20", query("string_agg", ", ','", 20))
+    stays_small(f, "greatest-of-1", query("max", "", 1))
 
 
 @expected_failure

@@ -11,9 +11,6 @@ use super::sort::compare;
 use super::{Input, Operator, Run, evaluate_into, evaluate_lazily_into};
 use crate::plan::{Access, Aggregate, AggregateCall, Node, Slot, Step};
 
-/// An accumulator is asked for its size once in so many of its rows.
-const SIZE_INTERVAL: u32 = 32;
-
 pub struct Grouping<'p> {
     input: Input<'p>,
     aggregate: &'p Aggregate,
@@ -40,7 +37,7 @@ struct Groups {
 
 struct State {
     accumulator: Box<dyn Accumulator>,
-    rows: u32,
+
     size: usize,
     held: Option<Box<Held>>,
 }
@@ -76,9 +73,8 @@ impl State {
             return reservation.grow(2 * size_of::<Vec<Value>>() + size_of_row(row));
         }
         call.aggregate.add(&mut *self.accumulator, row, run)?;
-        self.rows = self.rows.wrapping_add(1);
-        if self.rows.is_multiple_of(SIZE_INTERVAL) {
-            let size = self.accumulator.memory_size().max(self.size);
+        let size = self.accumulator.memory_size();
+        if size > self.size {
             reservation.grow(size - std::mem::replace(&mut self.size, size))?;
         }
         Ok(())
@@ -147,7 +143,7 @@ impl<'p> Grouping<'p> {
                 self.reservation.grow(size_of::<State>() + size)?;
                 groups.states.push(State {
                     accumulator,
-                    rows: 0,
+
                     size,
                     held: None,
                 });

@@ -186,6 +186,10 @@ impl Accumulator for Fold {
     fn finish(&self, _: &Call) -> Result<Value> {
         Ok(self.state.clone())
     }
+
+    fn memory_size(&self) -> usize {
+        32 + self.state.memory_size()
+    }
 }
 
 fn add(sum: &Value, next: &Value, ty: &Type) -> Result<Value> {
