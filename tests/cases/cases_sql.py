@@ -195,7 +195,6 @@ def small_groups_escape_the_memory_limit(f):
     stays_small(f, "greatest-of-1", query("max", "", 1))
 
 
-@expected_failure
 @case("crash", "SQL-5")
 def window_arguments_escape_the_memory_limit(f):
     """The values that a window function is given are counted, or large ones stay unloaded."""
@@ -325,7 +324,6 @@ def union_of_rows_takes_the_first_rows_fields(f):
             ("SELECT count(*) FROM pairs WHERE pairs = ROW(1, 2.4)", "ERROR 42804"))
 
 
-@expected_failure
 @case("wrong", "SQL-12")
 def guarded_expressions_are_evaluated_anyway(f):
     """A window aggregate's FILTER guards its argument, lag's default is lazy, and EXISTS ignores its select list."""

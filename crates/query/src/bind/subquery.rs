@@ -9,7 +9,7 @@ use siding_values::{Error, Expr, ExprKind, Result, Type, bail};
 use super::expression::{negate_if, symbol};
 use super::scope::Column;
 use super::{Binder, Output, at};
-use crate::plan::{Node, Slot, Subquery, SubqueryKind};
+use crate::plan::{Node, Slot, Step, Subquery, SubqueryKind};
 
 impl Binder<'_> {
     pub(super) fn subquery_expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
@@ -27,7 +27,7 @@ impl Binder<'_> {
                 let output = self.subquery(query)?;
                 self.note_subquery(
                     SubqueryKind::Exists,
-                    output.node,
+                    without_order(output.node),
                     Expr::boolean(true),
                     Vec::new(),
                     Type::BOOL,
@@ -207,4 +207,16 @@ fn only_column(mut output: Output) -> Result<(Node, Column)> {
         Some(column) if output.columns.is_empty() => Ok((output.node, column)),
         _ => bail!(SYNTAX_ERROR, "subquery must return only one column"),
     }
+}
+
+/// Drops a query's last ORDER BY and DISTINCT. They do not affect whether it has a row, and their keys may fail.
+fn without_order(mut node: Node) -> Node {
+    match &node.step {
+        Step::Sort(_) | Step::Distinct { .. } => return without_order(node.inputs[0].take()),
+        Step::Limit(limit) if limit.offset.is_none() && limit.ties.is_empty() => {}
+        Step::Project(_) => {}
+        _ => return node,
+    }
+    node.inputs[0] = without_order(node.inputs[0].take());
+    node
 }

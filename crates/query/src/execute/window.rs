@@ -1,4 +1,6 @@
 //! Window functions. One partition is kept at a time, and each function is computed for all of its rows at once.
+//!
+//! Arguments are evaluated when they are needed and are not kept, so they take no memory, and a FILTER guards them.
 
 mod frames;
 
@@ -88,34 +90,34 @@ impl<'p> Windowing<'p> {
 
     fn compute(&mut self, call: &WindowCall, run: &Run, frame: &mut [Value]) -> Result<Vec<Value>> {
         let partition = &self.partition;
-        let arguments = call
-            .function
-            .arguments
-            .iter()
-            .map(|argument| partition.column(argument, run, frame));
-        let arguments: Vec<Vec<Value>> = arguments.collect::<Result<_>>()?;
+
         let frames = Frames::new(partition, &call.frame, run, frame)?;
         let mut aggregate = match call.function.function.is_aggregate() {
-            true => Some(Running::new(
-                call,
-                call.filter
-                    .as_ref()
-                    .map(|it| partition.column(it, run, frame))
-                    .transpose()?,
-            )?),
+            true => Some(Running::new(call)?),
             false => None,
+        };
+        // The number of buckets is read once, from the partition's first row.
+        let buckets = match &call.function.arguments[..] {
+            [count] if call.function.function.name == "ntile" && partition.rows.len() > 0 => {
+                partition.value(count, 0, run, frame)?.as_int()
+            }
+            _ => None,
         };
         let mut results = Vec::with_capacity(partition.rows.len());
         for row in 0..partition.rows.len() {
             run.check_interrupt()?;
             let result = match &mut aggregate {
-                Some(aggregate) => aggregate.over(frames.of(row), &arguments, run)?,
+                Some(aggregate) => aggregate.over(frames.of(row), partition, run, frame)?,
                 None => built_in(
                     &call.function.function.name,
                     row,
                     partition,
                     &frames,
-                    &arguments,
+                    buckets,
+                    |index, row| match call.function.arguments.get(index) {
+                        Some(argument) => partition.value(argument, row, run, frame).map(Some),
+                        None => Ok(None),
+                    },
                 )?,
             };
             self.reservation.grow(result.memory_size())?;
@@ -163,7 +165,6 @@ impl<'p> Operator<'p> for Windowing<'p> {
 /// An aggregate over a moving frame. It starts afresh only when a row leaves the frame.
 struct Running<'a> {
     call: &'a WindowCall,
-    filter: Option<Vec<Value>>,
     accumulator: Box<dyn Accumulator>,
     /// The rows that it has had, unless they had a gap, and its result for them.
     covered: Option<(std::ops::Range<usize>, Value)>,
@@ -171,10 +172,9 @@ struct Running<'a> {
 }
 
 impl<'a> Running<'a> {
-    fn new(call: &'a WindowCall, filter: Option<Vec<Value>>) -> Result<Self> {
+    fn new(call: &'a WindowCall) -> Result<Self> {
         Ok(Self {
             call,
-            filter,
             accumulator: call.function.start()?,
             covered: None,
             values: Vec::new(),
@@ -184,8 +184,9 @@ impl<'a> Running<'a> {
     fn over(
         &mut self,
         mut parts: [std::ops::Range<usize>; 3],
-        arguments: &[Vec<Value>],
+        partition: &Partition,
         run: &Run,
+        frame: &mut [Value],
     ) -> Result<Value> {
         let whole = (parts[1].is_empty() && parts[2].is_empty()).then(|| parts[0].clone());
         match (&self.covered, &whole) {
@@ -197,14 +198,14 @@ impl<'a> Running<'a> {
             }
             _ => self.accumulator = self.call.function.start()?,
         }
-        for row in parts
-            .into_iter()
-            .flatten()
-            .filter(|row| self.filter.as_ref().is_none_or(|kept| kept[*row].is_true()))
-        {
-            self.values.clear();
-            self.values
-                .extend(arguments.iter().map(|argument| argument[row].clone()));
+        for row in parts.into_iter().flatten() {
+            restore(frame, &partition.window.carried, partition.rows.row(row));
+            if let Some(filter) = &self.call.filter
+                && !filter.test(frame, run)?
+            {
+                continue;
+            }
+            evaluate_into(&mut self.values, &self.call.function.arguments, frame, run)?;
             self.call
                 .function
                 .add(&mut *self.accumulator, &self.values, run)?;
@@ -216,24 +217,60 @@ impl<'a> Running<'a> {
 }
 
 /// The result for one row of a function that is not an aggregate.
+///
+/// `argument` evaluates the call's nth argument, if it has one, for a row of the partition.
 fn built_in(
     name: &str,
     row: usize,
     partition: &Partition,
     frames: &Frames,
-    arguments: &[Vec<Value>],
+    buckets: Option<i64>,
+    mut argument: impl FnMut(usize, usize) -> Result<Option<Value>>,
 ) -> Result<Value> {
-    let (count, peers) = (partition.rows.len(), partition.peers_of(row));
+    let count = partition.rows.len();
     let in_frame = || frames.of(row).into_iter().flatten();
-    let value_at =
-        |found: Option<usize>| found.map_or(Value::Null, |found| arguments[0][found].clone());
+
+    let source = match name {
+        "first_value" => in_frame().next(),
+        "last_value" => in_frame().next_back(),
+        "nth_value" => match argument(1, row)?.and_then(|number| number.as_int()) {
+            Some(..=0) => {
+                bail!(
+                    INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION,
+                    "argument of nth_value must be greater than zero"
+                )
+            }
+            number => number.and_then(|number| in_frame().nth(number as usize - 1)),
+        },
+        "lag" | "lead" => {
+            let Some(offset) = argument(1, row)?.map_or(Some(1), |offset| offset.as_int()) else {
+                return Ok(Value::Null);
+            };
+            let other =
+                row.checked_add_signed(if name == "lag" { -offset } else { offset } as isize);
+            if other.is_none_or(|other| other >= count) {
+                return Ok(argument(2, row)?.unwrap_or_default());
+            }
+            other
+        }
+        _ => return ranking(name, row, partition, buckets),
+    };
+    match source {
+        Some(source) => Ok(argument(0, source)?.unwrap_or_default()),
+        None => Ok(Value::Null),
+    }
+}
+
+/// The result of a function that only looks at a row's place in its partition.
+fn ranking(name: &str, row: usize, partition: &Partition, buckets: Option<i64>) -> Result<Value> {
+    let (count, peers) = (partition.rows.len(), partition.peers_of(row));
     Ok(match name {
         "row_number" => Value::from(row + 1),
         "rank" => Value::from(peers.start + 1),
         "dense_rank" => Value::from(partition.peers[row] + 1),
         "percent_rank" => Value::Float8(peers.start as f64 / (count - 1).max(1) as f64),
         "cume_dist" => Value::Float8(peers.end as f64 / count as f64),
-        "ntile" => match arguments[0][0].as_int() {
+        "ntile" => match buckets {
             Some(..=0) => bail!(
                 INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
                 "argument of ntile must be greater than zero"
@@ -241,33 +278,6 @@ fn built_in(
             buckets => buckets
                 .map(|buckets| bucket(row, count, buckets as usize))
                 .into(),
-        },
-        "lag" | "lead" => {
-            let Some(offset) = arguments
-                .get(1)
-                .map_or(Some(1), |offsets| offsets[row].as_int())
-            else {
-                return Ok(Value::Null);
-            };
-            let other =
-                row.checked_add_signed(if name == "lag" { -offset } else { offset } as isize);
-            let default = arguments.get(2).map(|defaults| &defaults[row]);
-            other
-                .and_then(|other| arguments[0].get(other))
-                .or(default)
-                .cloned()
-                .unwrap_or_default()
-        }
-        "first_value" => value_at(in_frame().next()),
-        "last_value" => value_at(in_frame().next_back()),
-        "nth_value" => match arguments[1][row].as_int() {
-            Some(..=0) => {
-                bail!(
-                    INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION,
-                    "argument of nth_value must be greater than zero"
-                )
-            }
-            number => value_at(number.and_then(|number| in_frame().nth(number as usize - 1))),
         },
         _ => return Err(Error::unsupported(format_args!("window function {name}"))),
     })

@@ -7,7 +7,7 @@ use siding_syntax::ast::{FrameExclusion, FrameUnits};
 use siding_values::{Expr, Interval, Numeric, Result, Value, bail};
 
 use crate::execute::Run;
-use crate::execute::buffer::{Buffer, restore};
+use crate::execute::buffer::{Buffer, Reservation, restore};
 use crate::plan::{Frame, FrameBound, Window};
 
 /// The rows of one partition, in order. Rows with equal sort keys are peers, and form a group.
@@ -25,13 +25,27 @@ impl Partition<'_> {
         self.starts[self.peers[row]]..self.starts[self.peers[row] + 1]
     }
 
-    /// The value of an expression for each row.
-    pub fn column(&self, expr: &Expr, run: &Run, frame: &mut [Value]) -> Result<Vec<Value>> {
-        let value = |row| {
-            restore(frame, &self.window.carried, self.rows.row(row));
-            expr.eval(frame, run)
-        };
-        (0..self.rows.len()).map(value).collect()
+    /// The value of an expression for one row. It may be [lazy](Value::is_lazy).
+    pub fn value(&self, expr: &Expr, row: usize, run: &Run, frame: &mut [Value]) -> Result<Value> {
+        restore(frame, &self.window.carried, self.rows.row(row));
+        expr.eval_lazily(frame, run)
+    }
+
+    /// The value of an expression for each row, counted in `reservation`.
+    fn column(
+        &self,
+        expr: &Expr,
+        run: &Run,
+        frame: &mut [Value],
+        reservation: &mut Reservation,
+    ) -> Result<Vec<Value>> {
+        let mut values = Vec::with_capacity(self.rows.len());
+        for row in 0..self.rows.len() {
+            let value = self.value(expr, row, run, frame)?.loaded(run)?;
+            reservation.grow(value.memory_size())?;
+            values.push(value);
+        }
+        Ok(values)
     }
 }
 
@@ -47,7 +61,11 @@ enum Edge {
     Unbounded,
     Rows(i64),
     Groups(i64),
-    Distance { keys: Vec<Value>, edges: Vec<Value> },
+    Distance {
+        keys: Vec<Value>,
+        edges: Vec<Value>,
+        _memory: Reservation,
+    },
 }
 
 impl<'a> Frames<'a> {
@@ -74,9 +92,11 @@ impl<'a> Frames<'a> {
                 }
                 FrameBound::Distance { offset, key, edge } => {
                     checked(offset.eval(frame, run)?, side)?;
+                    let mut memory = run.shared.memory.reserve();
                     Edge::Distance {
-                        keys: partition.column(key, run, frame)?,
-                        edges: partition.column(edge, run, frame)?,
+                        keys: partition.column(key, run, frame, &mut memory)?,
+                        edges: partition.column(edge, run, frame, &mut memory)?,
+                        _memory: memory,
                     }
                 }
             })
@@ -121,7 +141,7 @@ impl<'a> Frames<'a> {
             Edge::Unbounded => 0,
             Edge::Rows(by) => moved(row, *by, rows.len()),
             Edge::Groups(by) => starts[moved(peers[row], *by, starts.len() - 1)],
-            Edge::Distance { keys, edges } => keys.partition_point(|key| {
+            Edge::Distance { keys, edges, .. } => keys.partition_point(|key| {
                 // An infinite distance from an infinite key is not a number, and is taken to reach every number.
                 let reaches_all = is_nan(&edges[row]) && !is_nan(&keys[row]);
                 let ordering = match reaches_all {
