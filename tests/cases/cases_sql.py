@@ -231,7 +231,6 @@ def other_buffers_escape_the_memory_limit(f):
                 ["CREATE TABLE t (" + ", ".join(f"a{i} text" for i in range(1500)) + ")"])
 
 
-@expected_failure
 @case("stuck", "SQL-6")
 def lock_timeout_set_in_a_function_is_ignored(f):
     """lock_timeout holds from the moment that a DO block or a function's SET clause sets it."""

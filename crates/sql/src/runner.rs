@@ -187,6 +187,10 @@ impl Runner {
             }
         }
         self.transaction.set_replica(values.is_replica);
+        self.session
+            .connection
+            .interrupt()
+            .set_lock_timeout(values.lock_timeout);
         self.values.replace(values);
     }
 

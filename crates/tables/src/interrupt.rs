@@ -70,6 +70,11 @@ impl Interrupt {
         }
     }
 
+    /// Changes the limit on waits for locks, in the middle of a statement.
+    pub fn set_lock_timeout(&self, lock_timeout: Option<Duration>) {
+        self.state.lock().lock_timeout = lock_timeout;
+    }
+
     /// Fails if an error was raised or the deadline has passed. Cheap enough to call for every row.
     #[inline]
     pub fn check(&self) -> Result<()> {
