@@ -299,7 +299,6 @@ def equal_volatile_calls_share_one_value(f):
                ("SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()) FROM imports", "f"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-12")
 def order_by_around_for_update_is_not_sorted(f):
     """ORDER BY outside a subquery that has FOR UPDATE sorts the rows as they are after the wait."""
@@ -328,7 +327,6 @@ def alter_domain_that_waited_undoes_the_other_one(f):
         script(f, observer, ("SELECT 0::mm", "ERROR 23514"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-12")
 def skip_locked_over_a_limit_finds_nothing(f):
     """FOR UPDATE SKIP LOCKED on a view or a subquery that has a LIMIT gives the first row that is free."""

@@ -371,14 +371,15 @@ impl Planner<'_> {
                     Step::Distinct { keys, .. } => only_keys(keys, condition),
                     _ => !reads_any(condition, is_own),
                 });
-        if matches!(node.step, Step::Lock(_)) {
-            // A row may have changed by the time that it is locked.
+        let is_lock = matches!(node.step, Step::Lock(_));
+        if is_lock {
+            // A row may have changed by the time that it is locked. Then it may fail a condition, or be out of order.
             above.extend_from_slice(&below);
         }
         let order = goal
             .order
             .iter()
-            .take_while(|key| !reads_any(&key.expr, is_own))
+            .take_while(|key| !is_lock && !reads_any(&key.expr, is_own))
             .cloned()
             .collect();
         let input = self.plan(
@@ -393,6 +394,7 @@ impl Planner<'_> {
         match &node.step {
             Step::Expand(_) => estimate.rows *= 100.0,
             Step::Distinct { keys, .. } => estimate.rows = self.groups(keys.iter(), estimate.rows),
+            Step::Lock(_) => estimate.sorted = 0,
             _ => {}
         }
         estimate.total += HASH_BUILD * estimate.rows.max(input.estimate.rows);

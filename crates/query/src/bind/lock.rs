@@ -7,9 +7,11 @@ use siding_values::{Expr, ExprKind, Result, Test, Type, bail, error};
 use super::{Binder, at};
 use crate::plan::{JoinKind, Lock, Node, Recheck, Step, TableSlots};
 
+type TablesToLock = Vec<(TableSlots, RowLock, Wait)>;
+
 impl Binder<'_> {
     pub(super) fn lock(&mut self, node: Node, clauses: &[ast::Locking]) -> Result<Node> {
-        let mut tables: Vec<(TableSlots, RowLock, Wait)> = Vec::new();
+        let mut tables: TablesToLock = Vec::new();
         for clause in clauses {
             let mode = clause.strength;
             let name = match mode {
@@ -42,11 +44,7 @@ impl Binder<'_> {
                 }
             }
         }
-        if tables.is_empty() {
-            return Ok(node);
-        }
-        let recheck = recheck(&node);
-        Ok(node.then(Step::Lock(Lock { tables, recheck })))
+        Ok(with_locks(node, tables))
     }
 
     fn tables_to_lock(
@@ -88,6 +86,36 @@ impl Binder<'_> {
             tables.push(table.clone());
         }
         Ok(tables)
+    }
+}
+
+/// Locks the rows that a node gives.
+///
+/// Those of a subquery with a LIMIT are locked under it, so that a row which is skipped or has changed does not count.
+fn with_locks(mut node: Node, mut tables: TablesToLock) -> Node {
+    lock_under_limits(&mut node, &mut tables);
+    if tables.is_empty() {
+        return node;
+    }
+    let recheck = recheck(&node);
+    node.then(Step::Lock(Lock { tables, recheck }))
+}
+
+/// Takes from `tables` those that it has dealt with.
+fn lock_under_limits(node: &mut Node, tables: &mut TablesToLock) {
+    if matches!(node.step, Step::Limit(_)) {
+        let below = node.writes();
+        let own = tables
+            .extract_if(.., |(table, ..)| below.contains(&table.first))
+            .collect();
+        node.inputs[0] = with_locks(node.inputs[0].take(), own);
+    } else {
+        for input in &mut node.inputs {
+            lock_under_limits(input, tables);
+        }
+    }
+    for input in &node.inputs {
+        node.height = node.height.max(input.height + 1);
     }
 }
 
