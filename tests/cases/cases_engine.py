@@ -204,7 +204,6 @@ def held_cursor_repeats_and_skips_rows(f):
         script(f, conn, ("FETCH BACKWARD 2 FROM sample", f"{first[1]};{first[0]}"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-8")
 def volatile_with_query_is_reused_for_other_rows(f):
     """A volatile function in a correlated WITH query, or in a correlated join, is called for each outer row."""

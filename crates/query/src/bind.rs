@@ -41,7 +41,7 @@ pub use relation::row_type;
 use scope::{Column, Item, Level, Place};
 
 use crate::host::forward_to_host;
-use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Subquery};
+use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Step, Subquery};
 use crate::{Host, OutputColumn, Parameters};
 
 /// How tall a plan may be. Every pass over it is recursive.
@@ -214,8 +214,10 @@ impl<'a> Binder<'a> {
         if let Some(with) = with {
             self.with(with)?;
         }
-        let output = bind(self)?;
-        self.levels.pop();
+        let mut output = bind(self)?;
+        if let Some(slot) = self.levels.pop().and_then(|level| level.restart) {
+            output.node = output.node.then(Step::Restart(slot));
+        }
         check_height(&output.node)?;
         Ok(output)
     }
@@ -334,6 +336,7 @@ impl<'a> Binder<'a> {
         let is_volatile = |expr: &Expr| is_volatile(expr, &self.subqueries);
         let mut volatile = outputs.into_iter().any(is_volatile);
         node.walk(&mut |node| {
+            volatile |= matches!(node.step, Step::Restart(_));
             node.step
                 .for_each_expression(&mut |expr| volatile |= is_volatile(expr))
         });

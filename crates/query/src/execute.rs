@@ -225,6 +225,7 @@ impl<'p> Shared<'p> {
                 generation, slots, ..
             } => Box::new(common::WorkRows::new(*generation, slots)),
             Step::Filter(conditions) => Box::new(simple::Filter::new(input(0), conditions)),
+            Step::Restart(slot) => Box::new(common::Restart::new(input(0), *slot)),
             Step::Gate(conditions) => Box::new(simple::Gate::new(input(0), conditions)),
             Step::Project(assignments) => Box::new(simple::Project::new(input(0), assignments)),
             Step::Expand(expand) => Box::new(expand::ExpandSets::new(input(0), expand, memory)),

@@ -96,7 +96,9 @@ impl Explainer<'_> {
     fn entry(&self, node: &Node, printer: &Printer) -> Entry {
         // As in PostgreSQL, a filter is a property of the step below it, and computing columns is not worth a line.
         let mut entry = match &node.step {
-            Step::Project(_) | Step::Fetch(_) => self.entry(&node.inputs[0], printer),
+            Step::Restart(_) | Step::Project(_) | Step::Fetch(_) => {
+                self.entry(&node.inputs[0], printer)
+            }
             Step::Filter(conditions) | Step::Gate(conditions) => {
                 let mut entry = self.entry(&node.inputs[0], printer);
                 let name = if matches!(node.step, Step::Gate(_)) {
@@ -291,9 +293,12 @@ impl Entry {
 
 fn describe(node: &Node, printer: &Printer) -> Entry {
     match &node.step {
-        Step::Unit | Step::Filter(_) | Step::Gate(_) | Step::Project(_) | Step::Fetch(_) => {
-            Entry::new("Result")
-        }
+        Step::Unit
+        | Step::Filter(_)
+        | Step::Gate(_)
+        | Step::Restart(_)
+        | Step::Project(_)
+        | Step::Fetch(_) => Entry::new("Result"),
         Step::Gather(_) => Entry::new("Gather"),
         Step::Scan(scan) => describe_scan(scan, printer).on(&scan.slots.table.name, &scan.alias),
         Step::Virtual(scan) => Entry::new("Seq Scan").on(&scan.relation.name, &scan.alias),

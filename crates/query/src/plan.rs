@@ -117,6 +117,9 @@ pub enum Step {
     Filter(Vec<Expr>),
     /// Runs its input only if conditions hold that do not depend on it.
     Gate(Vec<Expr>),
+    /// Gives this slot a new value each time that its input starts. A volatile query of WITH that reads outer values
+    /// counts the slot among them, so that its rows are not kept for the next outer row, even if that one is equal.
+    Restart(Slot),
     /// Computes further slots. None of the expressions reads another's slot.
     Project(Vec<(Slot, Expr)>),
     /// Repeats each row for the results of set-returning functions.

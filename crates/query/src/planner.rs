@@ -140,6 +140,7 @@ impl Planner<'_> {
             Step::Recursive { .. }
             | Step::Write(_)
             | Step::Gate(_)
+            | Step::Restart(_)
             | Step::Fetch(_)
             | Step::Gather(_) => self.filter(self.combine(node, &[]), conditions),
             Step::Virtual(_) | Step::Common(_) => self.filter_whole(
@@ -167,7 +168,7 @@ impl Planner<'_> {
     fn is_repeatable(&self, node: &Node) -> bool {
         let mut is_repeatable = true;
         node.walk(&mut |node| {
-            is_repeatable &= !matches!(node.step, Step::Lock(_));
+            is_repeatable &= !matches!(node.step, Step::Lock(_) | Step::Restart(_));
             node.step
                 .for_each_expression(&mut |expr| is_repeatable &= !self.is_volatile(expr));
         });

@@ -167,7 +167,9 @@ pub fn recheck(node: &Node) -> Vec<Recheck> {
             &node.inputs[..1],
             vec![recheck_partner(&node.inputs[1], &join.conditions)],
         ),
-        Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => (&node.inputs, Vec::new()),
+        Step::Restart(_) | Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => {
+            (&node.inputs, Vec::new())
+        }
         _ => (&[], Vec::new()),
     };
     inputs.iter().flat_map(recheck).chain(own).collect()
@@ -202,9 +204,12 @@ fn add_presence_tests(node: &Node, steps: &mut Vec<Recheck>) {
         }
         Step::Join(join) if join.kind == JoinKind::Inner => &node.inputs[..],
         Step::Join(join) if join.kind == JoinKind::Left => &node.inputs[..1],
-        Step::Filter(_) | Step::Project(_) | Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => {
-            &node.inputs[..]
-        }
+        Step::Filter(_)
+        | Step::Project(_)
+        | Step::Restart(_)
+        | Step::Sort(_)
+        | Step::Limit(_)
+        | Step::Lock(_) => &node.inputs[..],
         _ => return,
     };
     for input in inputs {

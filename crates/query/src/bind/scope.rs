@@ -29,6 +29,8 @@ pub struct Level {
     /// Items before this one may share a name with a new one, which is inside a join that an alias will hide.
     pub first_rival: usize,
     pub named_queries: Vec<NamedQuery>,
+    /// The slot for a [`Step::Restart`](crate::plan::Step::Restart), if one of those queries needs it.
+    pub restart: Option<Slot>,
     pub place: Place,
     /// How often a column of this level was named. An aggregate belongs to the nearest level whose columns it names.
     pub references: usize,

@@ -101,10 +101,14 @@ impl Binder<'_> {
         let mut inline =
             is_query && table.materialized != Some(true) && !self.is_volatile(&node, []);
         node.walk(&mut |node| inline &= !matches!(node.step, Step::Lock(_)));
+        let mut outer = node.outer_reads([]);
+        if !outer.is_empty() && self.is_volatile(&node, []) {
+            outer.push(self.restart_slot());
+        }
         let meaning = match is_query || !columns.is_empty() {
             true => Meaning::Bound {
                 id: self.common_tables.len(),
-                outer: node.outer_reads([]),
+                outer,
             },
             false => Meaning::NoRows,
         };
@@ -118,6 +122,14 @@ impl Binder<'_> {
             .named_queries
             .push(NamedQuery::new(name, meaning, columns));
         Ok(())
+    }
+
+    fn restart_slot(&mut self) -> Slot {
+        if let Some(slot) = self.level().restart {
+            return slot;
+        }
+        let slot = self.new_slot("", "", Type::INT8);
+        *self.level().restart.insert(slot)
     }
 
     /// Binds a query of WITH RECURSIVE, which need not refer to itself.

@@ -116,6 +116,31 @@ impl<'p> Operator<'p> for CommonRows<'p> {
     }
 }
 
+/// See [`Step::Restart`](crate::plan::Step::Restart).
+pub struct Restart<'p> {
+    input: Input<'p>,
+    slot: Slot,
+}
+
+impl<'p> Restart<'p> {
+    pub fn new(input: Input<'p>, slot: Slot) -> Self {
+        Self { input, slot }
+    }
+}
+
+impl<'p> Operator<'p> for Restart<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        let generation = run.shared.generations.get() + 1;
+        run.shared.generations.set(generation);
+        frame[self.slot] = Value::Int(generation);
+        self.input.open(run, frame)
+    }
+
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+        self.input.next(run, frame)
+    }
+}
+
 pub struct WorkRows<'p> {
     generation: Slot,
     slots: &'p [Slot],

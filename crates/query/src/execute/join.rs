@@ -434,8 +434,10 @@ impl<'p> HashJoin<'p> {
 
 impl<'p> Operator<'p> for HashJoin<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        // A volatile input that reads outer values is run for each outer row, even if two of them are equal.
+        let is_stale = !self.join.is_repeatable && !self.join.outer.is_empty();
         self.table
-            .take_if(|table| !is_unchanged(frame, &self.join.outer, &table.outer));
+            .take_if(|table| is_stale || !is_unchanged(frame, &self.join.outer, &table.outer));
         self.matched.fill(false);
         (self.progress, self.leftover) = (Progress::NeedsRow, None);
         self.left.open(run, frame)

@@ -41,7 +41,11 @@ pub fn substitute(expr: &mut Expr, assignments: &[(Slot, Expr)]) {
 impl Step {
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
-            Self::Unit | Self::Virtual(_) | Self::Common(_) | Self::Work { .. } => {}
+            Self::Restart(_)
+            | Self::Unit
+            | Self::Virtual(_)
+            | Self::Common(_)
+            | Self::Work { .. } => {}
             Self::Append
             | Self::Compare { .. }
             | Self::Recursive { .. }
@@ -125,7 +129,9 @@ impl Step {
                 writes.extend(aggregate.groupings.iter().map(|(slot, _)| slot));
             }
             Self::Window(window) => writes.extend(window.calls.iter().map(|call| call.slot)),
-            Self::Recursive { generation, .. } => writes.extend([*generation]),
+            Self::Recursive { generation, .. } | Self::Restart(generation) => {
+                writes.extend([*generation])
+            }
             Self::Write(write) => {
                 writes.extend(write.first..=write.row_id());
                 writes.extend(write.returning.iter().map(|(slot, _)| slot));
