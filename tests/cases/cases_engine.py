@@ -286,7 +286,6 @@ def notifications_come_out_of_commit_order(f):
         f.expect(heard == list(range(1, 11)), f"order: {heard}")
 
 
-@expected_failure
 @case("wrong", "ENGINE-10")
 def equal_volatile_calls_share_one_value(f):
     """Two calls of gen_random_uuid() give two values, also under DISTINCT and within aggregates."""

@@ -41,6 +41,9 @@ pub struct Level {
     pub groupings: Vec<(Slot, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::Window)>,
     pub windows: Vec<Window>,
+    /// Whether a clause is being bound that may repeat an entry of the select list, as ORDER BY may. Only there does a
+    /// volatile aggregate, window function or subquery stand for an equal one that came before.
+    pub repeats_select_list: bool,
     /// Kept where two equal subqueries must be seen to be the same, as in a select list and GROUP BY.
     pub subqueries: Option<Vec<(ast::Expr, Expr)>>,
 }

@@ -41,6 +41,7 @@ impl Binder<'_> {
         }
         self.name_windows(&select.windows)?;
         let mut columns = self.targets(Place::SELECT_LIST, &select.targets)?;
+        self.tell_volatile_columns_apart(&mut columns);
         let remembered = self.level().subqueries.take();
         let mut node = source.filter(self.filter(&select.filter)?);
         self.level().subqueries = remembered;
@@ -49,6 +50,7 @@ impl Binder<'_> {
             .as_ref()
             .map(|having| self.condition(Place::HAVING, having))
             .transpose()?;
+        self.level().repeats_select_list = true;
         let order = self.placed(Place::SELECT_LIST, |binder| {
             binder.order_by(&query.order_by, &mut columns)
         })?;
@@ -108,6 +110,23 @@ impl Binder<'_> {
             node: self.limit(node, query, &clauses.order)?,
             columns: clauses.columns,
         })
+    }
+
+    /// Two columns that both say `random()` are two values, but all later steps find a column by its expression.
+    /// So each repeat is wrapped in one more cast that does nothing.
+    fn tell_volatile_columns_apart(&self, columns: &mut [Column]) {
+        for position in (1..columns.len()).rev() {
+            let (earlier, rest) = columns.split_at_mut(position);
+            let expr = &mut rest[0].expr;
+            if !is_volatile(expr, &self.subqueries) {
+                continue;
+            }
+            let repeats = earlier.iter().filter(|it| it.expr == *expr).count();
+            for _ in 0..repeats {
+                let inner = std::mem::replace(expr, Expr::boolean(false));
+                *expr = inner.relabelled();
+            }
+        }
     }
 
     /// Binds a select list or RETURNING.

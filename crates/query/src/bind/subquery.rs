@@ -8,7 +8,7 @@ use siding_values::{Error, Expr, ExprKind, Result, Type, bail};
 
 use super::expression::{negate_if, symbol};
 use super::scope::Column;
-use super::{Binder, Output, at};
+use super::{Binder, Output, at, is_volatile};
 use crate::plan::{Node, Slot, Step, Subquery, SubqueryKind};
 
 impl Binder<'_> {
@@ -19,8 +19,10 @@ impl Binder<'_> {
             .iter()
             .flatten()
             .find(|(known, _)| known == expr)
+            .cloned()
+            && (self.level().repeats_select_list || !is_volatile(&known, &self.subqueries))
         {
-            return Ok(known.clone());
+            return Ok(known);
         }
         let bound = match expr {
             ast::Expr::Exists(query) => {

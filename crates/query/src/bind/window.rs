@@ -5,9 +5,9 @@ use siding_values::{
     Aggregate, Category, Coercion, Expr, ExprKind, Result, Type, bail, can_coerce, oid,
 };
 
-use super::Binder;
 use super::call::check_equality;
 use super::scope::Place;
+use super::{Binder, is_volatile};
 use crate::plan::{Frame, FrameBound, Node, SortKey, Step, Window, WindowCall, reads_any};
 
 impl Binder<'_> {
@@ -152,6 +152,13 @@ impl Binder<'_> {
     ) -> Expr {
         let ty = call.function.result.clone();
         let fresh = self.new_slot("", &call.function.function.name, ty.clone());
+        let may_share = self.level().repeats_select_list
+            || !call
+                .function
+                .arguments
+                .iter()
+                .chain(&call.filter)
+                .any(|it| is_volatile(it, &self.subqueries));
         let windows = &mut self.level().windows;
         let known = windows
             .iter()
@@ -167,7 +174,7 @@ impl Binder<'_> {
         });
         for known in &windows[position].calls {
             call.slot = known.slot;
-            if *known == call {
+            if may_share && *known == call {
                 return Expr::column(known.slot, ty);
             }
         }

@@ -54,6 +54,12 @@ impl Expr {
         }
     }
 
+    /// The same value in a cast that does nothing, so that it is not taken for what is inside.
+    pub fn relabelled(self) -> Self {
+        let ty = self.ty.clone();
+        Self::new(ExprKind::Relabel(Box::new(self)), ty)
+    }
+
     fn convert_to(self, ty: &Type, explicit: bool) -> Self {
         if self.ty == *ty {
             return self;
