@@ -333,7 +333,6 @@ def guarded_expressions_are_evaluated_anyway(f):
             ("SELECT EXISTS (SELECT 8 / n FROM t ORDER BY 1)", "t"))
 
 
-@expected_failure
 @case("wrong", "SQL-21")
 def volatile_window_key_is_evaluated_twice(f):
     """A window's partitions and peers are those of the values that its rows were sorted by."""

@@ -12,7 +12,7 @@ use super::expression::is_set_call;
 use super::scope::{Column, Place};
 use super::window::apply_windows;
 use super::{Binder, Output, is_volatile};
-use crate::plan::{Expand, Node, SetCall, SortKey, Step};
+use crate::plan::{Expand, FrameBound, Node, SetCall, Slot, SortKey, Step, Window};
 
 /// PostgreSQL's limit on a select list.
 const TARGET_LIMIT: usize = 1664;
@@ -75,10 +75,9 @@ impl Binder<'_> {
                 .chain(windows.iter_mut().flat_map(|it| it.expressions_mut()));
             node = self.group(node, group_by.unwrap_or_default(), above.collect())?;
         }
-        node = apply_windows(
-            node.filter(having.map(Expr::conjuncts).unwrap_or_default()),
-            windows,
-        );
+        node = node.filter(having.map(Expr::conjuncts).unwrap_or_default());
+        node = self.compute_window_keys(node, &mut windows, &mut clauses);
+        node = apply_windows(node, windows);
         // As in PostgreSQL, sets that nothing is ordered or told apart by are expanded only afterwards.
         let is_unordered = clauses.order.is_empty() && !clauses.distinct_on.is_empty();
         let mut keys = clauses
@@ -227,6 +226,52 @@ impl Binder<'_> {
         node.project(assignments)
     }
 
+    /// A window's keys are read by its sort and again by the window, so volatile ones are computed into slots first.
+    /// As in PostgreSQL, a column of the result that equals such a key shows the same value.
+    fn compute_window_keys(
+        &mut self,
+        node: Node,
+        windows: &mut [Window],
+        clauses: &mut Clauses,
+    ) -> Node {
+        let mut assignments: Vec<(Slot, Expr)> = Vec::new();
+        for window in windows.iter() {
+            for key in window
+                .partition
+                .iter()
+                .chain(window.order.iter().map(|key| &key.expr))
+            {
+                if is_volatile(key, &self.subqueries)
+                    && assignments.iter().all(|(_, known)| known != key)
+                {
+                    assignments.push((self.new_slot("", "", key.ty.clone()), key.clone()));
+                }
+            }
+        }
+        let read_slot = |user: &mut Expr| {
+            if let Some((slot, _)) = assignments.iter().find(|(_, key)| key == user) {
+                *user = self.read(*slot);
+            }
+        };
+        clauses.expressions().for_each(read_slot);
+        for window in windows {
+            window.partition.iter_mut().for_each(read_slot);
+            window
+                .order
+                .iter_mut()
+                .for_each(|key| read_slot(&mut key.expr));
+            for call in &mut window.calls {
+                for bound in [&mut call.frame.start, &mut call.frame.end] {
+                    if let FrameBound::Distance { key, edge, .. } = bound {
+                        replace_within(key, &read_slot);
+                        replace_within(edge, &read_slot);
+                    }
+                }
+            }
+        }
+        node.project(assignments)
+    }
+
     /// A key that is volatile must not be evaluated again for the select list, and one with a subquery should not be.
     fn sort(&mut self, node: Node, clauses: &mut Clauses) -> Node {
         let is_costly = |expr: &&Expr| {
@@ -298,5 +343,13 @@ impl Binder<'_> {
             keys: clauses.distinct_on.clone(),
             adjacent: true,
         }))
+    }
+}
+
+/// Offers an expression to `replace`, and then each of its parts.
+fn replace_within(expr: &mut Expr, replace: &impl Fn(&mut Expr)) {
+    replace(expr);
+    for child in expr.children_mut() {
+        replace_within(child, replace);
     }
 }
