@@ -252,7 +252,6 @@ def repeated_subquery_condition_multiplies_rows(f):
                ("DELETE FROM gaps WHERE NOT is_staffed", "DELETE 50"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def view_columns_are_computed_for_rows_that_are_left_out(f):
     """A computed column of a view or a WITH query does not fail on a row that a join, a CASE or a FILTER leaves out."""

@@ -11,6 +11,7 @@
 
 mod access;
 mod conditions;
+mod defer;
 mod estimate;
 mod fetch;
 mod grouping;

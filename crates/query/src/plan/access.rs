@@ -54,6 +54,14 @@ impl KeyValues {
         }
     }
 
+    fn expressions_mut(&mut self) -> &mut [Expr] {
+        match self {
+            Self::List(list) => list,
+            Self::Array(array) => std::slice::from_mut(array),
+            Self::Null => &mut [],
+        }
+    }
+
     /// Whether there is one value at most, so that the next part of the key is in order.
     pub fn is_single(&self) -> bool {
         !matches!(self, Self::Array(_)) && self.expressions().len() <= 1
@@ -61,6 +69,27 @@ impl KeyValues {
 }
 
 impl Access {
+    pub fn for_each_expression_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
+        match self {
+            Self::Full => {}
+            Self::Rows(ids) => ids.expressions_mut().iter_mut().for_each(visit),
+            Self::Index { ranges, .. } => {
+                for range in ranges {
+                    range
+                        .equal
+                        .iter_mut()
+                        .flat_map(KeyValues::expressions_mut)
+                        .for_each(&mut *visit);
+                    range
+                        .lower
+                        .iter_mut()
+                        .chain(&mut range.upper)
+                        .for_each(|bound| visit(&mut bound.value));
+                }
+            }
+        }
+    }
+
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
             Self::Full => {}

@@ -1,6 +1,7 @@
 //! Which slots a step reads and writes. All that the planner knows about dependencies comes from here.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use siding_values::{Expr, ExprKind};
 
@@ -87,6 +88,67 @@ impl Step {
                 .iter()
                 .for_each(|step| step.for_each_expression(visit)),
             Self::Write(write) => write.for_each_expression(visit),
+        }
+    }
+
+    pub fn for_each_expression_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
+        match self {
+            Self::Restart(_)
+            | Self::Unit
+            | Self::Virtual(_)
+            | Self::Common(_)
+            | Self::Work { .. } => {}
+            Self::Append
+            | Self::Compare { .. }
+            | Self::Recursive { .. }
+            | Self::Fetch(_)
+            | Self::Gather(_) => {}
+            Self::Scan(scan) => scan.access.for_each_expression_mut(visit),
+            Self::Values(values) => Arc::make_mut(&mut values.rows)
+                .iter_mut()
+                .flatten()
+                .for_each(visit),
+            Self::Filter(all) | Self::Gate(all) | Self::Distinct { keys: all, .. } => {
+                all.iter_mut().for_each(visit)
+            }
+            Self::Project(assignments) => assignments.iter_mut().for_each(|(_, expr)| visit(expr)),
+            Self::Expand(expand) => expand
+                .calls
+                .iter_mut()
+                .for_each(|call| visit(&mut call.call)),
+            Self::Join(join) => {
+                let keys = join
+                    .hash
+                    .iter_mut()
+                    .flatten()
+                    .flat_map(|(left, right)| [left, right]);
+                keys.chain(&mut join.conditions).for_each(visit);
+            }
+            Self::Aggregate(aggregate) => {
+                aggregate.keys.iter_mut().for_each(|(_, key)| visit(key));
+                for call in &mut aggregate.calls {
+                    let order = call.order.iter_mut().map(|key| &mut key.expr);
+                    call.aggregate
+                        .arguments
+                        .iter_mut()
+                        .chain(order)
+                        .chain(&mut call.filter)
+                        .for_each(&mut *visit);
+                }
+            }
+            Self::Window(window) => window.expressions_mut().into_iter().for_each(visit),
+            Self::Sort(sort) => sort.keys.iter_mut().for_each(|key| visit(&mut key.expr)),
+            Self::Limit(limit) => limit
+                .count
+                .iter_mut()
+                .chain(&mut limit.offset)
+                .chain(&mut limit.ties)
+                .for_each(visit),
+            Self::Lock(lock) => lock
+                .recheck
+                .iter_mut()
+                .for_each(|step| step.for_each_expression_mut(visit)),
+            Self::Write(write) => write.for_each_expression_mut(visit),
         }
     }
 

@@ -88,6 +88,15 @@ impl Action {
 }
 
 impl Recheck {
+    pub fn for_each_expression_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
+        match self {
+            Self::Test(expr) | Self::Compute(_, expr) => visit(expr),
+            Self::Optional { steps, .. } => steps
+                .iter_mut()
+                .for_each(|step| step.for_each_expression_mut(visit)),
+        }
+    }
+
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
             Self::Test(expr) | Self::Compute(_, expr) => visit(expr),
@@ -158,5 +167,31 @@ impl Write {
             .chain(visible)
             .for_each(|(_, expr)| visit(expr));
         self.returning.iter().for_each(|(_, expr)| visit(expr));
+    }
+
+    pub fn for_each_expression_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
+        let (update, visible) = match &mut self.on_conflict {
+            Some(on_conflict) => (on_conflict.update.as_mut(), &mut on_conflict.visible[..]),
+            None => (None, &mut [][..]),
+        };
+        for clause in self.clauses.iter_mut().chain(update) {
+            clause.condition.iter_mut().for_each(&mut *visit);
+            match &mut clause.action {
+                Action::Nothing | Action::Delete => {}
+                Action::Insert(values) => values.iter_mut().for_each(&mut *visit),
+                Action::Update { shared, columns } => shared
+                    .iter_mut()
+                    .chain(columns)
+                    .for_each(|(_, expr)| visit(expr)),
+            }
+        }
+        self.recheck
+            .iter_mut()
+            .for_each(|step| step.for_each_expression_mut(visit));
+        self.view_checks
+            .iter_mut()
+            .chain(visible)
+            .for_each(|(_, expr)| visit(expr));
+        self.returning.iter_mut().for_each(|(_, expr)| visit(expr));
     }
 }

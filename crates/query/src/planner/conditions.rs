@@ -216,7 +216,8 @@ pub fn rejects_nulls(condition: &Expr, is_local: &dyn Fn(Slot) -> bool) -> bool 
     }
 }
 
-fn is_null_then(expr: &Expr, is_local: &dyn Fn(Slot) -> bool) -> bool {
+/// Whether an expression is NULL when all local slots are.
+pub fn is_null_then(expr: &Expr, is_local: &dyn Fn(Slot) -> bool) -> bool {
     match &expr.kind {
         ExprKind::Column(slot) => is_local(*slot),
         ExprKind::Relabel(operand) | ExprKind::Not(operand) => is_null_then(operand, is_local),

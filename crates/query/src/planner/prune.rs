@@ -46,12 +46,17 @@ impl Planner<'_> {
                 self.share_out(node, is_drained, Arc::<Vec<_>>::make_mut(&mut plan.slots));
             }
         };
+        self.defer_into(&mut plan.root, &mut plan.outputs);
         share_out(&mut plan.root, false);
         self.prune_under(&mut plan.root, &plan.outputs, &mut pending);
         loop {
             if let Some(id) = pending.subqueries.pop() {
                 if plan.subqueries[id].is_none() {
                     let subquery = plan.subqueries[id].insert(self.subquery(id).clone());
+                    self.defer_into(
+                        &mut subquery.node,
+                        std::slice::from_mut(&mut subquery.result),
+                    );
                     // One that is run for each row may be run by a thread that is itself a helper.
                     if subquery.outer.is_empty() {
                         share_out(&mut subquery.node, false);
@@ -65,6 +70,7 @@ impl Planner<'_> {
             } else if let Some(id) = pending.common_tables.pop() {
                 if plan.common_tables[id].is_none() {
                     let table = plan.common_tables[id].insert(self.common_table(id).clone());
+                    self.defer_within(&mut table.node);
                     share_out(&mut table.node, false);
                     self.prune(
                         &mut table.node,

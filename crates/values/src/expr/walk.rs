@@ -102,6 +102,13 @@ impl Expr {
         matches(self) || self.children().into_iter().any(|child| child.any(matches))
     }
 
+    /// How many expressions this is made of, itself included.
+    pub fn size(&self) -> usize {
+        let mut size = 0;
+        self.walk(&mut |_| size += 1);
+        size
+    }
+
     /// The columns that this reads, in order and once each.
     pub fn columns(&self) -> Vec<usize> {
         let mut columns = Vec::new();
