@@ -206,7 +206,6 @@ def window_arguments_escape_the_memory_limit(f):
     stays_small(f, "texts", "SELECT max(n) FROM (SELECT count(repeat('x', 3000) || i) OVER () n FROM generate_series(1, 450000) i) q")
 
 
-@expected_failure
 @case("crash", "SQL-14")
 def short_statements_double_in_the_binder(f):
     """A statement of under 2 kB cannot take all memory by having the binder copy its parts again and again."""

@@ -24,7 +24,7 @@ mod window;
 mod with;
 mod write;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -46,6 +46,15 @@ use crate::{Host, OutputColumn, Parameters};
 
 /// How tall a plan may be. Every pass over it is recursive.
 const HEIGHT_LIMIT: usize = 2000;
+
+/// How many expressions and slots any statement may gain by copying: from views, named windows and row comparisons.
+const COPY_ALLOWANCE: usize = 300_000;
+
+/// How many more it may gain for each expression that it spells out.
+const COPIES_PER_EXPRESSION: usize = 32;
+
+/// What a part of a named window counts as, since the window's syntax tree is copied too.
+const NAMED_WINDOW_WEIGHT: usize = 4;
 
 /// PostgreSQL's limit, which the wire protocol's counts rely on.
 const PARAMETER_LIMIT: usize = 65_535;
@@ -93,10 +102,18 @@ pub struct Binder<'a> {
     /// [`Parameters::used`], except within a column's default.
     used: Option<&'a [Oid]>,
     uses: Uses,
+    /// What is left of [`COPY_ALLOWANCE`].
+    copies_left: Cell<usize>,
+    /// Whether a named window's definition is being bound, which happens anew for each call over it.
+    in_named_window: bool,
 }
 
 impl Context for Binder<'_> {
     forward_to_host!();
+
+    fn note_copy(&self, expr: &Expr) -> Result<()> {
+        self.count_copies(expr.size())
+    }
 
     fn infer_parameter(&self, index: usize, ty: &Type) -> Result<()> {
         let mut types = self.parameter_types.borrow_mut();
@@ -131,6 +148,8 @@ impl<'a> Binder<'a> {
             views: Vec::new(),
             used: parameters.used.as_deref(),
             uses: Uses::default(),
+            copies_left: Cell::new(COPY_ALLOWANCE),
+            in_named_window: false,
         }
     }
 
@@ -260,6 +279,38 @@ impl<'a> Binder<'a> {
         })
     }
 
+    fn count_copies(&self, count: usize) -> Result<()> {
+        let left = self
+            .copies_left
+            .get()
+            .checked_sub(count)
+            .ok_or_else(too_complex)?;
+        self.copies_left.set(left);
+        Ok(())
+    }
+
+    /// Counts expressions or slots that are being made. Those of the statement's own text are limited by its length.
+    fn count_parts(&self, count: usize) -> Result<()> {
+        if self.in_named_window {
+            return self.count_copies(count * NAMED_WINDOW_WEIGHT);
+        }
+        if !self.views.is_empty() {
+            return self.count_copies(count);
+        }
+        self.copies_left
+            .set(self.copies_left.get() + count * COPIES_PER_EXPRESSION);
+        Ok(())
+    }
+
+    /// Counts the use of a column, which through an updatable view is a copy of any expression.
+    fn count_use(&self, column: &Expr) -> Result<()> {
+        if matches!(column.kind, ExprKind::Column(_)) {
+            self.count_parts(1)
+        } else {
+            self.note_copy(column)
+        }
+    }
+
     fn level(&mut self) -> &mut Level {
         self.levels
             .last_mut()
@@ -358,12 +409,14 @@ pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
 
 fn check_height(node: &Node) -> Result<()> {
     if node.height > HEIGHT_LIMIT {
-        return Err(
-            error!(STATEMENT_TOO_COMPLEX, "the statement is too complex")
-                .with_hint("Split it into several."),
-        );
+        return Err(too_complex());
     }
     Ok(())
+}
+
+fn too_complex() -> Error {
+    error!(STATEMENT_TOO_COMPLEX, "the statement is too complex")
+        .with_hint("Split it into several.")
 }
 
 /// Gives an error the place in the statement's text that it is about.

@@ -136,6 +136,12 @@ pub trait Context {
     /// Told while binding, when a string is about to be read as a value of `ty`.
     fn note_literal(&self, _text: &str, _ty: &Type) {}
 
+    /// Told while binding, before an expression is copied. Fails if the statement has had too many copies, since nested ones
+    /// double its size at each level.
+    fn note_copy(&self, _expr: &crate::Expr) -> Result<()> {
+        Ok(())
+    }
+
     /// Fails for an enum's label that this transaction added.
     fn check_label(&self, _label: &EnumLabel, _ty: &Type) -> Result<()> {
         Ok(())

@@ -1,7 +1,9 @@
 //! Binding expressions. Calls and subqueries have files of their own.
 
 use siding_syntax::ast::{self, Current, IsTest, Literal, Quantifier};
-use siding_values::{Coercion, Error, Expr, ExprKind, Result, Subscript, Test, Type, bail, error};
+use siding_values::{
+    Coercion, Context, Error, Expr, ExprKind, Result, Subscript, Test, Type, bail, error,
+};
 
 use super::scope::{Column, Place, fields_of};
 use super::{Binder, at, column_name};
@@ -66,6 +68,7 @@ impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr as Ast;
         crate::check_stack()?;
+        self.count_parts(1)?;
         super::collation::check_agreement(expr)?;
         match expr {
             Ast::Literal(literal, position) => self.literal(literal).map_err(at(*position)),
@@ -251,8 +254,10 @@ impl Binder<'_> {
             copyable(self.expression(low)?)?,
             copyable(self.expression(high)?)?,
         );
-        let compare =
-            |symbol, bound: &Expr| Expr::binary(symbol, operand.clone(), bound.clone(), self);
+        let compare = |symbol, bound: &Expr| {
+            self.note_copy(&operand)?;
+            Expr::binary(symbol, operand.clone(), bound.clone(), self)
+        };
         let test = |low, high| match negated {
             false => Ok::<_, Error>(Expr::and(vec![compare(">=", low)?, compare("<=", high)?])),
             true => Ok(Expr::or(vec![compare("<", low)?, compare(">", high)?])),
@@ -408,9 +413,7 @@ fn no_sets(construct: &str, expr: Expr) -> Result<Expr> {
 }
 
 pub fn copyable(expr: Expr) -> Result<Expr> {
-    let mut size = 0;
-    expr.walk(&mut |_| size += 1);
-    if size > COPY_LIMIT {
+    if expr.size() > COPY_LIMIT {
         bail!(STATEMENT_TOO_COMPLEX, "an expression is too complex");
     }
     Ok(expr)

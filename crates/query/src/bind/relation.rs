@@ -65,6 +65,9 @@ impl Binder<'_> {
     ) -> Result<(Node, Item)> {
         let (oid, name) = (relation.oid(), alias.unwrap_or(relation.name()));
         self.need_lock(oid, TableLock::AccessShare);
+        if let Relation::Table(table) = relation {
+            self.count_parts(1 + table.columns.len())?;
+        }
         let (node, item) = match relation {
             Relation::Table(table) => match self.plain_view_of(table) {
                 Some(view) => self.read_view(&view, name)?,

@@ -243,6 +243,7 @@ impl Binder<'_> {
                 Ok(Column::new(name, variable))
             }
             (Some(column), _) => {
+                self.count_use(&column.expr)?;
                 self.depend_on_column(&column);
                 Ok(column)
             }
@@ -428,9 +429,10 @@ impl Binder<'_> {
                     .ok_or_else(|| self.missing_item(qualifiers))??,
             )?
         };
-        columns
-            .iter()
-            .for_each(|column| self.depend_on_column(column));
+        for column in &columns {
+            self.count_use(&column.expr)?;
+            self.depend_on_column(column);
+        }
         Ok(columns)
     }
 
@@ -460,6 +462,9 @@ impl Binder<'_> {
                 .iter()
                 .for_each(|column| self.depend_on_column(column)),
         }
+        item.columns
+            .iter()
+            .try_for_each(|column| self.count_use(&column.expr))?;
         let named = match item.whole_row {
             WholeRow::Scalar => return Ok(item.columns[0].expr.clone()),
             WholeRow::Relation(oid) => {

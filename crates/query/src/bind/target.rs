@@ -8,7 +8,7 @@ use std::sync::Arc;
 use siding_syntax::ast::{self, Overriding};
 use siding_tables::catalog::{Timing, View};
 use siding_tables::{Table, TableLock};
-use siding_values::{Coercion, Error, Expr, ExprKind, Result, Text, Type, bail, error};
+use siding_values::{Coercion, Error, Expr, ExprKind, Result, SqlState, Text, Type, bail, error};
 
 use super::scope::{Column, Item, Level, Place, WholeRow};
 use super::{Binder, Output, at};
@@ -265,7 +265,10 @@ impl Binder<'_> {
         // The list was sound when the view was made, so what fails here is an aggregate, a window or a set.
         let columns = self
             .targets(Place::plain("SELECT"), &select.targets)
-            .map_err(|_| not_updatable())?;
+            .map_err(|error| match error.state {
+                SqlState::STATEMENT_TOO_COMPLEX => error,
+                _ => not_updatable(),
+            })?;
         let conditions = self.filter(&select.filter)?;
         let Output { node, columns } = self.as_declared(
             view,

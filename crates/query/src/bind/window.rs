@@ -114,6 +114,9 @@ impl Binder<'_> {
             ast::Over::Named(name, _) => self.named_window(name)?,
             ast::Over::Window(window) => self.inherit(window)?,
         };
+        let is_named = !matches!(over, ast::Over::Window(window) if window.base.is_none());
+        let was_in_named_window = self.in_named_window;
+        self.in_named_window |= is_named;
         let (partition, order) = self.placed(
             Place {
                 aggregates: true,
@@ -132,6 +135,7 @@ impl Binder<'_> {
             .iter()
             .try_for_each(|key| check_equality(&key.ty))?;
         let frame = self.frame(definition.frame.as_ref(), &order)?;
+        self.in_named_window = was_in_named_window;
         Ok(self.note_window_call(
             partition,
             order,

@@ -174,9 +174,10 @@ impl Expr {
             "IN",
         );
         let Some(common) = common.ok().filter(|ty| list.len() > 1 && !ty.is_record()) else {
-            let tests = list
-                .into_iter()
-                .map(|item| Self::binary("=", operand.clone(), item, context));
+            let tests = list.into_iter().map(|item| {
+                context.note_copy(&operand)?;
+                Self::binary("=", operand.clone(), item, context)
+            });
             return tests.collect::<Result<_>>().map(Self::or);
         };
         let common = common.without_typmod();
@@ -484,6 +485,8 @@ fn compare_rows(
     pairs
         .into_iter()
         .try_rfold(compare(comparison, last)?, |rest, pair| {
+            context.note_copy(&pair.0)?;
+            context.note_copy(&pair.1)?;
             let decided = Expr::or(vec![compare(strict, pair.clone())?, rest]);
             Ok(Expr::and(vec![compare(loose, pair)?, decided]))
         })

@@ -1,0 +1,13 @@
+# SQL-14: short statements double in the binder
+
+**How it showed.** Forty nested row comparisons, 700 bytes in all, took over 2.5 GB. So did nested IN over rows, writes through stacked views, and
+nested named windows.
+
+**Cause.** Each level copied the one inside it.
+
+**Fix.** All of them, and the expansion of views, draw on one allowance: 300,000 parts, and 32 more for each that the statement spells out. Past it
+the statement fails with 54001. That also bounds the time.
+
+**Tests.** The case of SQL-14.
+
+**Cost.** A statement whose views expand to over 300,000 expressions and columns is refused.
