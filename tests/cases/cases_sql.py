@@ -309,7 +309,6 @@ def sql_function_keeps_its_first_reading_of_a_literal(f):
             "SET TIME ZONE 'Etc/GMT-14'", ("SELECT day() = current_date", "t"), ("SELECT opening()", "2024-01-01 00:00:00+14"))
 
 
-@expected_failure
 @case("wrong", "SQL-13")
 def union_of_rows_takes_the_first_rows_fields(f):
     """Anonymous rows keep their own field names and values in UNION ALL and VALUES."""

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use siding_syntax::ast::{self, Literal, QueryBody, SetOperator};
-use siding_values::{Coercion, Expr, Result, Type, bail, common_type, error};
+use siding_values::{Expr, Result, Type, bail, common_type, error};
 
 use super::call::{check_equality, sort_key};
 use super::scope::{Column, Item, Place};
@@ -44,7 +44,7 @@ impl Binder<'_> {
             let ty = shared_type(rows.iter().map(|row| &row[position].ty), "VALUES")?;
             for row in &mut rows {
                 let value = std::mem::replace(&mut row[position], Expr::boolean(false));
-                row[position] = value.coerce(&ty, Coercion::Implicit, self)?;
+                row[position] = value.coerce_to_common(&ty, self)?;
             }
             columns.push(self.new_column("*VALUES*", &format!("column{}", position + 1), ty));
         }
@@ -146,9 +146,7 @@ impl Binder<'_> {
         for (slot, column) in slots_of(columns).into_iter().zip(operand.columns) {
             assignments.push((
                 slot,
-                column
-                    .expr
-                    .coerce(&self.slots[slot].ty, Coercion::Implicit, self)?,
+                column.expr.coerce_to_common(&self.slots[slot].ty, self)?,
             ));
         }
         Ok(operand.node.project(assignments))
@@ -322,6 +320,9 @@ pub fn shared_type<'a>(
     construct: &str,
 ) -> Result<Type> {
     let common = common_type(types.clone(), construct)?;
+    if let Some(plain) = common.as_plain_record_for(types.clone()) {
+        return Ok(plain);
+    }
     Ok(match types.next() {
         Some(first) if first.is(&common) && types.all(|other| other == first) => first.clone(),
         _ => common.without_typmod(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use siding_syntax::ast::{self, DataStatement, QueryBody, SetOperator};
 use siding_syntax::visit::{Visitor, walk_source};
-use siding_values::{Result, Text, Type, bail};
+use siding_values::{Coercion, Result, Text, Type, bail, can_coerce};
 
 use super::call::check_equality;
 use super::query::{shared_type, slots_of};
@@ -366,6 +366,18 @@ fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -
             &seed.expr.ty,
             shared_type([&seed.expr.ty, &later.expr.ty].into_iter(), "UNION")?,
         );
+        // The term has been bound with the seed's fields, so its own rows must convert to those without loss.
+        if let (Some(wanted), Some(found)) = (seed.fields(), later.expr.ty.fields())
+            && wanted
+                .iter()
+                .zip(found)
+                .any(|(wanted, found)| !can_coerce(&found.ty, &wanted.ty, Coercion::Implicit))
+        {
+            bail!(
+                DATATYPE_MISMATCH,
+                "recursive query \"{name}\" column {number} has other fields in its recursive term"
+            );
+        }
         if !seed.is(&overall) || seed.typmod() != overall.typmod() {
             let (seed, overall) = (seed.full_name(), overall.full_name());
             bail!(

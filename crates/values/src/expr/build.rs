@@ -83,8 +83,8 @@ impl Expr {
     ) -> Result<Self> {
         check_comparable(&left.ty).and(check_comparable(&right.ty))?;
         match (left.is_row(), right.is_row()) {
-            (_, true) => right = right.coerce(&left.ty, Coercion::Implicit, context)?,
-            (true, _) => left = left.coerce(&right.ty, Coercion::Implicit, context)?,
+            (_, true) => right = right.coerce_to_compare(&left.ty, context)?,
+            (true, _) => left = left.coerce_to_compare(&right.ty, context)?,
             _ => {}
         }
         if let (Some(left), Some(right)) = (left.ty.fields(), right.ty.fields()) {

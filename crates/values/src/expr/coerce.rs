@@ -107,6 +107,46 @@ impl Expr {
         }
     }
 
+    /// Converts to the type that a column of UNION or VALUES has. An anonymous row keeps its own field names.
+    pub fn coerce_to_common(self, ty: &Type, context: &dyn Context) -> Result<Self> {
+        if self.ty != *ty
+            && self.ty.is(&Type::RECORD)
+            && ty.is(&Type::RECORD)
+            && self.ty.has_field_types_of(ty)
+        {
+            return Ok(Self::new(ExprKind::Relabel(Box::new(self)), ty.clone()));
+        }
+        self.coerce(ty, Coercion::Implicit, context)
+    }
+
+    /// Converts `ROW(...)` for comparing with a value of `ty`. Unlike an assignment, this rounds and cuts nothing.
+    pub(super) fn coerce_to_compare(self, ty: &Type, context: &dyn Context) -> Result<Self> {
+        let (items, fields) = match (self.kind, ty.fields()) {
+            (ExprKind::Row(items), Some(fields)) if items.len() == fields.len() => (items, fields),
+            (kind, _) => return Self::new(kind, self.ty).coerce(ty, Coercion::Implicit, context),
+        };
+        let mut converted = Vec::with_capacity(items.len());
+        for (item, field) in items.into_iter().zip(fields) {
+            let wanted = field.ty.base().without_typmod();
+            // Integers of different widths compare as they are.
+            let is_alike =
+                (item.ty.base().is_integer() && wanted.is_integer()) || item.ty.base().is(&wanted);
+            converted.push(if is_alike {
+                item
+            } else if can_coerce(&item.ty, &wanted, Coercion::Implicit) {
+                item.coerce_to_compare(&wanted, context)?
+            } else {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "cannot compare dissimilar column types {} and {}",
+                    field.ty,
+                    item.ty
+                )
+            });
+        }
+        Ok(Self::new(ExprKind::Row(converted), ty.base().clone()))
+    }
+
     /// Converts all to their [`common_type`].
     pub fn unify(
         items: Vec<Expr>,
@@ -122,9 +162,44 @@ impl Expr {
         {
             ty = Type::RECORD;
         }
+        if let Some(plain) = ty.as_plain_record_for(items.iter().map(|item| &item.ty)) {
+            ty = plain;
+        }
         let items = items
             .into_iter()
             .map(|item| item.coerce(&ty, Coercion::Implicit, context));
         Ok((items.collect::<Result<_>>()?, ty))
+    }
+}
+
+impl Type {
+    /// If this is an anonymous row, or an array of them, and one of `types` has fields of other types: the same type with
+    /// its fields left open, which any row fits unchanged.
+    pub fn as_plain_record_for<'a>(
+        &self,
+        mut types: impl Iterator<Item = &'a Type>,
+    ) -> Option<Type> {
+        let row_of = |ty: &Type| ty.element().unwrap_or_else(|| ty.clone());
+        let own = row_of(self);
+        if !own.is(&Type::RECORD)
+            || types.all(|ty| ty.is_unknown() || row_of(ty).has_field_types_of(&own))
+        {
+            return None;
+        }
+        if self.is_array() {
+            Type::RECORD.array().ok()
+        } else {
+            Some(Type::RECORD)
+        }
+    }
+
+    fn has_field_types_of(&self, other: &Type) -> bool {
+        match (self.fields(), other.fields()) {
+            (Some(own), Some(others)) => own
+                .iter()
+                .map(|it| &it.ty)
+                .eq(others.iter().map(|it| &it.ty)),
+            (own, others) => own.is_none() && others.is_none(),
+        }
     }
 }

@@ -1,0 +1,13 @@
+# SQL-13: union forces rows into the first
+
+**How it showed.** `to_json` of a UNION ALL of whole rows gave every row the first one's names and types, and `row = ROW(1, 2.4)` rounded and matched.
+
+**Cause.** Rows were cast to the first one's type, or the other side's, as an assignment would.
+
+**Fix.** Rows with different field types, and arrays of them, are plain `record`. Rows that differ only in names are left as they are. A comparison
+allows only implicit casts and applies no modifier. A recursive term whose rows do not fit its seed's without loss fails with 42804, where PostgreSQL
+answers.
+
+**Tests.** The case of SQL-13, and the script `queries/anonymous_rows`.
+
+**Cost.** None.
