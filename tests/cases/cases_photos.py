@@ -835,7 +835,6 @@ def import_is_silent_about_the_servers_date_order(f):
 # Found on the way
 
 
-@expected_failure
 @case("wrong", "PHOTO-28")
 def whole_rows_of_subqueries_compare_as_null(f):
     """Comparing whole rows of two subqueries gives NULL if a field is NULL. PostgreSQL gives true or false, as both do for tables."""

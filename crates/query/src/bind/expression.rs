@@ -121,7 +121,13 @@ impl Binder<'_> {
                 negated,
                 position,
             } => {
-                let is_in = Expr::in_list(self.expression(operand)?, self.expressions(list)?, self);
+                let is_in = Expr::in_list(
+                    self.operand(operand)?,
+                    list.iter()
+                        .map(|item| self.operand(item))
+                        .collect::<Result<_>>()?,
+                    self,
+                );
                 Ok(negate_if(*negated, is_in.map_err(at(*position))?))
             }
             Ast::QuantifiedArray {
@@ -203,13 +209,29 @@ impl Binder<'_> {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
             (Some(left), _) => Expr::binary(
                 symbol(name)?,
-                self.expression(left)?,
-                self.expression(right)?,
+                self.operand(left)?,
+                self.operand(right)?,
                 self,
             ),
             (None, _) => Expr::prefix(symbol(name)?, self.expression(right)?, self),
         };
         bound.map_err(at(name.position))
+    }
+
+    /// Binds one side of a comparison.
+    ///
+    /// Only rows that are written as `ROW(...)` compare field by field, where a NULL makes the result NULL. A subquery's
+    /// whole row is bound to the same expression, but is one value, in which NULLs are equal.
+    fn operand(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let bound = self.expression(expr)?;
+        let is_whole_row = matches!(expr, ast::Expr::Column(..) | ast::Expr::Star(..))
+            && matches!(bound.kind, ExprKind::Row(_))
+            && bound.ty.is(&Type::RECORD);
+        Ok(if is_whole_row {
+            bound.relabelled()
+        } else {
+            bound
+        })
     }
 
     fn booleans(&mut self, operands: &[ast::Expr], construct: &str) -> Result<Vec<Expr>> {
@@ -249,10 +271,10 @@ impl Binder<'_> {
         negated: bool,
         symmetric: bool,
     ) -> Result<Expr> {
-        let operand = copyable(self.expression(operand)?)?;
+        let operand = copyable(self.operand(operand)?)?;
         let (low, high) = (
-            copyable(self.expression(low)?)?,
-            copyable(self.expression(high)?)?,
+            copyable(self.operand(low)?)?,
+            copyable(self.operand(high)?)?,
         );
         let compare = |symbol, bound: &Expr| {
             self.note_copy(&operand)?;
