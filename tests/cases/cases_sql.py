@@ -296,7 +296,6 @@ def plpgsql_counts_and_loop_variables_are_wrong(f):
             (block("n int := 9;", "FOR n IN SELECT id FROM t WHERE id > 5 LOOP END LOOP; RETURN n;"), "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-11")
 def sql_function_keeps_its_first_reading_of_a_literal(f):
     """A function in SQL reads 'now', 'today' and local times anew for each statement that calls it."""

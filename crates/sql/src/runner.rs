@@ -159,6 +159,11 @@ impl Runner {
         outcome
     }
 
+    /// When the transaction and the statement started. Unlike `now()`, asking does not count as reading the clock.
+    pub fn clock(&self) -> (i64, i64) {
+        (self.started_at.get(), self.statement_started_at.get())
+    }
+
     /// `txid_current()`.
     pub fn id(&self) -> i64 {
         let id = self

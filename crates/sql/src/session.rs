@@ -7,7 +7,7 @@
 mod control;
 mod extended;
 pub(crate) mod output;
-mod templates;
+pub(crate) mod templates;
 
 use std::borrow::Cow;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -33,6 +33,12 @@ pub struct Statement {
 #[derive(Default)]
 pub struct PlanCache(RefCell<Option<CachedPlan>>);
 
+impl PlanCache {
+    pub fn clear(&self) {
+        self.0.take();
+    }
+}
+
 struct CachedPlan {
     catalog_version: u64,
     /// With the user, for whom `"$user"` in it stands.

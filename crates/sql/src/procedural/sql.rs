@@ -1,14 +1,18 @@
 //! Functions written in SQL: a list of statements, of which the last gives the result.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use siding_query::{OutputColumn, Parameters, Variable};
 use siding_syntax::ast;
 use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, Routine};
-use siding_values::{Coercion, Result, Type, Value, can_coerce, error};
+use siding_values::{Coercion, Result, Settings, Type, Value, can_coerce, error};
 
 use super::{Wanted, is_input, row_as};
 use crate::memory::Budget;
 use crate::runner::Runner;
+use crate::session::templates::may_be_fleeting;
 use crate::statement::{Inputs, PlanCache};
 
 /// A parsed body.
@@ -17,6 +21,18 @@ pub struct Script {
     statements: Vec<(ast::Statement, PlanCache)>,
     variables: Vec<Variable>,
     used: Option<Vec<Oid>>,
+    /// Whether it may have a literal such as `'today'`.
+    is_fleeting: bool,
+    /// What its plans were bound under.
+    reading: RefCell<Option<Reading>>,
+}
+
+/// What the literals of a body mean depends on this. PostgreSQL reads them anew for each statement that calls it.
+#[derive(PartialEq)]
+struct Reading {
+    formats: Rc<Settings>,
+    /// The starts of the transaction and of the statement, if they matter.
+    clock: Option<(i64, i64)>,
 }
 
 fn variables(name: &str, routine: &Routine) -> Vec<Variable> {
@@ -77,7 +93,21 @@ impl Script {
             statements,
             variables: variables(&function.name, routine),
             used: used(routine),
+            is_fleeting: may_be_fleeting(&routine.body),
+            reading: RefCell::default(),
         })
+    }
+
+    fn forget_stale_plans(&self, runner: &Runner) {
+        let clock = self.is_fleeting.then(|| runner.clock());
+        let now = Some(Reading {
+            formats: Rc::clone(&runner.values().formats),
+            clock,
+        });
+        if *self.reading.borrow() != now {
+            self.statements.iter().for_each(|(_, cache)| cache.clear());
+            self.reading.replace(now);
+        }
     }
 
     fn inputs<'a>(
@@ -95,6 +125,7 @@ impl Script {
 
     /// Binds the statements, unless that depends on the types of a call or on DDL among them.
     pub fn check(&self, runner: &Runner, signature: &siding_values::Function) -> Result<()> {
+        self.forget_stale_plans(runner);
         let mut columns = None;
         for (statement, cache) in &self.statements {
             let ast::Statement::Data(statement) = statement else {
@@ -122,6 +153,7 @@ impl Script {
         for (index, (statement, cache)) in self.statements.iter().enumerate() {
             let gives_result = index + 1 == self.statements.len() && !wanted.ty.is(&Type::VOID);
             let mut run = || {
+                self.forget_stale_plans(runner);
                 let mut results = runner.execute(statement, self.inputs(cache, types, values))?;
                 if !gives_result {
                     return results.finish(runner).map(drop);

@@ -70,6 +70,11 @@ fn is_fleeting(shape: &Shape, roles: &[Role]) -> bool {
         || roles.iter().any(is_relative)
 }
 
+/// The same for a function's body, which is taken to do so if that is not known.
+pub(crate) fn may_be_fleeting(text: &str) -> bool {
+    Shape::of(text).is_none_or(|shape| is_fleeting(&shape, &shape.all_kept()))
+}
+
 fn keep<T>(list: &mut Vec<T>, item: T) {
     list.truncate(KEPT_MAX - 1);
     list.insert(0, item);
