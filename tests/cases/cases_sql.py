@@ -348,7 +348,6 @@ def cascade_skips_a_key_that_is_only_respelled(f):
             ("SELECT name FROM shifts", "Smith"))
 
 
-@expected_failure
 @case("wrong", "SQL-16")
 def triggers_that_do_not_fire(f):
     """UPDATE OF a generated column fires, and an AFTER trigger's WHEN is judged as each row is written."""

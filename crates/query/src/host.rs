@@ -31,7 +31,11 @@ pub trait Host: Context {
     /// The rows of a [`VirtualRelation`]. A statement asks once for each relation that it reads.
     fn virtual_rows(&self, relation: Oid, snapshot: &Snapshot) -> Result<Arc<Vec<Vec<Value>>>>;
 
-    /// Fires a trigger if its `WHEN` condition holds, or queues it if it is deferred.
+    /// Whether a trigger's `WHEN` condition holds.
+    fn trigger_condition_holds(&self, firing: Firing) -> Result<bool>;
+
+    /// Fires a trigger if its `WHEN` condition holds, or queues it if it is deferred. For an AFTER trigger of a row the
+    /// caller has tested that already, when the row was written.
     ///
     /// Only for a row trigger that is BEFORE or INSTEAD OF does the result matter: it is the row to go on with (the
     /// new one, or for a DELETE the old one, if the trigger did not fire), or `None` to skip the row.

@@ -26,6 +26,8 @@ pub struct Effects {
     written: Vec<[Vec<Vec<Value>>; 2]>,
     /// The writer of each of those rows, in the order in which they were written.
     sequence: Vec<usize>,
+    /// For each of those rows and each of its AFTER triggers, whether the WHEN condition held as the row was written.
+    conditions_held: Vec<bool>,
     actions: VecDeque<Orphans>,
     /// The rows that the statement itself updated or deleted. They move to the set only when one is looked for.
     changed: (Vec<RowId>, BTreeSet<RowId>),
@@ -137,6 +139,7 @@ impl Effects {
             writers: Vec::new(),
             written: Vec::new(),
             sequence: Vec::new(),
+            conditions_held: Vec::new(),
             actions: VecDeque::new(),
             changed: Default::default(),
             reservation: memory.reserve(),
@@ -151,10 +154,13 @@ impl Effects {
         event: Event,
         columns: &[usize],
     ) -> Result<Writer> {
+        let is_updated = |position: &usize| {
+            columns.contains(position) || self.is_generated_anew(target, *position, columns, event)
+        };
         let applies = |trigger: &&Arc<Trigger>| {
             let watches = event != Event::Update
                 || trigger.columns.is_empty()
-                || trigger.columns.iter().any(|it| columns.contains(it));
+                || trigger.columns.iter().any(is_updated);
             watches
                 && fires(trigger, trigger.timing, event)
                 && host.transaction().is_enabled(trigger)
@@ -190,10 +196,38 @@ impl Effects {
         Ok(writer)
     }
 
+    /// Whether a column is a generated one that an update of `columns` computes again. All are if a trigger can change the row.
+    fn is_generated_anew(
+        &self,
+        target: &WriteTarget,
+        position: usize,
+        columns: &[usize],
+        event: Event,
+    ) -> bool {
+        let WriteTarget::Table(table) = target else {
+            return false;
+        };
+        let Some(generated) = table
+            .columns
+            .get(position)
+            .and_then(|it| it.generated.as_ref())
+        else {
+            return false;
+        };
+        let can_change_row =
+            |it: &Arc<Trigger>| it.for_each_row && fires(it, Timing::Before, event);
+        generated
+            .bound
+            .columns()
+            .iter()
+            .any(|input| columns.contains(input))
+            || self.catalog.triggers(table.oid).iter().any(can_change_row)
+    }
+
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
         let id = host.transaction().insert(writer.table()?, new, host)?;
-        self.note(writer, &[], new).map(|()| id)
+        self.note(host, writer, &[], new).map(|()| id)
     }
 
     /// False if a trigger skipped the row.
@@ -209,7 +243,7 @@ impl Effects {
         }
         host.transaction().update(writer.table()?, old, new, host)?;
         self.find_orphans(host, writer, &old.values, Some(new))?;
-        self.note(writer, &old.values, new).map(|()| true)
+        self.note(host, writer, &old.values, new).map(|()| true)
     }
 
     /// False if a trigger skipped the row.
@@ -219,7 +253,7 @@ impl Effects {
         }
         host.transaction().delete(writer.table()?, old)?;
         self.find_orphans(host, writer, &old.values, None)?;
-        self.note(writer, &old.values, &[]).map(|()| true)
+        self.note(host, writer, &old.values, &[]).map(|()| true)
     }
 
     /// Fires the BEFORE triggers of an update or a delete. They may not write the row themselves.
@@ -261,8 +295,20 @@ impl Effects {
         }
     }
 
-    fn note(&mut self, writer: &Writer, old: &[Value], new: &[Value]) -> Result<()> {
+    fn note(
+        &mut self,
+        host: &dyn Host,
+        writer: &Writer,
+        old: &[Value],
+        new: &[Value],
+    ) -> Result<()> {
         if writer.keeps_rows() {
+            for firing in writer.firings(Timing::After, true) {
+                let old = (writer.event != Event::Insert).then_some(old);
+                let new = (writer.event != Event::Delete).then_some(new);
+                self.conditions_held
+                    .push(host.trigger_condition_holds(Firing { old, new, ..firing })?);
+            }
             let [olds, news] = &mut self.written[writer.number];
             olds.extend((writer.event != Event::Insert).then(|| old.to_vec()));
             news.extend((writer.event != Event::Delete).then(|| new.to_vec()));
@@ -303,9 +349,18 @@ impl Effects {
                 .iter()
                 .map(|row| (row.id, saved(&row.values, &key.columns).collect()))
                 .collect();
-            if !children.is_empty() {
-                self.reservation
-                    .grow(children.len() * (64 + key.columns.len() * size_of::<Value>()))?;
+            // A cascade is a statement on the child's table, and fires those triggers even if it finds no rows.
+            let fires_anyway = self
+                .catalog
+                .triggers(constraint.table)
+                .iter()
+                .any(|it| !it.for_each_row)
+                && key.parent_columns.iter().all(|it| !old[*it].is_null());
+            if !children.is_empty() || fires_anyway {
+                self.reservation.grow(
+                    size_of::<Orphans>()
+                        + children.len() * (64 + key.columns.len() * size_of::<Value>()),
+                )?;
                 let new_key = new.map(|new| saved(new, &key.parent_columns).collect());
                 self.actions.push_back(Orphans {
                     constraint: constraint.clone(),
@@ -408,11 +463,15 @@ impl Effects {
         }
         host.transaction().check_constraints(self.checks)?;
         let mut fired = vec![0; self.writers.len()];
+        let mut conditions_held = self.conditions_held.into_iter();
         for number in self.sequence {
             let [old_table, new_table] = &self.written[number];
             let [old, new] =
                 [old_table, new_table].map(|rows| rows.get(fired[number]).map(Vec::as_slice));
             for firing in self.writers[number].firings(Timing::After, true) {
+                if conditions_held.next() != Some(true) {
+                    continue;
+                }
                 host.fire_trigger(Firing {
                     old,
                     new,

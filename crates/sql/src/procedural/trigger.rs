@@ -130,6 +130,13 @@ fn transition_tables(firing: Firing) -> Vec<TransitionTable> {
         .collect()
 }
 
+fn new_and_old(firing: Firing) -> [Value; 2] {
+    [firing.new, firing.old].map(|row| {
+        row.map(|row| Value::record(firing.row_type.clone(), row.to_vec()))
+            .into()
+    })
+}
+
 fn row_variables() -> Vec<Variable> {
     VARIABLES[..2]
         .iter()
@@ -158,11 +165,9 @@ impl Runner {
         let Firing {
             trigger, row_type, ..
         } = firing;
-        let rows = [firing.new, firing.old].map(|row| {
-            row.map(|row| Value::record(row_type.clone(), row.to_vec()))
-                .into()
-        });
-        if !self.condition_holds(trigger, row_type, &rows)? {
+        let rows = new_and_old(firing);
+        let is_tested = trigger.timing == Timing::After && trigger.for_each_row;
+        if !is_tested && !self.condition_holds(trigger, row_type, &rows)? {
             return Ok(firing.new.or(firing.old).map(<[Value]>::to_vec));
         } else if self.is_deferred(trigger) {
             let (trigger, row_type) = (Arc::clone(trigger), row_type.clone());
@@ -185,6 +190,12 @@ impl Runner {
             transition_tables(firing),
         )?;
         Ok(result.as_record().map(|record| record.values.clone()))
+    }
+
+    /// Whether a trigger's WHEN condition holds.
+    pub fn applies(&self, firing: Firing) -> Result<bool> {
+        Ok(firing.trigger.condition.is_none()
+            || self.condition_holds(firing.trigger, firing.row_type, &new_and_old(firing))?)
     }
 
     fn is_deferred(&self, trigger: &Trigger) -> bool {

@@ -132,6 +132,10 @@ impl Host for Runner {
         &self.session.memory
     }
 
+    fn trigger_condition_holds(&self, firing: Firing) -> Result<bool> {
+        self.applies(firing)
+    }
+
     fn fire_trigger(&self, firing: Firing) -> Result<Option<Vec<Value>>> {
         self.fire(firing)
     }
