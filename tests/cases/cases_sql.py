@@ -338,7 +338,6 @@ def volatile_window_key_is_evaluated_twice(f):
             ("SELECT max(r) FROM (SELECT dense_rank() OVER (ORDER BY floor(random() * 2)) AS r FROM generate_series(1, 1000)) q", "2"))
 
 
-@expected_failure
 @case("wrong", "SQL-17")
 def cascade_skips_a_key_that_is_only_respelled(f):
     """ON UPDATE CASCADE passes on a new key that compares equal to the old, as a change of case in a citext does."""

@@ -331,8 +331,12 @@ impl Effects {
             let Some(key) = constraint.foreign_key() else {
                 continue;
             };
-            let is_kept =
-                new.is_some_and(|new| key.parent_columns.iter().all(|it| old[*it] == new[*it]));
+            // A key that is only spelled anew, as 1.00 for 1.0, is passed on too.
+            let is_kept = new.is_some_and(|new| {
+                key.parent_columns
+                    .iter()
+                    .all(|it| is_same_key(&old[*it], &new[*it]))
+            });
             if is_kept
                 || matches!(
                     action_of(key, new.is_some()),
@@ -559,5 +563,14 @@ impl Loader {
     /// Ends the statement, and says how many rows it inserted.
     pub fn finish(self, host: &dyn Host) -> Result<u64> {
         self.effects.finish(host).map(|()| self.count)
+    }
+}
+
+/// A large value may be loaded on one side only, and then cannot be identical.
+fn is_same_key(old: &Value, new: &Value) -> bool {
+    if old.is_lazy() || new.is_lazy() {
+        old == new
+    } else {
+        old.is_identical(new)
     }
 }
