@@ -360,7 +360,6 @@ def triggers_that_do_not_fire(f):
             "INSERT INTO lines SELECT generate_series(1, 4)", ("SELECT count(*) FROM log WHERE name = 'third'", "1"))
 
 
-@expected_failure
 @case("wrong", "SQL-18")
 def values_that_must_be_refused_are_stored(f):
     """Domains are checked in a function's composite result and in an array literal, and nothing is rounded or cut to fit."""

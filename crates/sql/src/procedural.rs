@@ -172,7 +172,50 @@ fn make_record<'a>(
         .zip(types)
         .zip(fields)
         .map(|((value, ty), field)| convert(runner, value.clone(), ty, &field.ty));
-    Ok(Value::record(to.clone(), converted.collect::<Result<_>>()?))
+    checked_record(runner, converted.collect::<Result<_>>()?, to)
+}
+
+/// A row of type `ty`, which may be a domain over a composite type, from values of the right types.
+fn checked_record(runner: &Runner, values: Vec<Value>, ty: &Type) -> Result<Value> {
+    let record = Value::record(ty.base().clone(), values);
+    if ty.as_domain().is_none() {
+        return Ok(record);
+    }
+    record.cast(ty.base(), ty, Coercion::Assignment, runner)
+}
+
+/// RETURN QUERY converts nothing: a query's columns must have the types of the function's result.
+fn check_returned_columns(columns: &[siding_query::OutputColumn], result: &Type) -> Result<()> {
+    let wanted: Vec<&Type> = match (columns, result.fields()) {
+        ([only], _)
+            if result.is_record()
+                && (only.ty.base().is(result.base()) || is_whole_row(&only.ty, result)) =>
+        {
+            return Ok(());
+        }
+        (_, Some(fields)) => fields.iter().map(|field| &field.ty).collect(),
+        (_, None) if result.is_record() => return Ok(()),
+        (_, None) => vec![result],
+    };
+    for (number, (column, wanted)) in (1..).zip(columns.iter().zip(wanted)) {
+        // A modifier that is not known may well be the same.
+        let modifiers = [column.ty.typmod(), wanted.typmod()];
+        let has_other_modifier =
+            modifiers[0] != modifiers[1] && modifiers.iter().all(|it| *it >= 0);
+        if !column.ty.is(wanted) || has_other_modifier {
+            let detail = format!(
+                "Returned type {} does not match expected type {} in column {number}.",
+                column.ty.full_name(),
+                wanted.full_name()
+            );
+            return Err(error!(
+                DATATYPE_MISMATCH,
+                "structure of query does not match function result type"
+            )
+            .with_detail(detail));
+        }
+    }
+    Ok(())
 }
 
 fn record_type(columns: &[siding_query::OutputColumn]) -> Type {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use siding_query::{Command, OutputColumn};
 use siding_syntax::ast;
-use siding_values::{Error, Expr, Result, Subscript, Type, Value, bail, error};
+use siding_values::{Coercion, Error, Expr, Result, Subscript, Type, Value, bail, error};
 
 use super::interpreter::Frame;
 use super::program::{DeclaredType, Into, Part, Slot, Source, Sql, Target};
@@ -99,6 +99,12 @@ impl Frame<'_> {
             }
             if let Value::Record(record) = &mut self.values[slot] {
                 Arc::make_mut(record).values[position] = value;
+            }
+            if self.types[slot].as_domain().is_some() {
+                let ty = &self.types[slot];
+                self.values[slot]
+                    .clone()
+                    .cast(ty.base(), ty, Coercion::Assignment, self.runner)?;
             }
         } else if matches!(variable.declared_type, DeclaredType::Record) {
             match &value {
@@ -285,7 +291,7 @@ impl Frame<'_> {
             .enumerate()
             .map(field)
             .collect::<Result<_>>()?;
-        let record = Value::record(ty.clone(), values);
+        let record = super::checked_record(self.runner, values, &ty)?;
         self.runner.hold(&record, LARGE_VARIABLE_BYTES)?;
         self.give(slot, (record, ty), false);
         Ok(())

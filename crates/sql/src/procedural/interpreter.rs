@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use siding_query::OutputColumn;
 use siding_syntax::ast::FetchDirection;
-use siding_values::{Array, Context, Error, Result, SqlState, Type, Value, bail, error};
+use siding_values::{
+    Array, Coercion, Context, Error, Field, Result, SqlState, Type, Value, bail, can_coerce, error,
+};
 
 use super::program::{
     Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target,
@@ -363,6 +365,23 @@ impl<'a> Frame<'a> {
                 "cannot return non-composite value from function returning composite type"
             );
         }
+        if let (Some(record), Some(wanted)) = (value.as_record(), self.wanted.ty.fields()) {
+            let would_lose = |(found, wanted): (&Field, &Field)| {
+                !can_coerce(&found.ty, &wanted.ty, Coercion::Implicit)
+            };
+            let present = record
+                .fields()
+                .iter()
+                .zip(wanted)
+                .zip(&record.values)
+                .filter(|(_, value)| !value.is_null());
+            if present.map(|(pair, _)| pair).any(would_lose) {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "returned record type does not match expected record type"
+                );
+            }
+        }
         convert(self.runner, value, &ty, self.wanted.ty)
     }
 
@@ -386,6 +405,7 @@ impl<'a> Frame<'a> {
                 "the statement after RETURN QUERY does not return tuples"
             );
         }
+        super::check_returned_columns(results.columns().unwrap_or_default(), self.wanted.ty)?;
         while let Some((row, columns)) = results.next_with_columns(self.runner)? {
             self.add_row(row_as(self.runner, row, columns, self.wanted.ty)?)?;
         }

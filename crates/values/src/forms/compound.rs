@@ -127,7 +127,7 @@ pub(super) fn parse_array(text: &str, element: &Type, context: &dyn Context) -> 
     let element = element.without_typmod();
     let parse = |item: &Option<String>| match item {
         Some(text) => Value::from_text(text, &element, context),
-        None => Ok(Value::Null),
+        None => crate::cast::constrain(Value::Null, &element, false, context),
     };
     Array::with_dimensions(
         &dimensions,

@@ -326,6 +326,14 @@ pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {
     if template.is_empty() {
         return Ok(None);
     }
+    let whole_digits = digits
+        .split('.')
+        .next()
+        .unwrap_or_default()
+        .trim_start_matches('0');
+    if whole_digits.len() > layout.whole {
+        bail!(NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow");
+    }
     let number: Numeric = format!("{}{digits}", if negative { '-' } else { ' ' }).parse()?;
     if layout.shift > 0 {
         layout.shifted(&number, "-")
