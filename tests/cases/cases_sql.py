@@ -386,7 +386,6 @@ def settings_end_up_with_other_values(f):
             "BEGIN", "SET LOCAL app.crew = '7'", "COMMIT", ("SELECT current_setting('app.crew') = ''", "t"))
 
 
-@expected_failure
 @case("wrong", "SQL-19")
 def lock_table_on_a_view_locks_no_table(f):
     """LOCK TABLE on a view also locks the tables that it reads."""

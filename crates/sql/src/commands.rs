@@ -1,11 +1,12 @@
 //! Runs any statement but those that need the client or end a transaction, which the session runs itself.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_query::{ExplainOptions, OutputColumn};
 use siding_syntax::ast::{self, Discard, NamedOption, OptionValue, Statement, TransactionControl};
-use siding_tables::catalog::{Deferral, TEMPORARY_SCHEMA};
-use siding_tables::{TableLock, Wait};
+use siding_tables::catalog::{Deferral, Relation, TEMPORARY_SCHEMA};
+use siding_tables::{Oid, TableLock, Wait};
 use siding_values::{Error, Result, Type, Value, bail, error};
 
 use crate::Notification;
@@ -328,11 +329,36 @@ impl Runner {
             self.check_role_may_write("LOCK TABLE")?;
         }
         let wait = if no_wait { Wait::Fail } else { Wait::Block };
-        tables.iter().try_for_each(|name| {
-            self.lock_relation(name, mode, wait)?
-                .map(drop)
-                .ok_or_else(|| undefined_relation(name))
-        })
+        for name in tables {
+            let relation = self
+                .lock_relation(name, mode, wait)?
+                .ok_or_else(|| undefined_relation(name))?;
+            self.lock_sources(relation.oid(), mode, wait)?;
+        }
+        Ok(())
+    }
+
+    /// If a relation is a view, locks the tables and views that it reads, and theirs in turn.
+    fn lock_sources(&self, relation: Oid, mode: TableLock, wait: Wait) -> Result<()> {
+        let (mut waiting, mut seen) = (vec![relation], BTreeSet::from([relation]));
+        while let Some(locked) = waiting.pop() {
+            let catalog = self.catalog();
+            let Some(Relation::View(view)) = catalog.relation(locked) else {
+                continue;
+            };
+            for &source in &view.query.depends_on {
+                let is_lockable = match catalog.relation(source) {
+                    Some(Relation::Table(table)) => table.materialized.is_none(),
+                    Some(Relation::View(_)) => true,
+                    _ => false,
+                };
+                if is_lockable && seen.insert(source) {
+                    self.transaction.lock_table(source, mode, wait)?;
+                    waiting.push(source);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn set_constraints(&self, names: &[ast::Name], deferred: bool) -> Result<()> {
@@ -394,7 +420,7 @@ impl Runner {
             let found = self
                 .find_relation(name)?
                 .ok_or_else(|| undefined_relation(name))?;
-            if let Found::Stored(siding_tables::catalog::Relation::Table(table)) = found {
+            if let Found::Stored(Relation::Table(table)) = found {
                 columns
                     .iter()
                     .try_for_each(|column| column_position(&table, column).map(drop))?;
