@@ -373,7 +373,6 @@ def values_that_must_be_refused_are_stored(f):
             ("SELECT to_number('4959557.34', '990.00')", "ERROR 22003"))
 
 
-@expected_failure
 @case("wrong", "SQL-20")
 def settings_end_up_with_other_values(f):
     """RESET ALL keeps the role, a time zone's interval keeps its unit, and SET outlasts a function's own SET clause."""

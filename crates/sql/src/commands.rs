@@ -313,6 +313,8 @@ impl Runner {
             Discard::All => {
                 self.check_outside_block("DISCARD ALL")?;
                 self.close(None)?;
+                self.set("session_authorization", None, false)?;
+                self.set("role", None, false)?;
                 self.reset_all()?;
                 self.deallocate(None)?;
                 self.defer(Effect::Unlisten(None));

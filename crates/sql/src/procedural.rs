@@ -403,6 +403,7 @@ impl Runner {
         settings
             .iter()
             .try_for_each(|(name, value)| self.set(name, Some(value), true))?;
+        let lasting_before = self.lasting_values();
         let snapshot = self.current_snapshot.borrow().clone();
         let was_stable = self
             .in_stable_function
@@ -422,10 +423,20 @@ impl Runner {
             self.current_snapshot.replace(snapshot);
         }
         let value = outcome.map_err(Error::without_position)?;
-        settings
-            .iter()
-            .zip(outer)
-            .try_for_each(|((name, _), value)| self.set(name, value.as_deref(), true))?;
+        for ((name, _), before) in settings.iter().zip(outer) {
+            // A plain SET in the body outlasts the function's own SET clause.
+            let lasting = self.lasting_values();
+            let was_set = lasting.get(name) != lasting_before.get(name);
+            self.set(
+                name,
+                if was_set {
+                    lasting.get(name)
+                } else {
+                    before.as_deref()
+                },
+                true,
+            )?;
+        }
         Ok(value)
     }
 

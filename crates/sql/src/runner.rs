@@ -178,6 +178,11 @@ impl Runner {
         Rc::clone(&self.values.borrow())
     }
 
+    /// The settings that a commit would leave behind.
+    pub fn lasting_values(&self) -> Rc<Values> {
+        Rc::clone(&self.lasting_values.borrow())
+    }
+
     fn put_in_force(&self, values: Rc<Values>) {
         // A function with a SET clause goes back and forth between two, once for each row.
         const RECENT_FORMATS: usize = 8;

@@ -286,7 +286,11 @@ impl Runner {
             "transaction_isolation" => isolation_name(modes.isolation),
             "transaction_read_only" => on_or_off(modes.read_only),
             "transaction_deferrable" => on_or_off(modes.deferrable),
-            _ => values.get(name).ok_or_else(|| unrecognised(name))?,
+            lower => match values.get(name) {
+                Some(text) => text,
+                None if self.session.own_settings.borrow().contains(lower) => "",
+                None => return Err(unrecognised(name)),
+            },
         };
         Ok(text.to_owned())
     }
@@ -345,7 +349,21 @@ impl Runner {
         if modes != TransactionModes::default() {
             return self.set_modes(modes);
         }
-        self.change_values(local, |values| values.set(name, value))
+        self.change_values(local, |values| values.set(name, value))?;
+        self.remember_own_setting(name);
+        Ok(())
+    }
+
+    /// One of the application's own settings stays known when its value is undone, and is then empty.
+    fn remember_own_setting(&self, name: &str) {
+        // Nothing ever frees these, so they have a limit of their own.
+        const NAMES_MAX: usize = 1024;
+        const NAME_BYTES_MAX: usize = 256;
+
+        let mut known = self.session.own_settings.borrow_mut();
+        if table::find(name).is_none() && known.len() < NAMES_MAX && name.len() <= NAME_BYTES_MAX {
+            known.insert(name.to_ascii_lowercase());
+        }
     }
 
     /// `SET SESSION CHARACTERISTICS`.
@@ -370,10 +388,16 @@ impl Runner {
             .try_for_each(|(name, value)| self.set(name, *value, false))
     }
 
-    /// `RESET ALL`. The application's own settings stay known, but empty.
+    /// `RESET ALL`. The role stays, and the application's own settings stay known, but empty.
     pub fn reset_all(&self) -> Result<()> {
         self.change_values(false, |values| {
             let before = std::mem::replace(values, (*self.session.initial_values).clone());
+            for name in ["session_authorization", "role"] {
+                if let Some(text) = before.texts.get(name) {
+                    values.put(name.to_owned(), text.clone());
+                }
+            }
+            values.current_user = before.current_user;
             for name in before
                 .texts
                 .into_keys()

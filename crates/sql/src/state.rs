@@ -1,7 +1,7 @@
 //! What a session keeps from one transaction to the next.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -28,6 +28,8 @@ pub struct SessionState {
     pub initial_values: Rc<Values>,
     /// The settings as the last commit left them.
     pub values: RefCell<Rc<Values>>,
+    /// The names of the application's own settings that were ever set.
+    pub own_settings: RefCell<BTreeSet<String>>,
     pub statements: RefCell<BTreeMap<String, Rc<Statement>>>,
     pub portals: RefCell<BTreeMap<String, Rc<Portal>>>,
     /// How many portals were ever opened, which tells a savepoint which of them are younger than it.
@@ -61,6 +63,7 @@ impl SessionState {
             activity,
             values: RefCell::new(Rc::clone(&initial_values)),
             initial_values,
+            own_settings: RefCell::default(),
             statements: RefCell::default(),
             portals: RefCell::default(),
             portals_opened: Cell::new(0),

@@ -3,7 +3,7 @@
 use pg_raw_parse::list::NodeList;
 use pg_raw_parse::nodes::{DiscardMode, ReindexObjectType, TransactionStmtKind, VariableSetKind};
 use pg_raw_parse::{Node, nodes};
-use siding_values::{Error, Result, bail};
+use siding_values::{Error, NoSession, Result, Type, Value, bail};
 
 use super::definition::definition;
 use super::query::into_clause;
@@ -166,7 +166,16 @@ pub(super) fn set_variable(set: &nodes::VariableSetStmt) -> Result<Statement> {
 
 fn setting(node: Node) -> Result<String> {
     match node {
-        Node::TypeCast(interval) => Ok(format!("INTERVAL '{}'", simple_value(interval.arg())?)),
+        Node::TypeCast(interval) => {
+            let mut text = simple_value(interval.arg())?;
+            // The fields after it, as in `INTERVAL '5' HOUR`, say what a bare number means.
+            let modifiers = type_name(interval.type_name())?.modifiers;
+            if !modifiers.is_empty() {
+                let ty = Type::INTERVAL.with_modifiers(&modifiers)?;
+                text = Value::from_text(&text, &ty, &NoSession)?.to_text(&ty, &NoSession);
+            }
+            Ok(format!("INTERVAL '{text}'"))
+        }
         Node::ParamRef(parameter) => bail!(
             SYNTAX_ERROR,
             "syntax error at or near \"${}\"",
