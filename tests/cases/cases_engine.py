@@ -267,7 +267,6 @@ def view_columns_are_computed_for_rows_that_are_left_out(f):
                    SELECT CASE WHEN cost <> 0 THEN ratio END FROM s ORDER BY id""", "-10;NULL;10"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-7")
 def notifications_come_out_of_commit_order(f):
     """Of two transactions that update one row in turn, the listener hears the first one first."""

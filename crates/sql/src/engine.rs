@@ -27,6 +27,8 @@ pub struct Engine {
     /// The settings that describe this server, such as its port.
     pub(crate) facts: Mutex<Vec<(&'static str, String)>>,
     last_transaction_id: AtomicI64,
+    /// Held from before the commit of a transaction that notifies until its notifications are delivered.
+    pub(crate) notifying: Mutex<()>,
     sessions: Mutex<Sessions>,
 }
 
@@ -69,6 +71,7 @@ impl Engine {
             started_at,
             catalog_cache: Default::default(),
             // Starting from the clock keeps them rising across restarts.
+            notifying: Mutex::new(()),
             last_transaction_id: AtomicI64::new(started_at),
             facts: Mutex::default(),
             sessions: Mutex::default(),

@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
+use parking_lot::MutexGuard;
 use siding_tables::Oid;
 use siding_tables::catalog::TEMPORARY_SCHEMA;
 use siding_values::{Result, Value};
@@ -127,16 +128,43 @@ impl Runner {
         }
     }
 
+    /// Transactions that notify commit one at a time, as in PostgreSQL, so that listeners hear them in that order.
+    pub(super) fn take_turn_to_notify(&self) -> Result<Option<MutexGuard<'_, ()>>> {
+        let notifies = self
+            .effects
+            .borrow()
+            .iter()
+            .any(|effect| matches!(effect, Effect::Notify(_)));
+        if !notifies {
+            return Ok(None);
+        }
+        // Before the turn is taken, since a deferred check may wait for a transaction that wants it.
+        self.transaction.set_constraints(None, false)?;
+        Ok(Some(self.engine().notifying.lock()))
+    }
+
     pub(super) fn apply_effects(&self) {
         let channels = &self.session.activity.channels;
-        let (mut notifications, mut seen) = (Vec::new(), HashSet::new());
-        for effect in self.effects.take() {
+        for effect in self.effects.borrow().iter() {
             match effect {
-                Effect::Notify(sent) if seen.insert(sent.clone()) => notifications.push(sent),
-                Effect::Listen(channel) => _ = channels.lock().insert(channel),
-                Effect::Unlisten(Some(channel)) => _ = channels.lock().remove(&channel),
+                Effect::Listen(channel) => _ = channels.lock().insert(channel.clone()),
+                Effect::Unlisten(Some(channel)) => _ = channels.lock().remove(channel),
                 Effect::Unlisten(None) => channels.lock().clear(),
                 _ => {}
+            }
+        }
+        self.send_notifications();
+        self.effects.take();
+    }
+
+    pub(super) fn send_notifications(&self) {
+        let (effects, mut seen) = (self.effects.borrow(), HashSet::new());
+        let mut notifications = Vec::new();
+        for effect in effects.iter() {
+            if let Effect::Notify(sent) = effect
+                && seen.insert(sent)
+            {
+                notifications.push(sent.clone());
             }
         }
         if !notifications.is_empty() {

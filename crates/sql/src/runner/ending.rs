@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use siding_syntax::ast::OnCommit;
-use siding_values::{Result, bail};
+use siding_values::{Result, SqlState, bail};
 
 use super::Runner;
 use crate::memory::Budget;
@@ -124,9 +124,19 @@ impl Runner {
         self.hold_cursors()?;
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
-        self.engine()
+        let _notifying = self.take_turn_to_notify()?;
+        let outcome = self
+            .engine()
             .logins
-            .commit(&self.transaction, self.role_changes())?;
+            .commit(&self.transaction, self.role_changes());
+        // Strict mode gives this error for a transaction that has committed here.
+        if outcome
+            .as_ref()
+            .is_err_and(|error| error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN)
+        {
+            self.send_notifications();
+        }
+        outcome?;
         self.first_portal.set(u64::MAX);
         self.session
             .values
