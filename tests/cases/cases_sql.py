@@ -218,7 +218,6 @@ def short_statements_double_in_the_binder(f):
                 + " FROM t", table)
 
 
-@expected_failure
 @case("crash", "SQL-15")
 def other_buffers_escape_the_memory_limit(f):
     """An index scan's ranges, a row that is being sent, RAISE's message and json_populate_recordset's rows are counted."""

@@ -213,7 +213,7 @@ impl<'p> Shared<'p> {
         let memory = &self.memory;
         let operator: Input = match &node.step {
             Step::Unit => Box::new(simple::Unit::default()),
-            Step::Scan(scan) => Box::new(scan::TableScan::new(scan)),
+            Step::Scan(scan) => Box::new(scan::TableScan::new(scan, memory)),
             Step::Fetch(scan) => Box::new(scan::FetchColumns::new(input(0), scan)),
             Step::Gather(gather) => {
                 Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather))

@@ -61,6 +61,30 @@ impl Budget {
     }
 }
 
+/// Limits a row or a message that is being put together from the texts of several values.
+///
+/// The longest is left out, so that any one value that the session can hold can also be sent.
+#[derive(Default)]
+pub struct TextLimit {
+    total: usize,
+    longest: usize,
+}
+
+impl TextLimit {
+    #[inline]
+    pub fn add(&mut self, bytes: usize, runner: &Runner) -> Result<()> {
+        const SMALL_BYTES: usize = 1 << 20;
+
+        self.total += bytes;
+        self.longest = self.longest.max(bytes);
+        let others = self.total - self.longest;
+        if others > SMALL_BYTES {
+            runner.session.memory.check_room(others)?;
+        }
+        Ok(())
+    }
+}
+
 /// About what a statement's tree and its plan take, if it has this many columns.
 pub fn statement_bytes(statement: Option<&DataStatement>, columns: usize) -> usize {
     const STATEMENT_BYTES: usize = 4 << 10;

@@ -9,12 +9,15 @@ use siding_tables::{KeyRange, RowId};
 use siding_values::key::{self, Order};
 use siding_values::{Context, Result, Value, bail};
 
-use super::buffer::Reservation;
+use super::buffer::{Memory, Reservation, size_of_row};
 use super::{Input, Operator, Run};
 use crate::plan::{Access, IndexRange, KeyBound, KeyValues, Scan, VirtualScan};
 
 /// How many ranges the lists of values in one scan may multiply out to.
 const RANGE_LIMIT: usize = 10_000_000;
+
+/// A range's sort key has two bytes for each byte of its values.
+const SORT_KEY_FACTOR: usize = 2;
 
 pub fn row_id_value(id: RowId) -> Value {
     Value::Uuid(id.0.to_be_bytes())
@@ -32,6 +35,7 @@ pub struct TableScan<'p> {
     scan: &'p Scan,
     /// What is left to read, last first.
     parts: Vec<Part<'p>>,
+    parts_memory: Reservation,
     /// Made at the first start, and whether it is in the middle of a part.
     reader: Option<siding_tables::Scan>,
     is_reading: bool,
@@ -47,10 +51,11 @@ enum Part<'p> {
 }
 
 impl<'p> TableScan<'p> {
-    pub fn new(scan: &'p Scan) -> Self {
+    pub fn new(scan: &'p Scan, memory: &Memory) -> Self {
         Self {
             scan,
             parts: Vec::new(),
+            parts_memory: memory.reserve(),
             reader: None,
             is_reading: false,
             only: KeyRange::equal(Vec::new()),
@@ -103,7 +108,7 @@ impl<'p> TableScan<'p> {
         ) else {
             return Ok(());
         };
-        let first = self.parts.len();
+        let (first, reserved_before) = (self.parts.len(), self.parts_memory.bytes());
         let equal = Vec::with_capacity(range.equal.len());
         self.parts.push(Part::Range(
             &range.index,
@@ -127,10 +132,14 @@ impl<'p> TableScan<'p> {
                     range.index.name
                 );
             }
+            self.parts_memory.resize(reserved_before)?;
             for part in self.parts.split_off(first) {
                 let Part::Range(index, start) = part else {
                     continue;
                 };
+                self.parts_memory.grow(
+                    values.len() * range_bytes(&start) + SORT_KEY_FACTOR * size_of_row(&values),
+                )?;
                 self.parts.extend(values.iter().map(|value| {
                     let equal = start.equal.iter().chain([value]).cloned().collect();
                     Part::Range(
@@ -145,6 +154,16 @@ impl<'p> TableScan<'p> {
         }
         Ok(())
     }
+}
+
+/// About what a range takes while the parts are sorted. Its values are shared with others, but its sort key is its own.
+fn range_bytes(range: &KeyRange) -> usize {
+    let bounds = [&range.lower, &range.upper].map(|bound| match bound {
+        Bound::Included(value) | Bound::Excluded(value) => value.memory_size(),
+        Bound::Unbounded => 0,
+    });
+    let shared = size_of_row(&range.equal) + bounds[0].max(bounds[1]);
+    size_of::<Part>() + SORT_KEY_FACTOR * shared
 }
 
 /// `None` if the bound is NULL, which no key meets.
@@ -217,6 +236,7 @@ fn start_of(index: &Index, range: &KeyRange, backwards: bool) -> Vec<u16> {
 impl<'p> Operator<'p> for TableScan<'p> {
     fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
         self.parts.clear();
+        self.parts_memory.release();
         self.is_reading = false;
         let table = &self.scan.slots.table;
         if table

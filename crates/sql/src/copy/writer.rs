@@ -5,6 +5,7 @@ use siding_values::{Result, Value};
 
 use super::options::{CopyFormat, Header, Options};
 use super::reader::{BINARY_SIGNATURE, ESCAPES};
+use crate::memory::TextLimit;
 use crate::runner::Runner;
 use crate::session::output::encode_row;
 use crate::{Client, Format, Reply};
@@ -55,6 +56,7 @@ impl<'a> Writer<'a> {
             )?;
             return self.send();
         }
+        let mut limit = TextLimit::default();
         for (index, (value, column)) in row.iter().zip(columns).enumerate() {
             self.line
                 .extend((index > 0).then_some(self.options.delimiter));
@@ -65,6 +67,7 @@ impl<'a> Writer<'a> {
             }
             self.field.clear();
             value.write_text(&column.ty, runner, &mut self.field);
+            limit.add(self.field.len(), runner)?;
             let like_end_marker = columns.len() == 1 && self.field == b"\\.";
             write_field(
                 &self.field,

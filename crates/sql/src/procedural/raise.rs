@@ -4,6 +4,7 @@ use siding_values::{Error, Result, SqlState, Type, Value, bail, error};
 
 use super::interpreter::Frame;
 use super::program::{Raise, Sql};
+use crate::memory::TextLimit;
 
 impl Frame<'_> {
     fn text(&self, sql: &Sql) -> Result<Option<String>> {
@@ -15,12 +16,18 @@ impl Frame<'_> {
     fn format(&self, format: &str, arguments: &[Sql]) -> Result<String> {
         let (mut message, mut arguments, mut characters) =
             (String::new(), arguments.iter(), format.chars().peekable());
+        let mut limit = TextLimit::default();
         while let Some(character) = characters.next() {
             match (character == '%' && characters.next_if_eq(&'%').is_none())
                 .then(|| arguments.next())
                 .flatten()
             {
-                Some(argument) => message += self.text(argument)?.as_deref().unwrap_or("<NULL>"),
+                Some(argument) => {
+                    let text = self.text(argument)?;
+                    let text = text.as_deref().unwrap_or("<NULL>");
+                    limit.add(text.len(), self.runner)?;
+                    message += text;
+                }
                 None => message.push(character),
             }
         }

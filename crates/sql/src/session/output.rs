@@ -3,6 +3,7 @@
 use siding_query::OutputColumn;
 use siding_values::{Result, Type, Value, error};
 
+use crate::memory::TextLimit;
 use crate::runner::Runner;
 use crate::state::SessionState;
 use crate::{Client, Field, Format, Reply};
@@ -70,6 +71,7 @@ pub(crate) fn encode_row<'a>(
     buffer: &mut Vec<u8>,
 ) -> Result<()> {
     buffer.extend((types.len() as u16).to_be_bytes());
+    let mut limit = TextLimit::default();
     for (index, (value, ty)) in row.iter().zip(types).enumerate() {
         buffer.extend((-1i32).to_be_bytes());
         let value = value.lend_loaded(runner)?;
@@ -81,6 +83,7 @@ pub(crate) fn encode_row<'a>(
             Format::Text => value.write_text(ty, runner, buffer),
             Format::Binary => value.write_binary(ty, runner, buffer)?,
         }
+        limit.add(buffer.len() - start, runner)?;
         let length = i32::try_from(buffer.len() - start)
             .map_err(|_| error!(PROGRAM_LIMIT_EXCEEDED, "a value is too long to send"))?;
         buffer[start - 4..start].copy_from_slice(&length.to_be_bytes());

@@ -2,6 +2,7 @@
 
 use super::{elements, members};
 use crate::json::{Node, Shape};
+use crate::value::collect_in_room;
 use crate::{Array, Call, Library, Result, Rows, Type, Value, bail, cast, error, oid};
 
 pub(super) fn declare(library: &mut Library, ty: &str) {
@@ -60,12 +61,10 @@ fn many(call: &Call) -> Result<Rows> {
     } else {
         elements(call, Node::of(document))?
     };
-    call.rows(
-        objects
-            .into_iter()
-            .map(|object| record(call, object, call.result, base))
-            .collect::<Result<Vec<_>>>()?,
-    )
+    let rows = objects
+        .into_iter()
+        .map(|object| record(call, object, call.result, base));
+    call.rows(collect_in_room(rows, call.context)?)
 }
 
 fn record(call: &Call, object: Node, ty: &Type, base: &Value) -> Result<Value> {
@@ -110,17 +109,13 @@ fn array(call: &Call, node: Node, element: &Type) -> Result<Value> {
         bail!(INVALID_TEXT_REPRESENTATION, "expected JSON array")
     };
     if items.first().is_none_or(|first| first.kind() != "array") {
-        return Ok(Value::array(
-            items
-                .into_iter()
-                .map(|item| value(call, item, element, &Value::Null))
-                .collect::<Result<Vec<_>>>()?,
-        ));
+        let elements = items
+            .into_iter()
+            .map(|item| value(call, item, element, &Value::Null));
+        return Ok(Value::array(collect_in_room(elements, call.context)?));
     }
-    let rows = items
-        .into_iter()
-        .map(|item| array(call, item, element))
-        .collect::<Result<Vec<_>>>()?;
+    let rows = items.into_iter().map(|item| array(call, item, element));
+    let rows = collect_in_room(rows, call.context)?;
     Array::stack(&rows)
         .map(Value::from)
         .map_err(|_| error!(INVALID_TEXT_REPRESENTATION, "malformed JSON array"))
