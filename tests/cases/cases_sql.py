@@ -244,7 +244,6 @@ def lock_timeout_set_in_a_function_is_ignored(f):
                ("SELECT touch()", "ERROR 55P03"))
 
 
-@expected_failure
 @case("stuck", "SQL-23")
 def some_functions_ignore_statement_timeout(f):
     """A statement with a time-out of one second has ended after ten seconds of CPU time."""

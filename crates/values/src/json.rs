@@ -16,7 +16,7 @@ pub(crate) use parse::validate;
 pub(crate) use path::{Input, Path};
 
 use crate::value::{check_depth, check_length};
-use crate::{Numeric, Result, Text, Value};
+use crate::{Context, Numeric, Result, Text, Value};
 
 /// A `jsonb` value.
 #[derive(Clone, Debug)]
@@ -132,23 +132,49 @@ impl Json {
     }
 
     /// `@>`.
-    pub(crate) fn contains(&self, other: &Self) -> bool {
+    pub(crate) fn contains(&self, other: &Self, context: &dyn Context) -> Result<bool> {
         match self {
-            Self::Array(elements) if other.is_scalar() => elements.contains(other),
-            _ => self.contains_alike(other),
+            Self::Array(elements) if other.is_scalar() => Ok(elements.contains(other)),
+            _ => self.contains_alike(other, context),
         }
     }
 
-    fn contains_alike(&self, other: &Self) -> bool {
+    fn contains_alike(&self, other: &Self, context: &dyn Context) -> Result<bool> {
         match (self, other) {
-            (Self::Object(_), Self::Object(members)) => members
-                .iter()
-                .all(|(key, wanted)| self.get(key).is_some_and(|own| own.contains_alike(wanted))),
-            (Self::Array(own), Self::Array(wanted)) => wanted
-                .iter()
-                .all(|wanted| own.iter().any(|own| own.contains_alike(wanted))),
-            _ => self == other,
+            (Self::Object(_), Self::Object(members)) => {
+                for (key, wanted) in members {
+                    match self.get(key) {
+                        Some(own) if own.contains_alike(wanted, context)? => {}
+                        _ => return Ok(false),
+                    }
+                }
+                Ok(true)
+            }
+            (Self::Array(own), Self::Array(wanted)) => {
+                for wanted in wanted {
+                    if !Self::any_contains(own, wanted, context)? {
+                        return Ok(false);
+                    }
+                }
+                Ok(true)
+            }
+            _ => Ok(self == other),
         }
+    }
+
+    fn any_contains(elements: &[Self], wanted: &Self, context: &dyn Context) -> Result<bool> {
+        // A check's steps are counted by these calls, so short lists, whose cost is linear in effect, make none.
+        const LONG_LIST: usize = 64;
+
+        if elements.len() >= LONG_LIST {
+            context.check_interrupt()?;
+        }
+        for element in elements {
+            if element.contains_alike(wanted, context)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Writes on one line, or with `indent` one member to a line.

@@ -32,15 +32,9 @@ pub(super) fn declare(library: &mut Library) {
     library.scalar("overlay(bytea, bytea, int4) -> bytea", overlay);
     library.scalar("overlay(bytea, bytea, int4, int4) -> bytea", overlay);
     library.scalar("position(bytea, bytea) -> int4", |call| {
-        match call.bytes(1) {
-            [] => Ok(1.into()),
-            wanted => Ok(call
-                .bytes(0)
-                .windows(wanted.len())
-                .position(|part| part == wanted)
-                .map_or(0, |at| at + 1)
-                .into()),
-        }
+        Ok(memchr::memmem::find(call.bytes(0), call.bytes(1))
+            .map_or(0, |at| at + 1)
+            .into())
     });
     library.scalar("btrim(bytea, bytea) -> bytea", |call| {
         trim(call, true, true)
@@ -119,16 +113,19 @@ fn overlay(call: &Call) -> Result<Value> {
 }
 
 fn trim(call: &Call, start: bool, end: bool) -> Result<Value> {
-    let (bytes, unwanted) = (call.bytes(0), call.bytes(1));
+    let (bytes, mut is_unwanted) = (call.bytes(0), [false; 256]);
+    for byte in call.bytes(1) {
+        is_unwanted[usize::from(*byte)] = true;
+    }
     let bytes = &bytes[bytes
         .iter()
-        .take_while(|byte| start && unwanted.contains(byte))
+        .take_while(|byte| start && is_unwanted[usize::from(**byte)])
         .count()..];
     Ok(bytes[..bytes.len()
         - bytes
             .iter()
             .rev()
-            .take_while(|byte| end && unwanted.contains(byte))
+            .take_while(|byte| end && is_unwanted[usize::from(**byte)])
             .count()]
         .into())
 }

@@ -4,6 +4,8 @@ mod build;
 mod path;
 mod populate;
 
+use std::collections::BTreeSet;
+
 use std::borrow::Cow;
 
 use crate::json::{Node, Shape};
@@ -19,19 +21,19 @@ pub(super) fn declare(library: &mut Library) {
     build::declare_edits(library);
     path::declare(library);
     library.scalar("@> jsonb_contains(jsonb, jsonb) -> bool", |call| {
-        Ok(call.jsonb(0).contains(call.jsonb(1)).into())
+        Ok(call.jsonb(0).contains(call.jsonb(1), call.context)?.into())
     });
     library.scalar("<@ jsonb_contained(jsonb, jsonb) -> bool", |call| {
-        Ok(call.jsonb(1).contains(call.jsonb(0)).into())
+        Ok(call.jsonb(1).contains(call.jsonb(0), call.context)?.into())
     });
     library.scalar("? jsonb_exists(jsonb, text) -> bool", |call| {
         Ok(has_key(call.jsonb(0), call.text(1)).into())
     });
     library.scalar("?| jsonb_exists_any(jsonb, text[]) -> bool", |call| {
-        Ok(keys(call).any(|key| has_key(call.jsonb(0), key)).into())
+        Ok(keys(call).any(key_test(call)).into())
     });
     library.scalar("?& jsonb_exists_all(jsonb, text[]) -> bool", |call| {
-        Ok(keys(call).all(|key| has_key(call.jsonb(0), key)).into())
+        Ok(keys(call).all(key_test(call)).into())
     });
     library.scalar("jsonb_pretty(jsonb) -> text", |call| {
         let mut text = BoundedText::default();
@@ -166,6 +168,31 @@ fn keys<'a>(call: &Call<'a>) -> impl Iterator<Item = &'a str> {
 
 fn is_string(json: &Json, wanted: &str) -> bool {
     matches!(json, Json::String(text) if text == wanted)
+}
+
+/// Tests whether the first argument has a key. A long list of keys is looked up among an array's sorted strings.
+fn key_test<'a>(call: &Call<'a>) -> impl Fn(&str) -> bool + use<'a> {
+    const LONG_LIST: usize = 32;
+
+    let json = call.jsonb(0);
+    let strings: Option<BTreeSet<&str>> = match json {
+        Json::Array(elements) if call.array(1).elements().len() >= LONG_LIST => {
+            Some(elements.iter().filter_map(as_string).collect())
+        }
+        _ => None,
+    };
+    move |key| match &strings {
+        Some(strings) => strings.contains(key),
+        None => has_key(json, key),
+    }
+}
+
+fn as_string(json: &Json) -> Option<&str> {
+    if let Json::String(text) = json {
+        Some(text)
+    } else {
+        None
+    }
 }
 
 fn has_key(json: &Json, key: &str) -> bool {

@@ -1,7 +1,9 @@
 //! Making JSON from SQL values, and changing `jsonb`. A new document is written as `json`, and parsed if `jsonb` is
 //! wanted, so the two cannot disagree.
 
-use super::{is_string, keys, node};
+use std::collections::BTreeSet;
+
+use super::{as_string, keys, node};
 use crate::builtin::aggregate::write_key;
 use crate::json::{Edit, Node, Shape, write_json, write_string};
 use crate::value::check_room;
@@ -242,11 +244,12 @@ fn concatenate(call: &Call) -> Result<Value> {
 }
 
 fn delete_keys(json: &Json, keys: &[&str]) -> Result<Value> {
+    let keys: BTreeSet<&str> = keys.iter().copied().collect();
     let mut json = json.clone();
     match &mut json {
-        Json::Object(members) => members.retain(|(key, _)| !keys.contains(&key.as_str())),
+        Json::Object(members) => members.retain(|(key, _)| !keys.contains(key.as_str())),
         Json::Array(elements) => {
-            elements.retain(|element| !keys.iter().any(|key| is_string(element, key)))
+            elements.retain(|element| as_string(element).is_none_or(|text| !keys.contains(text)))
         }
         _ => bail!(INVALID_PARAMETER_VALUE, "cannot delete from scalar"),
     }
