@@ -2,7 +2,7 @@
 import threading
 
 import psycopg
-from rig import answer, case, connect, expected_failure, until
+from rig import answer, case, connect, until
 
 SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
 
@@ -393,7 +393,6 @@ def lock_table_on_a_view_locks_no_table(f):
         script(f, other, "SET lock_timeout = '200ms'", ("INSERT INTO t VALUES (1)", "ERROR 55P03"))
 
 
-@expected_failure
 @case("crash", "SQL-22")
 def two_catalogs_panic(f):
     """pg_authid and pg_statio_user_tables can be read."""

@@ -92,7 +92,9 @@ impl Reader<'_> {
     pub(super) fn pg_stat_user_tables(&self, rows: &mut Rows) {
         for table in self.catalog.tables() {
             self.start_in(rows, table.schema);
-            set!(rows, relid: table.oid, relname: &table.name, n_live_tup: self.row_count(table));
+            set!(rows, relid: table.oid, relname: &table.name);
+            // `pg_statio_user_tables` lacks it.
+            rows.offer("n_live_tup", self.row_count(table));
         }
     }
 
@@ -111,8 +113,10 @@ impl Reader<'_> {
             row!(rows,
                 oid: oid, rolname: name, rolsuper: superuser, rolinherit: true, rolcreaterole: superuser,
                 rolcreatedb: superuser, rolcanlogin: login, rolreplication: superuser, rolbypassrls: superuser,
-                rolconnlimit: -1, rolpassword: "********", rolconfig: options(&settings),
+                rolconnlimit: -1, rolpassword: "********",
             );
+            // `pg_authid` lacks it.
+            rows.offer("rolconfig", options(&settings));
         };
         add(
             DATABASE_OWNER,
