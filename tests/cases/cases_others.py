@@ -60,7 +60,6 @@ def strict_node_accepts_setval_while_cut_off(f):
     f.expect((got := depot.one("SELECT nextval('s')")) == 1, f"never-visible: the depot's nextval gives {got}")
 
 
-@expected_failure
 @case("promise", "OTHER-3")
 def rails_driver_cannot_connect(f):
     """ActiveRecord reads the catalogs with these two casts. The answers are PostgreSQL 15's."""

@@ -334,6 +334,11 @@ impl Binder<'_> {
     fn cast(&mut self, operand: &ast::Expr, target: &ast::TypeName) -> Result<Expr> {
         let ty = self.data_type(target)?;
         let (operand, position) = match operand {
+            ast::Expr::Array(items, position)
+                if ty.is(&Type::OIDVECTOR) || ty.is(&Type::INT2VECTOR) =>
+            {
+                (self.vector_text(items, &ty)?, *position)
+            }
             ast::Expr::Array(items, position) if ty.base().is_array() => {
                 (self.array(items, Some(ty.base()))?, *position)
             }
@@ -343,6 +348,16 @@ impl Binder<'_> {
         operand
             .coerce(&ty, Coercion::Explicit, self)
             .map_err(at(position))
+    }
+
+    /// `ARRAY[...]` as the text of an `oidvector` or an `int2vector`, which refuses a NULL when it is read.
+    fn vector_text(&mut self, items: &[ast::Expr], vector: &Type) -> Result<Expr> {
+        let element = vector.element().expect("a vector has elements");
+        let array = self.array(items, Some(&element.array()?))?;
+        self.system_call(
+            "array_to_string",
+            vec![array, Expr::string(" "), Expr::string("NULL")],
+        )
     }
 
     pub(super) fn data_type(&mut self, name: &ast::TypeName) -> Result<Type> {

@@ -39,8 +39,14 @@ fn declare_four(library: &mut Library, prefix: &str, ty: &str, input: fn(&Call) 
                 .stable();
         }
     };
-    declare("in", format!("(cstring) -> {ty}"), input);
-    declare("recv", format!("(internal) -> {ty}"), uncallable);
+    // Rails names `array_in` by its whole signature.
+    let more = match prefix {
+        "array_" | "range_" | "record_" | "domain_" => ", oid, int4",
+        "enum_" => ", oid",
+        _ => "",
+    };
+    declare("in", format!("(cstring{more}) -> {ty}"), input);
+    declare("recv", format!("(internal{more}) -> {ty}"), uncallable);
     declare("out", format!("({ty}) -> cstring"), |call| {
         Ok(call.value(0).to_text(call.ty(0), call.context).into())
     });
