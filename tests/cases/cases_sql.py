@@ -1,7 +1,10 @@
 """SQL on one node. Every expected answer is PostgreSQL 15's."""
+import os
+import socket
 import threading
 
 import psycopg
+from fleet import PASSWORD
 from rig import answer, case, connect, until
 
 SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
@@ -401,3 +404,28 @@ def two_catalogs_panic(f):
     for name in "pg_authid", "pg_statio_user_tables":
         found = answer(node, f"SELECT * FROM {name}")
         f.expect(isinstance(found, list), f"{name}: {found}")
+
+
+@case("wrong", "SQL-24")
+def empty_query_and_finished_portal(f):
+    """An empty Query commits what an Execute without Sync began, and a portal that has run does not claim to run again."""
+    def exchange(*messages):
+        wire.sendall(b"".join(kind + (len(body) + 4).to_bytes(4, "big") + body for kind, body in messages))
+        kinds = b""
+        while not kinds.endswith(b"Z"):
+            kinds += replies.read(1)
+            replies.read(int.from_bytes(replies.read(4), "big") - 4)
+        return kinds.decode()
+
+    node = f.add("node")
+    node.run(["CREATE TABLE t (id int)"])
+    plain = dict(host="127.0.0.1", port=node.port, user="siding", dbname="siding", password=PASSWORD, sslmode="disable")
+    with psycopg.connect(**plain) as conn, socket.socket(fileno=os.dup(conn.pgconn.socket)) as wire:
+        wire.settimeout(60)
+        replies = wire.makefile("rb")
+        execute = (b"E", bytes(5))
+        insert = [(b"P", b"\0INSERT INTO t VALUES (1)\0\0\0"), (b"B", bytes(8)), execute]
+        f.expect((got := exchange(*insert, (b"Q", b"\0"))) == "12CIZ", f"the empty query gave {got}")
+        f.expect((got := node.one("SELECT count(*) FROM t")) == 1, f"committed: {got} rows")
+        f.expect((got := exchange(*insert, execute, (b"S", b""))) == "12CEZ", f"the second Execute gave {got}")
+        replies.close()

@@ -5,7 +5,7 @@
 //! outlive its transaction, it reads the rest and keeps the whole result. Its query never runs twice, since a second run
 //! could give other rows, or the same in another order.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -33,6 +33,8 @@ pub struct Portal {
     /// None, one for all columns, or one for each.
     pub formats: Vec<Format>,
     pub hold: bool,
+    /// Whether a PL/pgSQL loop is going through it, so that it outlasts a COMMIT or ROLLBACK in the loop.
+    pub is_pinned: Cell<bool>,
     pub scroll: Option<bool>,
     cursor: RefCell<Option<Cursor>>,
     /// Only one that has a name is counted, since there can be any number of those.
@@ -74,6 +76,7 @@ impl Portal {
             columns,
             formats,
             hold: false,
+            is_pinned: Cell::new(false),
             scroll: Some(false),
             cursor,
             memory: None,
@@ -130,6 +133,17 @@ impl Cursor {
             kept: None,
             kept_memory: None,
         }
+    }
+
+    /// Fails for a statement with no rows that has run. To give its tag again would claim that it ran twice.
+    pub fn check_not_done(&self) -> Result<()> {
+        if self.exhausted && self.results.columns().is_none() {
+            return Err(error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the portal cannot be run"
+            ));
+        }
+        Ok(())
     }
 
     /// Moves forwards by one row.
@@ -263,6 +277,22 @@ impl Cursor {
     }
 }
 
+/// A cursor that a loop is going through. It is closed when this is dropped.
+pub struct PinnedCursor<'a> {
+    runner: &'a Runner,
+    number: u64,
+}
+
+impl Drop for PinnedCursor<'_> {
+    fn drop(&mut self) {
+        self.runner
+            .session
+            .portals
+            .borrow_mut()
+            .retain(|_, portal| portal.number != self.number);
+    }
+}
+
 type Visitor<'a> = &'a mut dyn FnMut(&[Value]) -> Result<()>;
 
 impl Runner {
@@ -364,12 +394,31 @@ impl Runner {
         Ok(())
     }
 
+    pub fn pin_cursor(&self, name: &str) -> Result<PinnedCursor<'_>> {
+        let portal = self.session.portal(name, "cursor")?;
+        portal.is_pinned.set(true);
+        Ok(PinnedCursor {
+            runner: self,
+            number: portal.number,
+        })
+    }
+
+    /// Before a ROLLBACK in PL/pgSQL: the cursors of running loops read the rest of their rows.
+    pub fn hold_pinned_cursors(&self) -> Result<()> {
+        for (_, portal) in self.cursors() {
+            if portal.is_pinned.get() {
+                portal.cursor(self)?.keep(self)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Before a commit: closes the portals, except for cursors WITH HOLD, which read the rest of their rows.
     pub fn hold_cursors(&self) -> Result<()> {
         self.session
             .portals
             .borrow_mut()
-            .retain(|_, portal| portal.hold);
+            .retain(|_, portal| portal.hold || portal.is_pinned.get());
         for (_, portal) in self.cursors() {
             if let Ok(mut cursor) = portal.cursor(self) {
                 cursor.keep(self)?;

@@ -395,6 +395,7 @@ impl Runner {
     fn nested<T>(&self, routine: Option<&Routine>, run: impl FnOnce() -> Result<T>) -> Result<T> {
         self.check_stack()?;
         self.check_interrupt()?;
+        self.has_queried.set(true);
         let settings = routine.map_or(&[][..], |routine| &routine.settings);
         let outer: Vec<Option<String>> = settings
             .iter()

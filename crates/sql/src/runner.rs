@@ -48,6 +48,8 @@ pub struct Runner {
     pub statement_started_at: Cell<i64>,
     /// Whether anything has read or run, after which a read-only transaction stays so.
     pub has_queried: Cell<bool>,
+    /// Whether the client has a savepoint, within which a read-only transaction stays so too.
+    pub in_savepoint: Cell<bool>,
     /// The snapshot of the innermost running statement. One that is no query takes it when a stable function first reads.
     pub current_snapshot: RefCell<Option<Snapshot>>,
     /// Whether a function that is not volatile is running. It reads its caller's snapshot, and may not write.
@@ -57,8 +59,8 @@ pub struct Runner {
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
-    /// The writes that are running, the innermost last.
-    pub writing: RefCell<Vec<Rc<Prepared>>>,
+    /// The queries and writes that are running, the innermost last.
+    pub running: RefCell<Vec<Rc<Prepared>>>,
     /// While it is set, each string that binding reads is listed here with its type.
     pub literals: RefCell<Option<Vec<(String, Type)>>>,
     /// The labels that this transaction has added to enums.
@@ -99,12 +101,13 @@ impl Runner {
             depth: Cell::new(0),
             statement_started_at: Cell::new(now),
             has_queried: Cell::new(false),
+            in_savepoint: Cell::new(false),
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
             is_atomic: Cell::new(false),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
-            writing: RefCell::default(),
+            running: RefCell::default(),
             literals: RefCell::default(),
             new_labels: RefCell::default(),
             confinement: None,
@@ -254,7 +257,7 @@ impl Runner {
             read_only: given.read_only.unwrap_or(old.read_only),
             deferrable: given.deferrable.unwrap_or(old.deferrable),
         };
-        if old.read_only && !new.read_only && self.has_queried.get() {
+        if old.read_only && !new.read_only && (self.has_queried.get() || self.in_savepoint.get()) {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "transaction read-write mode must be set before any query"

@@ -159,6 +159,8 @@ impl Session {
                 session.complete(&tag, client)?;
             }
             if count == 0 {
+                // It ends a transaction that an Execute without Sync has begun, as any Query does.
+                session.commit_implicit()?;
                 client.send(Reply::EmptyQuery)
             } else {
                 Ok(())

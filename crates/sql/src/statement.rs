@@ -310,18 +310,19 @@ impl Runner {
         })
     }
 
-    /// Does some of a plan's work, and if it writes, keeps its tables from being altered by the functions that it calls.
+    /// Does some of a plan's work, and keeps its tables from being altered by the functions that it calls.
     fn while_running<T>(&self, plan: &Rc<Prepared>, work: impl FnOnce() -> T) -> T {
-        if !plan.writes() {
-            return work();
-        }
-        self.writing.borrow_mut().push(Rc::clone(plan));
-        let outcome = work();
-        self.writing.borrow_mut().pop();
-        outcome
+        let _in_use = self.use_tables_of(plan);
+        work()
     }
 
-    /// Fails if a table must stay as it is: a write or a cursor is under way, or checks or triggers are still to come.
+    /// Keeps a plan's tables from being altered, truncated or dropped until the result is dropped.
+    pub fn use_tables_of(&self, plan: &Rc<Prepared>) -> TablesInUse<'_> {
+        self.running.borrow_mut().push(Rc::clone(plan));
+        TablesInUse(self)
+    }
+
+    /// Fails if a table must stay as it is: a statement, a loop or a cursor is under way, or checks or triggers are still to come.
     pub fn check_not_in_use(&self, table: &Table, command: &str) -> Result<()> {
         let (oid, name) = (table.oid, &table.name);
         if self.triggers.is_firing_on(oid)
@@ -330,7 +331,7 @@ impl Runner {
                 .iter()
                 .any(|(_, portal)| portal.is_reading(oid))
             || self
-                .writing
+                .running
                 .borrow()
                 .iter()
                 .any(|plan| plan.dependencies().contains(&oid))
@@ -351,7 +352,10 @@ impl Runner {
     }
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
-        if plan.writes() {
+        // A read-only transaction may write to a temporary table, but a stable function may not.
+        let is_restricted =
+            plan.writes() || (self.in_stable_function.get() && plan.writes_or_locks());
+        if is_restricted {
             self.check_may_write(command_name(plan.command()))
         } else {
             Ok(())
@@ -384,6 +388,15 @@ impl Runner {
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
+    }
+}
+
+/// See [`Runner::use_tables_of`].
+pub struct TablesInUse<'a>(&'a Runner);
+
+impl Drop for TablesInUse<'_> {
+    fn drop(&mut self) {
+        self.0.running.borrow_mut().pop();
     }
 }
 

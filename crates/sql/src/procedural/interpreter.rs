@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use siding_query::OutputColumn;
+use siding_query::{Command, OutputColumn};
 use siding_syntax::ast::FetchDirection;
 use siding_values::{
     Array, Coercion, Context, Error, Field, Result, SqlState, Type, Value, bail, can_coerce, error,
@@ -458,7 +458,7 @@ impl<'a> Frame<'a> {
             Loop::Rows {
                 source: Source::Cursor { cursor, .. },
                 ..
-            } if !self.may_end_transaction() => Some(*cursor),
+            } => Some(*cursor),
             _ => None,
         }
     }
@@ -500,8 +500,10 @@ impl<'a> Frame<'a> {
             }
             Loop::Rows { targets, source } if let Some(cursor) = self.cursor_of(kind) => {
                 self.open(cursor, source)?;
+                let pinned = self.runner.pin_cursor(self.cursor_name(cursor)?)?;
                 let mut is_first = true;
                 Box::new(move |frame| {
+                    let _for_the_whole_loop = &pinned;
                     let mut results = frame.runner.fetch(
                         frame.cursor_name(cursor)?,
                         FetchDirection::Forward(1),
@@ -518,9 +520,19 @@ impl<'a> Frame<'a> {
             }
             Loop::Rows { targets, source } => {
                 let results = self.start(source)?;
+                // A loop that may commit has read all of its rows before its body runs.
+                let in_use = match &results {
+                    Results::Running { plan, .. }
+                        if !self.may_end_transaction() && plan.command() == Command::Select =>
+                    {
+                        Some(self.runner.use_tables_of(plan))
+                    }
+                    _ => None,
+                };
                 let mut rows = LoopRows::new(self.runner, results, self.may_end_transaction());
                 let mut is_first = true;
                 Box::new(move |frame| {
+                    let _for_the_whole_loop = &in_use;
                     let row = rows.next(frame.runner)?;
                     frame.start_round(targets, row, rows.columns(), std::mem::take(&mut is_first))
                 })

@@ -62,7 +62,7 @@ impl Runner {
         self.session
             .portals
             .borrow_mut()
-            .retain(|_, portal| portal.number < first);
+            .retain(|_, portal| portal.number < first || portal.is_pinned.get());
     }
 
     /// Returns once the transaction is durable.
@@ -90,6 +90,8 @@ impl Runner {
             );
         } else if commit {
             self.commit_in_place()?;
+        } else {
+            self.hold_pinned_cursors()?;
         }
         self.undo();
         let values = Rc::clone(&self.session.values.borrow());

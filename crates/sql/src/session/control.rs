@@ -135,6 +135,7 @@ impl Session {
         }
         self.savepoints
             .push((name.to_owned(), self.runner()?.counted_mark()?));
+        self.runner()?.in_savepoint.set(true);
         Ok("SAVEPOINT")
     }
 
@@ -155,6 +156,7 @@ impl Session {
         let index = self.find_savepoint(name, "RELEASE SAVEPOINT")?;
         self.runner()?.release(&self.savepoints[index].1);
         self.savepoints.truncate(index);
+        self.runner()?.in_savepoint.set(index > 0);
         Ok("RELEASE")
     }
 

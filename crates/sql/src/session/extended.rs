@@ -200,6 +200,7 @@ impl Session {
     fn send_rows(&mut self, portal: &Portal, max_rows: u64, client: &mut dyn Client) -> Result<()> {
         let runner = self.runner.as_ref().expect("a statement has started");
         let mut cursor = portal.cursor(runner)?;
+        cursor.check_not_done()?;
         let mut sent = 0;
         while let Some((row, columns)) = cursor.next(runner)? {
             output::send_row(
