@@ -6,6 +6,7 @@
 
 mod expressions;
 mod generator;
+mod joined_writes;
 mod queries;
 mod tables;
 mod writes;
@@ -23,6 +24,9 @@ use generator::{Generator, Statement};
 
 const ROUND_STATEMENTS: u64 = 250;
 
+/// How many writes over joins follow them.
+const JOINED_WRITES: u64 = 12;
+
 /// A statement that takes PostgreSQL longer is left out. The node gets far more, since it may be a debug build.
 const TIME_LIMITS: [&str; 2] = ["20s", "200ms"];
 
@@ -37,7 +41,7 @@ pub struct Options {
     /// Every seed makes new tables and statements.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many statements to run.
+    /// How many statements to run. Each 250 are followed by 12 writes over joins.
     #[arg(long, default_value_t = 100_000)]
     pub statements: u64,
     /// Write a script into this folder for each difference or slow statement, which reproduces it in an empty database.
@@ -170,7 +174,23 @@ impl Round<'_> {
             }
             progress.advance(1);
         }
-        self.on_both("ROLLBACK")
+        self.on_both("ROLLBACK")?;
+        self.run_joined_writes(&mut generator)
+    }
+
+    /// Each write is undone, so that all of them find the tables full of repeated values.
+    fn run_joined_writes(&mut self, generator: &mut Generator) -> Result<()> {
+        self.script = generator.joined_schema();
+        self.on_both(&self.script.join("; "))?;
+        self.clients[1].batch_execute(&format!("ANALYZE {}", joined_writes::NAMES.join(", ")))?;
+        let schema_length = self.script.len();
+        for count in 1..=JOINED_WRITES {
+            self.on_both("BEGIN")?;
+            self.judge(&generator.joined_write(), ROUND_STATEMENTS + count)?;
+            self.on_both("ROLLBACK")?;
+            self.script.truncate(schema_length);
+        }
+        Ok(())
     }
 
     fn on_both(&mut self, sql: &str) -> Result<()> {

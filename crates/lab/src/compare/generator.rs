@@ -19,7 +19,7 @@ pub struct Generator {
 
 pub struct Statement {
     pub sql: String,
-    parameters: Vec<String>,
+    pub parameters: Vec<String>,
     /// Whether the order of its rows is fixed.
     pub is_ordered: bool,
     /// The tables that it may change.
