@@ -88,7 +88,6 @@ def full_tablet_never_reaches_depot(f):
         (disk / "ballast").unlink()
 
 
-@expected_failure
 @case("wrong", "KNOWN-6")
 def seen_update_listed_after_overtaking(f):
     """Like fault seed 70721. A tablet updates a row and deletes it. After two restores the update is listed as update_delete."""

@@ -3,7 +3,7 @@
 //! ```text
 //! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | count | head ... | chunk |
 //! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... |
-//!        | count | the time of an undecided transaction ... |
+//!        | the time of its latest transaction | count | the time of an undecided transaction ... |
 //! dep.:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
 //!
@@ -220,6 +220,7 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
             .map_or(&[0; 64], Signature::as_bytes),
     );
     put_dependencies(bytes, &head.needs, head.origin);
+    bytes.put_varint(head.latest);
     bytes.put_varint(head.undecided.len() as u64);
     for micros in &head.undecided {
         bytes.put_varint(*micros);
@@ -261,6 +262,7 @@ fn read_head(reader: &mut ByteReader) -> Result<Head> {
     Ok(Head {
         position: 0,
         needs,
+        latest: reader.varint()?,
         undecided: reader.list(|reader| reader.varint())?,
         horizon: Default::default(),
         origin,

@@ -15,6 +15,7 @@ fn add_past_writers(fleet: &Fleet, count: u64) {
         let head = Head {
             position: 1 + nonce % 900,
             needs: Vec::new(),
+            latest: 0,
             undecided: Vec::new(),
             horizon: Default::default(),
             origin,

@@ -1,0 +1,18 @@
+# KNOWN-6: an update that its delete saw was listed as `update_delete`
+
+**How it showed.** A tablet updated a row and deleted it, and the row was collected. After two restores the update passed a held batch,
+and every node listed it for good. `siding.settle` of an update that had also come by sync did the same.
+
+**Cause.** Passing and settling give a write a second place. The sieve and the live set judged by place alone, so it counted as late.
+
+**Fix.** Each head has the time of its writer's latest transaction. A cell of a collected row that somebody other than its author has placed is
+dropped if the author's head has passed its time. This is not done for a row that has moved, where the cell may have been forwarded from another scope.
+
+**Tests.** The case `seen_update_listed_after_overtaking`, `an_update_that_is_announced_twice_is_not_listed_if_its_delete_saw_it`, and
+`an_update_that_is_settled_after_its_row_was_collected_is_listed_only_if_the_delete_missed_it`.
+
+**Cost.** Heads and live sets change on disk, in backups and on the wire: about 8 bytes more for each head. If an administrator settles a copy that
+its writer had *refused*, its update of a collected row is not listed once that writer has delivered later work.
+
+**What is left.** The other order: the delete saw only the second announcement, the row was collected without the author (which takes a revocation
+or a restore), and the author's own arrives afterwards. Nothing remembers what that delete saw, so the write is listed.
