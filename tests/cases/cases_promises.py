@@ -203,7 +203,6 @@ def scope_taken_while_away(f, moves):
     f.expect(not until(lambda: listed(depot), 8), f"listed: nobody's update was lost, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "PROM-6")
 def handover_lists_update_that_delete_saw(f):
     """D16, D23: a tablet that wrote nothing gives up a scope. A deleted and collected row must not come back as update_delete."""
