@@ -15,7 +15,7 @@ use crate::faults::machines::FOUNDER;
 use crate::faults::photos::{self, Photo, Viewing};
 use crate::faults::reader;
 use crate::faults::record::{Event, Failure, Id};
-use crate::faults::sql::numbers;
+use crate::faults::sql::{numbers, texts};
 
 impl Clients {
     /// Half of the time it takes one of the newest, whose bytes may still be on their way.
@@ -114,10 +114,40 @@ impl Clients {
         };
         let exempt = rows_with_old_values(&depot, &self.moved_photos.lock());
         self.record_read(depot);
+        let keys = self.on_every_node(|node| self.key_of(node, limit));
+        let Some(keys) = keys.into_iter().collect::<Option<Vec<_>>>() else {
+            let what = "a node does not show its key".to_owned();
+            return self.recorder.add(&Event::Stuck(what));
+        };
         self.on_every_node(|node| {
             self.end_lost_connections(node);
+            self.discard_copies_without_writer(node, &keys);
             self.await_freeing_on(node, &exempt, limit);
         });
+    }
+
+    fn key_of(&self, node: usize, limit: Duration) -> Option<String> {
+        let sql = "SELECT key FROM siding.nodes WHERE is_local";
+        let ask = || texts(&mut self.connect(node)?, sql).ok()?.concat().pop();
+        let started = Instant::now();
+        loop {
+            let key = ask();
+            if key.is_some() || started.elapsed() > limit {
+                return key;
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+    }
+
+    /// A strict transaction in doubt keeps its values until it is settled. If its writer's folder has
+    /// been emptied, none of the present `keys` is the writer's, and only an operator can do that.
+    fn discard_copies_without_writer(&self, node: usize, keys: &[String]) {
+        let keys = keys.join("', '");
+        let sql = format!(
+            "SELECT siding.settle(id, false) FROM siding.in_doubt WHERE split_part(id, '-', 1) NOT IN ('{keys}')"
+        );
+        // If this fails, the files stay and are reported.
+        self.run(node, &sql);
     }
 
     /// A connection whose peer fell silent is kept for ten minutes, and so is all that it was to send.
