@@ -110,11 +110,47 @@ def scope_while_away(f, region):
     f.expect(not lost, f"kept: reached_depot() is true, and {len(lost)} of 20 photographs are on no node; the tablet has {len(files(tablet))} files")
 
 
-@expected_failure
 @case("loss", "PHOTO-1")
 def scoping_a_table_destroys_undelivered_attachments(f):
     """A table gets its scope while a tablet is away. The tablet deletes its photographs of other scopes before any depot has them."""
     scope_while_away(f, region=2)
+
+
+@case("loss", "PHOTO-1")
+def scoping_a_table_behind_a_regional_depot_keeps_attachments(f):
+    """The same behind a regional depot that loses the rows too, with a restart of the tablet before it may send the bytes."""
+    depot = f.add("depot", flags=PROMPT)
+    depot.run([TABLE, ATTACH])
+    regional = f.add("regional", [depot], (1,), PROMPT, start=False)
+    regional.sync_port, regional.invite = fleet.free_port(), depot.one("SELECT siding.create_invite(ARRAY['1'], may_invite => true)")
+    regional.start()
+    tablet = f.add("tablet", [regional], (1,), PROMPT)
+    f.settle()
+    set_mode(tablet, "rows")
+    take(tablet, range(5), region=2)
+    f.require(until(lambda: count(depot) == 5, 60), f"converges: {errors(tablet)}")
+    depot.rows(SCOPE)
+    f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
+    f.expect(not delivered(tablet), "reached_depot: true before any photograph was sent")
+    tablet.kill()
+    tablet.start()
+    time.sleep(3)
+    set_mode(tablet, "all")
+    f.require(until(lambda: delivered(tablet), 90, 0.5), f"converges: {errors(tablet)}")
+    f.expect((n := local(depot)) == 5, f"kept: the depot has {n} of 5 photographs")
+
+
+@case("loss", "PHOTO-1")
+def scoping_a_table_keeps_the_second_copy(f):
+    """Only one keeper has a photograph when its row leaves the tablet. The tablet keeps it until that keeper has a backup, and no longer."""
+    depot, tablet = f.pair(TABLE, ATTACH, flags=PROMPT)
+    take(tablet, [1], region=2)
+    f.require(until(lambda: delivered(tablet), 60), f"converges: {errors(tablet)}")
+    depot.rows(SCOPE)
+    f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
+    f.expect(not until(lambda: not files(tablet), 8), "kept: the tablet let go on one receipt")
+    f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+    f.expect(until(lambda: not files(tablet), 60, 0.5), f"freed: {files(tablet)}")
 
 
 @case("held")
@@ -123,7 +159,6 @@ def scoping_a_table_spares_attachments_of_own_scope(f):
     scope_while_away(f, region=1)
 
 
-@expected_failure
 @case("wrong", "PHOTO-21")
 def scoping_a_table_lists_sound_attachments_as_lost(f):
     """After set_scope_column, a photograph that is safe on an offline tablet of good standing is listed as lost."""

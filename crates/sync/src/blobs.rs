@@ -54,6 +54,7 @@ pub use message::MAX_BLOB_FRAME_BYTES;
 pub(crate) use message::check_frame;
 pub use records::note_backed_up;
 pub(crate) use records::{hold, release_holds};
+pub(crate) use reference::may_withdraw;
 
 use crate::authority::Authority;
 use crate::quota::Quotas;
@@ -123,6 +124,8 @@ enum Event {
         from: NodeId,
         had_row: bool,
     },
+    /// A merge may have taken rows' values out of the global scope.
+    Withdrawn,
     /// The blob has failed a check.
     Damaged(BlobId),
     /// A client used the blob at this time, in microseconds since 1970.

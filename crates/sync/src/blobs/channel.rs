@@ -245,10 +245,8 @@ impl BlobChannel {
             return Ok(Reply::of_slice(slice));
         }
 
-        let Some(reference) = Reference::find(&snapshot, id)? else {
-            return Ok(Reply::Lacks);
-        };
-        if !reference.is_attachment {
+        let reference = Reference::find(&snapshot, id)?;
+        if reference.as_ref().is_some_and(|it| !it.is_attachment) {
             blobs.note_unsendable(id);
         }
         let priority = if read.is_background {
@@ -257,6 +255,10 @@ impl BlobChannel {
             Priority::Query
         };
         let mut state = self.exchange.state.lock();
+        // An offer that this node has passed on may be for a row that has left its scopes.
+        if reference.is_none() && !state.links.values().any(|link| link.offers.has(id)) {
+            return Ok(Reply::Lacks);
+        }
         if blobs.has(&id) {
             state.link(self.id).tell(id, News::Arrived);
             return Ok(Reply::Fetching);
@@ -281,7 +283,7 @@ impl BlobChannel {
                 idle_reviews,
             },
         );
-        state.wait_for(id, Some(&reference), waiter);
+        state.wait_for(id, reference.as_ref(), waiter);
         Ok(Reply::Fetching)
     }
 

@@ -40,7 +40,7 @@ pub(super) struct Record {
     pub stage: Stage,
     /// No client's commit with a lower number wrote it. `None` if it is not this node's own.
     pub commit: Option<u64>,
-    /// Where the write was, if its scope has been dropped.
+    /// Where the write was, if its scope has been dropped, or where it was withdrawn from the global one.
     pub dropped_at: Option<Dependency>,
     /// In microseconds since 1970.
     pub used_at: u64,

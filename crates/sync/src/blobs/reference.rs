@@ -1,6 +1,8 @@
 //! What a row says of one of its blobs, and who may have the bytes.
 
-use siding_store::{BlobId, Cell, Dependency, NodeId, ScopeId, ScopeSet, Snapshot, Version};
+use siding_store::{
+    BlobId, Cell, ColumnId, Dependency, Item, NodeId, ScopeId, ScopeSet, Snapshot, TableId, Version,
+};
 
 use crate::error::Result;
 
@@ -37,12 +39,8 @@ impl Reference {
         let Some(newest) = cells.iter().max_by_key(|cell| cell.version) else {
             return Ok(None);
         };
-        let mut author = None;
-        for cell in &cells {
-            if let Some(head) = snapshot.head(cell.scope, newest.version.author)? {
-                author = Some(head.origin.node);
-            }
-        }
+        // The cell may be a copy or a conversion, in a scope where its author never wrote.
+        let author = snapshot.written_by(&document, newest)?;
         Ok(Some(Self {
             is_attachment,
             version: newest.version,
@@ -56,6 +54,43 @@ impl Reference {
             author,
         }))
     }
+}
+
+/// Where the write with this `version` was erased, if that was done to take the row's values out of
+/// the global scope when its table was given a scope rule.
+///
+/// That is neither an overwrite nor a delete. The value lives on in the row's new scope, which this
+/// node may not hold. What was erased may be a conversion of the write, with a later version.
+pub(super) fn withdrawn_at(
+    snapshot: &Snapshot,
+    id: BlobId,
+    version: Version,
+) -> Result<Option<Dependency>> {
+    let document = snapshot.document(id.row)?;
+    if document.scope().is_none_or(|home| home == ScopeId::GLOBAL) {
+        return Ok(None);
+    }
+    let erasures = document.cells().iter().filter(|cell| {
+        cell.scope == ScopeId::GLOBAL
+            && cell.erased
+            && cell.column.is_user()
+            && cell.version >= version
+    });
+    let erasure = erasures.min_by_key(|cell| cell.version);
+    Ok(erasure.map(|cell| Dependency {
+        scope: cell.scope,
+        writer: cell.place.writer,
+        position: cell.place.position,
+    }))
+}
+
+/// Whether an item may be such a withdrawal. The erasures of a delete come with its own cell.
+pub(crate) fn may_withdraw(item: &Item) -> bool {
+    let mut cells = item.cells.iter();
+    item.scope == ScopeId::GLOBAL
+        && item.key.table >= TableId::FIRST_USER
+        && cells.clone().any(|cell| cell.erased)
+        && cells.all(|cell| cell.column != ColumnId::DELETED)
 }
 
 /// Whether a node that holds `scopes` may have the blob, going by the row in `snapshot`.

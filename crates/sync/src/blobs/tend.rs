@@ -192,6 +192,7 @@ impl Exchange {
                     self.examine(chores, pin.id(), Cause::Arrived { from, had_row })?;
                     arrivals.push(pin);
                 }
+                Event::Withdrawn => self.examine_unreferenced(chores)?,
                 Event::Damaged(id) => self.examine(chores, id, Cause::Other)?,
                 Event::Used(id, used_at) => {
                     let custody = &mut self.state.lock().custody;
@@ -224,6 +225,20 @@ impl Exchange {
             chores.has_arrivals = true;
             // Before their pins go. A full disk must not keep `undelivered` from answering.
             _ = chores.writes.commit(&self.store);
+        }
+        Ok(())
+    }
+
+    /// Examines the attachments in custody that no row refers to any more.
+    fn examine_unreferenced(&self, chores: &mut Chores) -> Result<()> {
+        let state = self.state.lock();
+        let ids = Vec::from_iter(state.custody.owed.union(&state.custody.reached).copied());
+        drop(state);
+        let snapshot = self.store.snapshot();
+        for id in ids {
+            if !snapshot.refers_to(&id)? {
+                self.examine(chores, id, Cause::Other)?;
+            }
         }
         Ok(())
     }
@@ -274,6 +289,9 @@ impl Exchange {
         let reference = reference.as_ref();
         let came_early = self.record_arrival(chores, &snapshot, id, reference.is_some(), cause)?;
         let stored = self.stored_record(&snapshot, id)?;
+        if reference.is_none() {
+            self.keep_if_withdrawn(&snapshot, id, stored)?;
+        }
 
         let mut state = self.state.lock();
         let is_here = state.blobs.has(&id);

@@ -93,7 +93,12 @@ fn apply(
     }
 
     let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
-    let merged = merge(store, claimed, gained, clear_cache);
+    let merged = if transfers.iter().any(|it| it.requirements.may_withdraw) {
+        let merge = || merge(store, claimed, gained, clear_cache);
+        replica.blobs.keep_through_withdrawal(merge)
+    } else {
+        merge(store, claimed, gained, clear_cache)
+    };
     if let Some(error) = merged.as_ref().err().and_then(Error::of_bad_disk) {
         let group = std::mem::take(claimed);
         replica.shortages.abandon_merge(inbox, store, group, error);

@@ -329,6 +329,7 @@ impl Payload {
                 addition.blob_ids.push(id);
             }
         }
+        addition.requirements.may_withdraw |= crate::blobs::may_withdraw(&item);
         if item.key.table.is_catalog() {
             let is_signed =
                 |cell: &siding_store::Cell| cell.verified_signer(store.fleet(), item.key).is_some();

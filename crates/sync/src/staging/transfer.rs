@@ -90,6 +90,8 @@ pub(crate) struct Requirements {
     pub signers: Signers,
     /// The ordinary large values that its rows refer to. They are kept for as long as these live.
     pub blobs: Vec<Arc<Fetch>>,
+    /// Whether it may take values out of the global scope, which this node may have in custody.
+    pub may_withdraw: bool,
 }
 
 /// What one frame adds to a transfer.
@@ -408,6 +410,7 @@ impl Transfer {
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);
+        known.may_withdraw |= added.may_withdraw;
         self.memory += known.signers.merge(added.signers);
 
         if addition.is_last {
