@@ -185,7 +185,6 @@ def repair_lost_attachment(f, key):
     f.expect(until(lambda: not listed(depot), 20), "listed: it still is")
 
 
-@expected_failure
 @case("loss", "PHOTO-2")
 def writing_a_lost_attachment_again_stores_nothing(f):
     """A lost photograph is found on the camera and written to its row again. COMMIT succeeds, and the bytes are thrown away."""
@@ -379,7 +378,6 @@ def overwrite_damaged(f, key, *statements):
     forget_damage(f)
 
 
-@expected_failure
 @case("loss", "PHOTO-2")
 def writing_a_damaged_value_again_stores_nothing(f):
     """A damaged ordinary value is overwritten with its sound original, as the hint says. It stays damaged, and sync stays stopped."""

@@ -12,7 +12,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use siding_store::{BlobPin, BlobRef, Blobs, RowId, RowKey, StagedBlob, TableId};
+use siding_store::{BlobId, BlobPin, BlobRef, Blobs, RowId, RowKey, StagedBlob, TableId};
 use siding_values::{BlobSource, Context, Error, Expr, LargeValue, NoSession, Result, Type, Value};
 use siding_values::{SqlState, cell, error};
 
@@ -191,7 +191,7 @@ impl Source {
         source.downcast_ref().expect("only scans make large values")
     }
 
-    fn unreadable(&self, id: &siding_store::BlobId, reason: &str) -> Error {
+    fn unreadable(&self, id: &BlobId, reason: &str) -> Error {
         let row = Value::Uuid(id.row.row.0.to_be_bytes()).to_text(&Type::UUID, &NoSession);
         let state = if self.blobs.is_damaged(id) {
             "is damaged"
@@ -244,6 +244,29 @@ pub(crate) fn is_unreadable(error: &Error) -> bool {
         SqlState::IO_ERROR,
     ];
     states.contains(&error.state)
+}
+
+/// Whether `new`, which is identical to the row's large value `old`, brings bytes that this node has
+/// no sound copy of.
+pub(crate) fn would_restore(old: &Value, new: &Value) -> bool {
+    let Some((blobs, id)) = stored_blob(old) else {
+        return false;
+    };
+    let is_same_blob = stored_blob(new).is_some_and(|(_, other)| other == id);
+    !is_same_blob && !blobs.verify(&id).unwrap_or(false)
+}
+
+/// The committed blob that a lazy value is read from.
+fn stored_blob(value: &Value) -> Option<(&Blobs, BlobId)> {
+    let Value::Large(large) = value else {
+        return None;
+    };
+    let source: &dyn Any = &*large.source;
+    let source = source.downcast_ref::<Source>()?;
+    match &*source.blob {
+        HeldBlob::Staged(_) => None,
+        HeldBlob::Stored(pin) => Some((&source.blobs, pin.id())),
+    }
 }
 
 /// Whether a large value can be read without a peer.

@@ -325,6 +325,8 @@ impl Exchange {
             cause == Cause::Offered || state.links.values().any(|it| it.offers.has(id));
         let has_room = is_offered || state.wants.len() < limit;
         if is_here {
+            // A client may have written a lost value again.
+            chores.has_arrivals |= state.wants.contains_key(&id);
             state.finish(id, None);
         } else if state.wants.contains_key(&id) || (priority.is_some() && has_room) {
             state.want(id, reference).own_priority = priority;

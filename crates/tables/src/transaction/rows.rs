@@ -15,7 +15,7 @@ use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::conflicts::checks::Hearing;
 use crate::errors::{Violation, vanished};
 use crate::keys::{self, Membership};
-use crate::large::{ByteUse, is_unreadable};
+use crate::large::{self, ByteUse, is_unreadable};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
 use crate::scopes;
 use crate::writes::{RowChanges, RowVersion, Tick, push_change};
@@ -57,6 +57,36 @@ fn let_go_of_bytes(table: &Table, values: &mut [Value], stand_ins: Vec<(usize, V
             values[position] = stand_in;
         }
     }
+}
+
+/// An application that writes back what it read has not changed a large value, so `new` gets the old
+/// one. But if that is lost or damaged here, the same bytes are its repair, and must be written like
+/// any others. Returns the positions of those.
+fn reuse_large_values(
+    old: &[Value],
+    new: &mut [Value],
+    context: &dyn Context,
+) -> Result<Vec<usize>> {
+    let mut restored = Vec::new();
+    for (position, (old, new)) in old.iter().zip(new).enumerate() {
+        if !old.is_lazy() || !old.is_identical(new) {
+            continue;
+        }
+        if !large::would_restore(old, new) {
+            new.clone_from(old);
+            continue;
+        }
+        match new.load(context) {
+            Ok(bytes) => {
+                *new = bytes;
+                restored.push(position);
+            }
+            // It is another row's equal value, and the statement has no bytes either.
+            Err(error) if is_unreadable(&error) => new.clone_from(old),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(restored)
 }
 
 impl Transaction {
@@ -119,7 +149,9 @@ impl Transaction {
         {
             let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
             for (position, value) in values.iter_mut().enumerate().take(row.values.len()) {
-                if value.is_identical(&row.values[position]) {
+                if value.is_identical(&row.values[position])
+                    && !value.is_identical(&newer.values[position])
+                {
                     value.clone_from(&newer.values[position]);
                 }
             }
@@ -130,12 +162,7 @@ impl Transaction {
             };
         }
 
-        // An application that writes back what it read has not changed a large value.
-        for (new, old) in values.iter_mut().zip(&row.values) {
-            if old.is_lazy() && old.is_identical(new) {
-                new.clone_from(old);
-            }
-        }
+        let restored = reuse_large_values(&row.values, values, context)?;
         self.complete(table, Some(row), values, context)?;
         let change = Change {
             table,
@@ -152,7 +179,7 @@ impl Transaction {
             .layout
             .cells
             .iter()
-            .filter(|(_, position)| change.touches(&[*position]))
+            .filter(|(_, position)| change.touches(&[*position]) || restored.contains(position))
         {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
