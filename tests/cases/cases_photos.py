@@ -390,21 +390,46 @@ def writing_other_bytes_over_a_damaged_value_works(f):
     overwrite_damaged(f, 2)
 
 
-@expected_failure
 @case("stuck", "PHOTO-9")
 def damaged_input_of_generated_column_cannot_be_removed(f):
     """A damaged value that feeds a generated column can be neither overwritten nor deleted, so its tablet never syncs again."""
     overwrite_damaged(f, 2, "ALTER TABLE photos ADD digest text GENERATED ALWAYS AS (md5(jpeg)) STORED")
 
 
-@expected_failure
 @case("stuck", "PHOTO-9")
 def damaged_index_key_cannot_be_removed(f):
     """The same for a value in a column that has an index, of whatever kind."""
     overwrite_damaged(f, 2, "CREATE INDEX ON photos USING hash (jpeg)")
 
 
-@expected_failure
+@case("stuck", "PHOTO-9")
+def row_with_a_damaged_key_can_be_used_and_repaired(f):
+    """Only what needs the damaged value fails: not the rest of its row, nor other rows that go into its unique index."""
+    depot = f.add("depot")
+    depot.run(["""CREATE TABLE reports (id int PRIMARY KEY, note text, part int, body text CHECK (body <> 'x'),
+                  digest text NOT NULL GENERATED ALWAYS AS (md5(body || note)) STORED, UNIQUE (part, body))""",
+               "INSERT INTO reports SELECT n, '', 1, repeat(n::text, 50000) FROM generate_series(1, 3) n"])
+    for path in files(depot):
+        flip_a_bit(path)
+    for sql, expected in [
+        ("UPDATE reports SET note = 'seen' RETURNING note", [("seen",)] * 3),
+        ("UPDATE reports SET note = 'again' WHERE id = 1 RETURNING digest", "XX001"),
+        ("UPDATE reports SET note = body WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET part = 2 WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET body = 'x' WHERE id = 1 RETURNING id", "23514"),
+        ("INSERT INTO reports VALUES (4, '', 1, 'short') RETURNING id", [("4",)]),
+        ("INSERT INTO reports VALUES (5, '', 1, 'short') RETURNING id", "23505"),
+        ("SELECT id FROM reports WHERE part = 1 AND body > '' ORDER BY part, body", "XX001"),
+        ("UPDATE reports SET body = repeat('1', 50000) WHERE id = 1 RETURNING length(body)", [("50000",)]),
+        ("INSERT INTO reports VALUES (2, '', 1, 'new') ON CONFLICT (id) DO UPDATE SET body = excluded.body RETURNING body", [("new",)]),
+        ("DELETE FROM reports WHERE id = 3 RETURNING id", [("3",)]),
+        ("SELECT id FROM reports WHERE part = 1 AND body > '' ORDER BY part, body", [("1",), ("2",), ("4",)]),
+    ]:
+        found = answer(depot, sql)
+        f.expect(found == expected or (isinstance(found, str) and found.startswith(f"ERROR {expected}")), f"usable: {sql} gives {found}")
+    forget_damage(f)
+
+
 @case("stuck", "PHOTO-9")
 def damaged_converted_value_cannot_be_removed(f):
     """A damaged value that was written before ALTER TYPE can be neither overwritten nor deleted."""

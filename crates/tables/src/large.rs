@@ -10,6 +10,7 @@
 //! statement and is never taken for a NULL key or a broken check. [`ByteUse`] says when that is.
 
 use std::any::Any;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use siding_store::{BlobId, BlobPin, BlobRef, Blobs, RowId, RowKey, StagedBlob, TableId};
@@ -244,6 +245,46 @@ pub(crate) fn is_unreadable(error: &Error) -> bool {
         SqlState::IO_ERROR,
     ];
     states.contains(&error.state)
+}
+
+/// The source of a value that could not be read, or computed from one that could not.
+#[derive(Debug)]
+struct Unreadable(Error);
+
+impl BlobSource for Unreadable {
+    fn read(&self, _: &dyn Context) -> Result<Vec<u8>> {
+        Err(self.0.clone())
+    }
+}
+
+/// Stands for the value of `column` in a row, which could not be read. It gives `error` if it is
+/// used, and is identical only to another stand-in for the same value.
+pub(crate) fn stand_in(row: RowId, column: &Column, error: Error) -> Value {
+    let name = [&row.0.to_be_bytes()[..], &column.oid.to_be_bytes()].concat();
+    let large = LargeValue {
+        tag: NO_TAG,
+        length: 0,
+        hash: blake3::hash(&name).into(),
+        data_type: column.data_type.clone(),
+        source: Box::new(Unreadable(error)),
+    };
+    large.into()
+}
+
+/// Whether a value is a [`stand_in`].
+pub(crate) fn is_stand_in(value: &Value) -> bool {
+    matches!(value, Value::Large(large) if (&*large.source as &dyn Any).is::<Unreadable>())
+}
+
+/// The row with NULL for each [`stand_in`], from which keys can be made.
+pub(crate) fn without_stand_ins(row: &[Value]) -> Cow<'_, [Value]> {
+    let mut known = Cow::Borrowed(row);
+    for (position, value) in row.iter().enumerate() {
+        if is_stand_in(value) {
+            known.to_mut()[position] = Value::Null;
+        }
+    }
+    known
 }
 
 /// Whether `new`, which is identical to the row's large value `old`, brings bytes that this node has

@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use siding_store::{Direction, Portion, Reader, RowId, TableId};
-use siding_values::{Result, Value, error};
+use siding_values::{Error, Result, Value, error};
 
 use crate::catalog::{Oid, Table};
 use crate::errors::{from_store, vanished};
 use crate::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
+use crate::large;
 use crate::layout::Decoder;
 use crate::refreshes::Refresh;
 use crate::snapshot::Snapshot;
@@ -451,13 +452,14 @@ impl IndexScan {
                     .unwrap_or_else(|| Box::new(snapshot.stored.entry_reader(index.to_be_bytes()))),
             )
         } else {
-            Entries::Built(
-                snapshot
-                    .reader
-                    .built
-                    .get(snapshot, table, place, is_marked)?,
-                0..0,
-            )
+            let built = &snapshot.reader.built;
+            let (entries, failure) = built.get(snapshot, table, place, is_marked)?;
+            // A constraint refuses a write only for a row that it can name. If the unreadable one
+            // turns out to clash with the write, the two are listed as after any merge.
+            match failure {
+                Some(error) if !is_check || table.is_index_contested(place) => return Err(error),
+                _ => Entries::Built(entries, 0..0),
+            }
         };
         let key_decoder = decoder
             .stored_columns()
@@ -542,6 +544,8 @@ struct Built {
     is_pinned: bool,
     from: siding_store::Snapshot,
     entries: Arc<SortedEntries>,
+    /// Why a row has no entry, if a large value of its key could not be read.
+    failure: Option<Error>,
 }
 
 impl BuiltIndexes {
@@ -556,7 +560,7 @@ impl BuiltIndexes {
         table: &Arc<Table>,
         place: usize,
         is_marked: bool,
-    ) -> Result<Arc<SortedEntries>> {
+    ) -> Result<(Arc<SortedEntries>, Option<Error>)> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();
         // Whoever changes an index has locked the table, so once the store agrees about its schema, only merges count.
@@ -571,7 +575,7 @@ impl BuiltIndexes {
             |built: &Built| built.signature == signature && built.is_pinned == snapshot.is_pinned;
         all.retain(|built| !is_wanted(built) || is_current(built));
         if let Some(built) = all.iter().find(|built| is_wanted(built)) {
-            return Ok(Arc::clone(&built.entries));
+            return Ok((Arc::clone(&built.entries), built.failure.clone()));
         }
 
         let mut decoder = Decoder::new(table, &table.layout.indexes[place].inputs);
@@ -581,9 +585,16 @@ impl BuiltIndexes {
             Vec::new(),
         );
         let mut entries = SortedEntries::new();
+        let mut failure = None;
         while let Some((id, record)) = rows.advance().map_err(from_store)? {
             snapshot.reader.interrupt.check()?;
-            decoder.decode(id, &record, &mut row)?;
+            match decoder.decode(id, &record, &mut row) {
+                Err(error) if is_marked && large::is_unreadable(&error) => {
+                    failure = Some(error);
+                    continue;
+                }
+                decoded => decoded?,
+            }
             if table.indexes[place].key(&row, &mut key) != Membership::Absent {
                 keys::push_row_id(&mut key, id);
                 entries.push(key[..].into());
@@ -596,7 +607,8 @@ impl BuiltIndexes {
             is_pinned: snapshot.is_pinned,
             from: stored.clone(),
             entries: Arc::clone(&entries),
+            failure: failure.clone(),
         });
-        Ok(entries)
+        Ok((entries, failure))
     }
 }

@@ -383,8 +383,11 @@ impl TableWrites {
         tick: Tick,
     ) -> Result<Option<(Box<[u8]>, RowVersion)>> {
         let mut entry_of = |write: &Write, key: &mut Vec<u8>| -> Result<bool> {
+            if write.deleted {
+                return Ok(false);
+            }
             decoder.decode(write.row, &write.version, row)?;
-            let is_member = !write.deleted && index.key(row, key) != Membership::Absent;
+            let is_member = index.key(row, key) != Membership::Absent;
             keys::push_row_id(key, write.row);
             Ok(is_member)
         };

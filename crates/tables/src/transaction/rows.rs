@@ -40,6 +40,24 @@ impl Change<'_> {
             .any(|position| !old[*position].is_identical(&new[*position]))
     }
 
+    /// Fails if it changes a part of a unique or foreign key whose other part cannot be read.
+    fn require_readable_keys(&self, context: &dyn Context) -> Result<()> {
+        let Some(new) = self.new.filter(|new| new.iter().any(large::is_stand_in)) else {
+            return Ok(());
+        };
+        let indexes = self.table.indexes.iter().zip(&self.table.layout.indexes);
+        let unique_keys = indexes.filter_map(|(index, it)| index.unique.then_some(&it.inputs));
+        let foreign_keys = self.table.foreign_keys().map(|(_, key)| &key.columns);
+        for columns in unique_keys.chain(foreign_keys) {
+            if self.touches(columns) {
+                for position in columns {
+                    new[*position].lend_loaded(context)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether it changes a key that children could point to.
     pub fn touches_key(&self) -> bool {
         let mut indexes = self.table.indexes.iter().zip(&self.table.layout.indexes);
@@ -185,6 +203,13 @@ impl Transaction {
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
         self.lock_for_writing(change, &row.version)?;
+        change.require_readable_keys(context)?;
+        let [old, new] = [&row.values[..], values].map(large::without_stand_ins);
+        let change = Change {
+            old: Some(&old),
+            new: Some(&new),
+            ..change
+        };
         self.claim_keys(change, context)?;
         self.record(change, row.version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
@@ -204,10 +229,11 @@ impl Transaction {
                 self.delete(table, &newer)
             };
         }
+        let old = large::without_stand_ins(&row.values);
         let change = Change {
             table,
             row: row.id,
-            old: Some(&row.values),
+            old: Some(&old),
             new: None,
         };
         self.lock_for_writing(change, &row.version)?;
@@ -273,9 +299,16 @@ impl Transaction {
         for (position, column) in table.columns.iter().enumerate() {
             if let Some(generated) = &column.generated {
                 let was_listed = || {
-                    old.is_some_and(|old| generated.bound.eval(&old.values, &NoSession).is_err())
+                    let before = old.map(|old| generated.bound.eval(&old.values, &NoSession));
+                    matches!(before, Some(Err(error)) if !is_unreadable(&error))
                 };
+                let stand_in = old.map(|old| &old.values[position]);
+                let stand_in = stand_in.filter(|it| large::is_stand_in(it));
                 values[position] = match generated.bound.eval(values, &NoSession) {
+                    Err(error) if is_unreadable(&error) => {
+                        has_kept_large_value = true;
+                        stand_in.ok_or(error)?.clone()
+                    }
                     Err(_) if was_listed() => Value::Null,
                     outcome => outcome?,
                 };
@@ -313,6 +346,10 @@ impl Transaction {
                 let Some((check, old)) = check.zip(old) else {
                     return Ok(false);
                 };
+                let is_unknown = |input: &usize| large::is_stand_in(&old.values[*input]);
+                if check.inputs.iter().any(is_unknown) {
+                    return Ok(false);
+                }
                 Hearing::new(&self.latest()).lists(check, &old.values, &old.version.seen()?)
             };
             match condition
