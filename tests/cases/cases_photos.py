@@ -356,12 +356,34 @@ def forget_damage(f):
         node.stop()
 
 
-@expected_failure
 @case("stuck", "PHOTO-10")
 def one_damaged_value_stops_all_of_a_tablets_work(f):
     """One wrong bit in an undelivered ordinary value keeps every other commit of its tablet from the depot."""
     depot, tablet = damaged_before_delivery(f)
     f.expect(until(lambda: count(depot, "id = 2"), 60, 0.5), f"converges: {errors(tablet)}")
+    forget_damage(f)
+
+
+@case("stuck", "PHOTO-10")
+def lost_ordinary_value_is_listed_everywhere_and_can_be_written_again(f):
+    """The file of an undelivered value is gone. Every node lists its row and fails to read it, a new one too, until the original is found."""
+    depot, tablet = f.pair(TABLE, SCOPE, "CREATE INDEX ON photos USING hash (jpeg)")
+    take(tablet, [1])
+    f.sync()
+    go_offline(tablet)
+    before = files(tablet)
+    retake(tablet, 1, 2)
+    for path in set(files(tablet)) - set(before):
+        path.unlink()
+    tablet.heal()
+    f.sync()
+    nodes = [depot, tablet, f.add("mate", [depot], (1,))]
+    for node in nodes:
+        f.expect(until(lambda: listed(node), 60, 0.5), f"listed: not on {node.name}")
+        f.expect("XX001" in (found := read(node, 1)), f"bytes-or-error: {node.name} gives {found}")
+    f.require(retake(tablet, 1, 2) is None, "commits: the UPDATE failed")
+    for node in nodes:
+        f.expect(until(lambda: read(node, 1) == digest(2) and not listed(node), 60, 0.5), f"repaired: not on {node.name}")
     forget_damage(f)
 
 
@@ -442,7 +464,6 @@ def damaged_converted_value_cannot_be_removed(f):
     forget_damage(f)
 
 
-@expected_failure
 @case("stuck", "PHOTO-10")
 def damaged_dead_value_keeps_new_tablets_out(f):
     """A row has moved, and its value is overwritten. Damage to the old value, which no query shows, stops every first copy of the old scope."""

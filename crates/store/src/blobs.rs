@@ -272,8 +272,8 @@ impl Blobs {
         self.path(id, Form::Damaged).exists() && !self.has(id)
     }
 
-    /// Takes in that a peer has asked for an ordinary value which is damaged or gone. It cannot
-    /// apply this node's batches without it, so it asks again after a restart.
+    /// Takes in that a peer has asked for an ordinary value which is damaged or gone, so that it
+    /// can be listed before any keeper has given it up.
     pub fn note_unsendable(&self, id: BlobId) {
         self.unsendable.lock().insert(id);
     }

@@ -36,8 +36,8 @@ use crate::snapshot::Snapshot;
 /// The store's table of `incomplete` entries that were dismissed, by their row ids.
 pub(crate) const DISMISSED_RELEASES: TableId = TableId(16);
 
-/// What the entry of an ordinary large value says when it holds up this node's batches.
-const UNSENDABLE_HINT: &str = "This value is damaged on this node, and peers that lack it can take none of this node's changes. Overwrite the value or delete the row.";
+/// What the entry of an ordinary large value says when this node could not supply it to a peer.
+const UNSENDABLE_HINT: &str = "This value is damaged on this node, and a peer that lacks it has asked for it. Write it again, overwrite it or delete the row.";
 
 /// One row of `siding.conflicts`.
 #[derive(Clone, Debug, PartialEq)]
@@ -84,14 +84,17 @@ impl Snapshot {
             describer.add_flaws(key?)?;
         }
 
-        let unsendable = self.stored.blob_store().unsendable();
-        for id in &unsendable {
-            describer.add_lost_value(*id, Some(UNSENDABLE_HINT))?;
+        // Once a keeper has listed such a value, its entry is the same on every node.
+        let mut unsendable = self.stored.blob_store().unsendable();
+        if !unsendable.is_empty() {
+            let given_up = self.stored.lost_blobs().map_err(from_store)?;
+            unsendable.retain(|id| !given_up.contains(id));
+        }
+        for id in unsendable {
+            describer.add_lost_value(id, Some(UNSENDABLE_HINT))?;
         }
         for loss in lost_values(&self.stored)? {
-            if !unsendable.contains(&loss) {
-                describer.add_lost_value(loss, None)?;
-            }
+            describer.add_lost_value(loss, None)?;
         }
 
         let mut conflicts = describer.conflicts;

@@ -246,7 +246,8 @@ impl BlobChannel {
         }
 
         let reference = Reference::find(&snapshot, id)?;
-        if reference.as_ref().is_some_and(|it| !it.is_attachment) {
+        let is_ordinary = reference.as_ref().is_some_and(|it| !it.is_attachment);
+        if is_ordinary {
             blobs.note_unsendable(id);
         }
         let priority = if read.is_background {
@@ -281,6 +282,7 @@ impl BlobChannel {
             Relayed {
                 fetch,
                 idle_reviews,
+                is_ordinary,
             },
         );
         state.wait_for(id, reference.as_ref(), waiter);
@@ -415,6 +417,10 @@ impl BlobChannel {
             News::Progress(_) => {}
             News::Arrived => state.note_answer(blob, self.id, Answer::Has { is_here: true }),
             News::Failed => state.note_answer(blob, self.id, Answer::Lacks),
+            News::Lost => {
+                want.excuse(blob, self.peer);
+                state.note_answer(blob, self.id, Answer::Lacks);
+            }
         }
     }
 }

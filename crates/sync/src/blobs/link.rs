@@ -70,6 +70,8 @@ pub(super) struct Relayed {
     pub fetch: Arc<Fetch>,
     /// How many reviews have found that it is here and that the peer is not reading it.
     pub idle_reviews: u32,
+    /// Whether it is an ordinary value, which this node should have had.
+    pub is_ordinary: bool,
 }
 
 impl Link {

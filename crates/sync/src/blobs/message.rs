@@ -161,6 +161,9 @@ pub(super) enum News {
     Progress(u64),
     Arrived,
     Failed,
+    /// It has failed, and is an ordinary value that the speaker's rows do refer to. No later batch
+    /// would be without it, so they are not to wait for it.
+    Lost,
 }
 
 fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

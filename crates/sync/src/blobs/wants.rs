@@ -114,6 +114,24 @@ impl Want {
         self.suppliers().any(|link| !links[&link].is_silent)
     }
 
+    /// Lets the rows of `sender` go on without the blob, which it has lost. They then read as they do
+    /// on the sender, as an error, and the blob is asked for like any that is damaged.
+    ///
+    /// Rows whose sender must prove that it has the blob go on waiting. Otherwise a reference to a
+    /// known hash would get a tablet the bytes.
+    pub(super) fn excuse(&mut self, id: BlobId, sender: NodeId) {
+        self.waiters.retain(|waiter| {
+            let Some(fetch) = waiter.live() else {
+                return false;
+            };
+            let is_excused = fetch.purpose == Purpose::RowsOf(sender) && !waiter.needs_proof;
+            if is_excused {
+                fetch.note_arrival(id);
+            }
+            !is_excused
+        });
+    }
+
     fn release_claim(&mut self, link: LinkId) {
         if self.claim == Some(link) {
             self.claim = None;
@@ -294,12 +312,14 @@ impl State {
     }
 
     fn fail(&mut self, id: BlobId, fetch: &Fetch, failure: Failure) {
+        let is_unavailable = matches!(failure, Failure::Unavailable(_));
         fetch.fail(failure);
         if let Purpose::Relay(asker, _) = fetch.purpose
             && let Some(link) = self.links.get_mut(&asker)
         {
-            link.relayed.remove(&id);
-            link.tell(id, News::Failed);
+            let is_ordinary = link.relayed.remove(&id).is_some_and(|it| it.is_ordinary);
+            let is_lost = is_ordinary && is_unavailable;
+            link.tell(id, if is_lost { News::Lost } else { News::Failed });
         }
     }
 

@@ -1,0 +1,18 @@
+# PHOTO-10: one damaged ordinary value stopped all of a node's work
+
+**How it showed.** One wrong bit in an undelivered value kept a tablet's whole week from the depot. A damaged old value of a moved row kept every new
+tablet of the old scope from joining.
+
+**Cause.** A batch waited for each of its ordinary values, and was refused if the sender lacked one.
+
+**Fix.** A sender whose rows refer to a value that it lacks first tries its other peers, as before. If none has it, it says `Lost`, and the receiver
+applies the batch without that value. The receiver is then where the sender is: the value reads as `XX001`, is asked for again, and is listed by a
+keeper. No cell is changed, so the bytes are taken if they turn up anywhere. A sender that must prove that it has a value, since the receiver knows it
+from another scope, is not excused.
+
+**Tests.** The three `PHOTO-10` cases. `a_tablet_that_does_not_supply_its_value_blocks_only_itself` and
+`a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do` asserted the refusal, and were replaced.
+
+**Cost, and what is left.** The peers' protocol has a new message. A lying tablet can now put an unreadable ordinary value into a row of its own
+scopes, as it could an attachment. If that is an index's key, queries that use the index fail until the listed row is repaired. `reached_depot()` does
+not wait for an ordinary value that a mate has reported lost while its author still has it; the depot fetches it when they meet.
