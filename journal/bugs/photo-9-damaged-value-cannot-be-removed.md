@@ -5,7 +5,7 @@ failed with `XX001`.
 
 **Cause.** Locking a row read all such values at once.
 
-**Fix.** A locked row has a stand-in for each value that cannot be read, which gives the error only if it is used. Keys are made as if it were NULL,
+**Fix.** A query gets a stand-in for each value that cannot be read, which gives the error only if it is used. Keys are made as if it were NULL,
 and a change of another part of a unique or foreign key that has it is refused. The checks of other rows against such an index leave the unreadable
 row out, so inserts go on.
 

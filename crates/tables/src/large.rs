@@ -7,7 +7,8 @@
 //!
 //! A reference is read as a [`Value::Large`], which costs no I/O. The bytes are read at once only if
 //! the schema's own machinery is sure to want them, so that a failure to read them is an error of the
-//! statement and is never taken for a NULL key or a broken check. [`ByteUse`] says when that is.
+//! statement and is never taken for a NULL key or a broken check. [`ByteUse`] says when that is. A
+//! query gets a [`stand_in`] instead of that error, so that the rest of the row can still be used.
 
 use std::any::Any;
 use std::borrow::Cow;

@@ -247,6 +247,17 @@ impl Column {
         }
     }
 
+    /// The same for a [`Decoder`]. If that is lazy, a failure to load waits until the value is used.
+    #[inline]
+    fn decode(&self, owner: &Owner, bytes: &[u8], loads_from: ByteUse) -> Result<Option<Value>> {
+        match self.read(owner, bytes, loads_from) {
+            Err(error) if loads_from == ByteUse::Always && large::is_unreadable(&error) => {
+                Ok(Some(large::stand_in(owner.row, self, error)))
+            }
+            read => read,
+        }
+    }
+
     /// The value of a row that has no cell, or `None` if there is no right one.
     pub(crate) fn read_missing(&self) -> Option<Value> {
         if self.storage.fill().is_some() || self.generated.is_some() {
@@ -413,11 +424,14 @@ impl Decoder {
             self.loads_from,
         )?;
         for &position in &generated.wanted {
-            row[position] = match &self.table.columns[position].generated {
-                Some(expression) => expression
-                    .bound
-                    .eval(&generated.row, &NoSession)
-                    .unwrap_or_default(),
+            let column = &self.table.columns[position];
+            row[position] = match &column.generated {
+                Some(expression) => match expression.bound.eval(&generated.row, &NoSession) {
+                    Err(error) if large::is_unreadable(&error) => {
+                        large::stand_in(id, column, error)
+                    }
+                    value => value.unwrap_or_default(),
+                },
                 None => generated.row[position].clone(),
             };
         }
@@ -449,7 +463,7 @@ impl Decoder {
                     if !shortcut.read(bytes, &mut row[position]) {
                         let owner = record.owner(&self.table, id);
                         let value =
-                            self.table.columns[position].read(&owner, bytes, self.loads_from)?;
+                            self.table.columns[position].decode(&owner, bytes, self.loads_from)?;
                         row[position] = value.unwrap_or_default();
                     }
                 }
@@ -490,7 +504,7 @@ impl Decoder {
                     held: &[],
                     may_fetch: true,
                 };
-                let value = self.table.columns[position].read(&owner, bytes, self.loads_from)?;
+                let value = self.table.columns[position].decode(&owner, bytes, self.loads_from)?;
                 row[position] = value.unwrap_or_default();
             }
         }
@@ -560,7 +574,7 @@ fn decode_stored(
         }
     })?;
     for (position, bytes) in references {
-        let value = table.columns[position].read(owner, &bytes, loads_from)?;
+        let value = table.columns[position].decode(owner, &bytes, loads_from)?;
         row[position] = value.unwrap_or_default();
     }
     Ok(())

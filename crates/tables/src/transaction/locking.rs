@@ -9,7 +9,6 @@ use super::rows::Change;
 use super::{Isolation, Transaction};
 use crate::catalog::{Oid, Table, identity};
 use crate::errors::{concurrent, schema_moved};
-use crate::large;
 use crate::layout::Decoder;
 use crate::locks::{AdvisoryKey, Grant, Mode, RowLock, Subject, TableLock, Target, Wait};
 use crate::snapshot::Snapshot;
@@ -44,21 +43,6 @@ pub struct LockedRow {
     pub(super) tick: Option<Tick>,
 }
 
-/// A row that has a lost or damaged value. The error waits until that value is used, so that the row
-/// can still be updated or deleted.
-fn readable_part(table: &Arc<Table>, id: RowId, version: &RowVersion) -> Result<Vec<Value>> {
-    let mut values = Vec::new();
-    for (position, column) in table.columns.iter().enumerate() {
-        let mut decoder = Decoder::new(table, &[position]);
-        decoder.make_lazy();
-        values.push(match decoder.row(id, version) {
-            Err(error) if large::is_unreadable(&error) => large::stand_in(id, column, error),
-            row => row?.swap_remove(position),
-        });
-    }
-    Ok(values)
-}
-
 impl LockedRow {
     pub(super) fn new(
         table: &Arc<Table>,
@@ -68,13 +52,9 @@ impl LockedRow {
     ) -> Result<Self> {
         let mut decoder = Decoder::all(table);
         decoder.make_lazy();
-        let values = match decoder.row(id, &version) {
-            Err(error) if large::is_unreadable(&error) => readable_part(table, id, &version)?,
-            values => values?,
-        };
         Ok(Self {
             id,
-            values,
+            values: decoder.row(id, &version)?,
             table: Arc::clone(table),
             version,
             tick,
