@@ -429,12 +429,22 @@ def row_with_a_damaged_key_can_be_used_and_repaired(f):
     """Only what needs the damaged value fails: not the rest of its row, nor other rows that go into its unique index."""
     depot = f.add("depot")
     depot.run(["""CREATE TABLE reports (id int PRIMARY KEY, note text, part int, body text CHECK (body <> 'x'),
-                  digest text NOT NULL GENERATED ALWAYS AS (md5(body || note)) STORED, UNIQUE (part, body))""",
+                  digest text NOT NULL GENERATED ALWAYS AS (md5(body || note)) STORED,
+                  size int GENERATED ALWAYS AS (length(body)) STORED, UNIQUE (part, body))""",
                "INSERT INTO reports SELECT n, '', 1, repeat(n::text, 50000) FROM generate_series(1, 3) n"])
     for path in files(depot):
         flip_a_bit(path)
     for sql, expected in [
         ("UPDATE reports SET note = 'seen' RETURNING note", [("seen",)] * 3),
+        ("SELECT length(body) FROM reports WHERE id + 0 = 4", []),
+        ("SELECT count(*) FROM reports a JOIN reports b USING (digest)", "XX001"),
+        ("SELECT count(*) FROM reports GROUP BY digest", "XX001"),
+        ("SELECT sum(size), max(size) FROM reports", "XX001"),
+        ("SELECT id FROM reports WHERE size > 5 ORDER BY size", "XX001"),
+        ("SELECT count(*) FROM reports a JOIN reports b USING (size)", "XX001"),
+        ("SELECT DISTINCT size FROM reports", "XX001"),
+        ("SELECT size FROM reports ORDER BY size", "XX001"),
+        ("SELECT count(*) FROM reports GROUP BY size", "XX001"),
         ("UPDATE reports SET note = 'again' WHERE id = 1 RETURNING digest", "XX001"),
         ("UPDATE reports SET note = body WHERE id = 1 RETURNING id", "XX001"),
         ("UPDATE reports SET part = 2 WHERE id = 1 RETURNING id", "XX001"),
@@ -655,7 +665,6 @@ def index_on_a_part_of_large_values_takes_little_memory(f):
     copy_documents(f, "CREATE INDEX ON surveys ((trace ->> 'line'))")
 
 
-@expected_failure
 @case("crash", "PHOTO-15")
 def counting_conflicts_loads_every_large_value(f):
     """With 400 MB of late photographs listed, count(*) of siding.conflicts, which every status report runs, takes twice that in memory."""
@@ -672,6 +681,8 @@ def counting_conflicts_loads_every_large_value(f):
     depot.reset_peak()
     found = answer(depot, "SELECT count(*) FROM siding.conflicts")
     f.expect(found == [("80",)], f"listed: {found}")
+    found = answer(depot, "SELECT sum(length(row_data ->> 'jpeg')) FROM (SELECT * FROM siding.conflicts ORDER BY written_at) entries")
+    f.expect(found == [(str(80 * (10 * MB + 2)),)], f"shown: {found}")
     f.expect((peak := depot.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
 
 

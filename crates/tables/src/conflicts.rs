@@ -47,7 +47,7 @@ pub struct Conflict {
     pub table_name: Option<String>,
     pub constraint_name: Option<String>,
     pub row_id: RowId,
-    /// jsonb.
+    /// jsonb. It may be [lazy](Value::is_lazy).
     pub row_data: Value,
     pub written_by: Option<String>,
     /// timestamptz.

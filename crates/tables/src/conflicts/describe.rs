@@ -8,19 +8,22 @@ use siding_members::Roster;
 use siding_store::{
     BlobId, BlobRef, Cell, CellValue, ColumnId, Document, NodeId, RowId, RowKey, TableId,
 };
-use siding_values::{Json, NoSession, Result, Type, Value, cell};
+use siding_values::{BlobSource, Context, Json, LargeValue, NoSession, Result, Type, Value, cell};
 
 use super::checks::Hearing;
 use super::flaws::{self, Flaw, Loss};
 use super::verify::{Suspect, index_of};
 use super::{Conflict, timestamp};
 use crate::catalog::{Catalog, Definition, Oid, PUBLIC_SCHEMA, Table};
-use crate::errors::{from_members, from_store};
+use crate::errors::{from_members, from_store, vanished};
 use crate::layout::{LazyRow, RowBuffers};
 use crate::snapshot::Snapshot;
 
 /// A longer value of a row that queries return is only outlined, since it can be read in its table.
 const SHOWN_BYTES_MAX: u32 = 1 << 20;
+
+/// A row whose values have more bytes than this gets [`LazyData`].
+const EAGER_BYTES_MAX: usize = 2 << 10;
 
 pub(super) struct Describer<'a> {
     snapshot: &'a Snapshot,
@@ -32,11 +35,62 @@ pub(super) struct Describer<'a> {
     pub conflicts: Vec<Conflict>,
 }
 
-/// A row, with its values by name. Of two values with one name, the later counts.
+/// The row that an entry is about.
 struct Subject {
     key: RowKey,
     document: Document,
-    data: Vec<(String, Json)>,
+    shown: Shown,
+}
+
+/// Which of a row's values make its `row_data`.
+#[derive(Clone, Debug)]
+enum Shown {
+    /// Those that queries return.
+    Row,
+    /// The same, and over them these late cells, each with the bytes that stand in for it if the row lacks it.
+    LateCells(Vec<(ColumnId, Option<Vec<u8>>)>),
+    /// The same, and over them these outlines.
+    Outlines(Vec<(String, Json)>),
+    /// These cells of a row that no query returns.
+    Cells(Vec<ColumnId>),
+}
+
+/// The `row_data` of a large row, which is made only if a query uses it. All entries are in memory
+/// at once, and most queries only count or filter them.
+struct LazyData {
+    snapshot: Snapshot,
+    key: RowKey,
+    shown: Shown,
+}
+
+impl std::fmt::Debug for LazyData {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "the values of {:?}", self.key)
+    }
+}
+
+impl BlobSource for LazyData {
+    fn read(&self, _: &dyn Context) -> Result<Vec<u8>> {
+        let document = self.snapshot.stored.document(self.key);
+        let subject = Subject {
+            key: self.key,
+            document: document.map_err(from_store)?,
+            shown: self.shown.clone(),
+        };
+        let data = Describer::new(&self.snapshot).data(&subject)?;
+        Ok(data.to_string().into_bytes())
+    }
+}
+
+impl Subject {
+    fn visible(key: RowKey, document: Document) -> Self {
+        let shown = Shown::Row;
+        Self {
+            key,
+            document,
+            shown,
+        }
+    }
 }
 
 impl<'a> Describer<'a> {
@@ -93,7 +147,7 @@ impl<'a> Describer<'a> {
         };
         self.add(
             kind,
-            &self.visible(table, row, document)?,
+            &Subject::visible(table.key(row), document),
             Some(name.clone()),
             &cells(table, columns),
         )
@@ -124,7 +178,7 @@ impl<'a> Describer<'a> {
             }
         }
         drop(row);
-        let mut subject = self.visible(table, key.row, document)?;
+        let mut subject = Subject::visible(key, document);
         for flaw in &flaws {
             let (kind, name, columns) = match *flaw {
                 Flaw::Null(position) => (
@@ -171,11 +225,8 @@ impl<'a> Describer<'a> {
         }
         // Of two cells of one column, the later write is shown.
         late.sort_by_key(|(cell, _)| subject.document.cell(*cell).map(|it| it.version));
-        for (cell, missing) in &late {
-            if let Some(bytes) = subject.document.value(*cell).or(*missing) {
-                subject.data.push(self.as_written(key, *cell, bytes));
-            }
-        }
+        let owned = |(cell, missing): &(ColumnId, Option<&[u8]>)| (*cell, missing.map(Vec::from));
+        subject.shown = Shown::LateCells(late.iter().map(owned).collect());
         let late = Vec::from_iter(late.iter().map(|(cell, _)| *cell));
         self.add("schema", &subject, None, &late)
     }
@@ -209,8 +260,11 @@ impl<'a> Describer<'a> {
         if lost_cells.is_empty() {
             return Ok(());
         }
-        let mut subject = self.visible(table, key.row, document)?;
-        subject.data.extend(hinted);
+        let subject = Subject {
+            key,
+            document,
+            shown: Shown::Outlines(hinted),
+        };
         self.add("incomplete", &subject, None, &lost_cells)
     }
 
@@ -234,13 +288,13 @@ impl<'a> Describer<'a> {
         let shown = document
             .columns()
             .filter(|cell| !cell.value.is_empty() && is_shown(cell));
-        let data = shown.map(|cell| self.value(key, cell)).collect();
+        let shown = Shown::Cells(shown.map(|cell| cell.column).collect());
         self.add(
             kind,
             &Subject {
                 key,
                 document,
-                data,
+                shown,
             },
             None,
             &late,
@@ -313,9 +367,72 @@ impl<'a> Describer<'a> {
         Err(outline(reference))
     }
 
-    fn visible(&self, table: &Table, row: RowId, document: Document) -> Result<Subject> {
+    /// The entry's `row_data`, which is lazy if it may be large.
+    fn row_data(&self, subject: &Subject) -> Result<Value> {
+        let size_of = |cell: &Cell| match BlobRef::decode(&cell.value) {
+            Some(reference) if !reference.is_attachment => reference.length as usize,
+            _ => cell.value.len(),
+        };
+        let length: usize = subject.document.columns().map(size_of).sum();
+        // What the transaction has written may be rolled back before the value is used.
+        let table = self.catalog.table(subject.key.table.0);
+        let is_written =
+            table.is_some_and(|it| self.snapshot.own_write(it, subject.key.row).is_some());
+        if length <= EAGER_BYTES_MAX || is_written {
+            return Ok(self.data(subject)?.into());
+        }
+        // Values with one hash are taken to be equal, so it names all that the value is made from.
+        let name = (self.snapshot.stored.sequence(), subject.key, &subject.shown);
+        let source = LazyData {
+            snapshot: self.snapshot.clone(),
+            key: subject.key,
+            shown: subject.shown.clone(),
+        };
+        let large = LargeValue {
+            tag: cell::to_vec(&Json::Null.into())[0],
+            length,
+            hash: blake3::hash(format!("{name:?}").as_bytes()).into(),
+            data_type: Type::JSONB,
+            source: Box::new(source),
+        };
+        Ok(large.into())
+    }
+
+    /// The row's values by name. Of two values with one name, the later counts.
+    fn data(&self, subject: &Subject) -> Result<Json> {
+        let (key, document) = (subject.key, &subject.document);
+        let mut data = Vec::new();
+        match &subject.shown {
+            Shown::Row => data = self.visible(key, document)?,
+            Shown::LateCells(late) => {
+                data = self.visible(key, document)?;
+                for (cell, missing) in late {
+                    if let Some(bytes) = document.value(*cell).or(missing.as_deref()) {
+                        data.push(self.as_written(key, *cell, bytes));
+                    }
+                }
+            }
+            Shown::Outlines(outlines) => {
+                data = self.visible(key, document)?;
+                data.extend_from_slice(outlines);
+            }
+            Shown::Cells(columns) => {
+                for cell in columns.iter().filter_map(|it| document.cell(*it)) {
+                    data.push(self.value(key, cell));
+                }
+            }
+        }
+        let fields = data.iter();
+        Ok(Json::object(
+            fields.map(|(name, value)| (name.as_str(), value.clone())),
+        ))
+    }
+
+    fn visible(&self, key: RowKey, document: &Document) -> Result<Vec<(String, Json)>> {
+        let table = self.catalog.table(key.table.0);
+        let table = table.ok_or_else(|| vanished(key.table.0))?;
         let mut buffers = RowBuffers::default();
-        let mut values = LazyRow::new(table, row, &document, &mut buffers);
+        let mut values = LazyRow::new(table, key.row, document, &mut buffers);
         let mut data = Vec::new();
         for (position, column) in table.columns.iter().enumerate() {
             let reference = document
@@ -333,12 +450,7 @@ impl<'a> Describer<'a> {
             };
             data.push((column.name.clone(), shown));
         }
-        drop(values);
-        Ok(Subject {
-            key: table.key(row),
-            data,
-            document,
-        })
+        Ok(data)
     }
 
     /// The value that a cell's writer gave it, under the name that its column has or last had.
@@ -378,11 +490,8 @@ impl<'a> Describer<'a> {
         constraint_name: Option<String>,
         cells: &[ColumnId],
     ) -> Result<()> {
-        let Subject {
-            key,
-            document,
-            data,
-        } = subject;
+        let Subject { key, document, .. } = subject;
+        let row_data = self.row_data(subject)?;
         let newest = cells
             .iter()
             .filter_map(|cell| document.cell(*cell))
@@ -397,11 +506,7 @@ impl<'a> Describer<'a> {
             table_name: self.table_name(key.table.0),
             constraint_name,
             row_id: key.row,
-            row_data: Json::object(
-                data.iter()
-                    .map(|(name, value)| (name.as_str(), value.clone())),
-            )
-            .into(),
+            row_data,
             written_by,
             written_at: cell.map_or(Value::Null, |cell| {
                 Value::TimestampTz(timestamp(cell.version.time.micros))
