@@ -706,7 +706,6 @@ def lose_depot_after_undo(f, key):
     f.expect(until(lambda: read(depot, 1) == digest(key), 20, 0.5), f"kept: the author let go of it on the word of a backup that lacks it: {read(depot, 1)}")
 
 
-@expected_failure
 @case("loss", "PHOTO-5")
 def keeper_vouches_for_a_backup_that_lacks_the_value(f):
     """A photograph is replaced, and put back after the next backup. The depot says that it is backed up, so the author evicts it."""

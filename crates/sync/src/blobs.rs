@@ -52,7 +52,7 @@ pub use custody::Undelivered;
 pub use fetch::{Failure, Fetch, Patience, Stalled};
 pub use message::MAX_BLOB_FRAME_BYTES;
 pub(crate) use message::check_frame;
-pub use records::note_backed_up;
+pub use records::{forget_backups, note_backed_up};
 pub(crate) use records::{hold, release_holds};
 pub(crate) use reference::may_withdraw;
 

@@ -4,7 +4,7 @@
 //! blobs/custody/ | blob     Record     how far an attachment has come, on a node that is no keeper
 //! blobs/arrived/ | blob     Arrival    it came before its row, and stays until that is applied
 //! blobs/held/ | blob | holder  -        a strict writer's prepared transaction refers to it
-//! blobs/backup/  | blob     -          the last backup has it
+//! blobs/backup/  | blob     Version    the last backup has it, and this write of it
 //! blobs/backups             u64        counts the backups
 //! ```
 //!
@@ -21,6 +21,7 @@ use siding_store::{
 };
 
 use super::message::encode;
+use super::reference::Reference;
 use crate::error::Result;
 
 pub(super) const CUSTODY: &[u8] = b"blobs/custody/";
@@ -185,15 +186,22 @@ pub fn note_backed_up(
     let mut cursor = saved.locals(BACKUP);
     while let Some((key, _)) = cursor.advance()? {
         let id = key.strip_prefix(BACKUP).and_then(BlobId::from_bytes);
-        if id.is_none() || id.is_some_and(|id| !has_blob(id)) {
+        let is_saved = match id {
+            Some(id) => saved.refers_to(&id)? && has_blob(id),
+            None => false,
+        };
+        if !is_saved {
             writes.delete(key.to_vec());
         }
     }
     let mut has_any = false;
     for blob in saved.blobs(None) {
         let (id, is_attachment) = blob?;
-        if is_attachment && has_blob(id) {
-            writes.put(key(BACKUP, id), &());
+        if is_attachment
+            && has_blob(id)
+            && let Some(reference) = Reference::find(saved, id)?
+        {
+            writes.put(key(BACKUP, id), &reference.version);
             has_any = true;
         }
         if writes.0.len() >= RECORDS_IN_A_COMMIT {
@@ -204,6 +212,16 @@ pub fn note_backed_up(
     if has_any {
         let count: u64 = read(&store.snapshot(), BACKUPS)?.unwrap_or(0);
         writes.put(BACKUPS.to_vec(), &(count + 1));
+    }
+    writes.commit(store)
+}
+
+/// Forgets which attachments are backed up, on a node that was restored. Its marks are those of the
+/// backup before the one that it came from.
+pub fn forget_backups(store: &Store) -> Result<()> {
+    let mut writes = Writes::default();
+    for id in list(&store.snapshot(), BACKUP)? {
+        writes.delete(key(BACKUP, id));
     }
     writes.commit(store)
 }
