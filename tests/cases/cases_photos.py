@@ -718,7 +718,6 @@ def keeper_does_not_vouch_for_a_new_value(f):
     lose_depot_after_undo(f, key=3)
 
 
-@expected_failure
 @case("loss", "PHOTO-4")
 def overlapping_backups_leave_none_that_restores(f):
     """A slow backup is still running when the next starts, to the same name. Both report success, and the result cannot be restored."""

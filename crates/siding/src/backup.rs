@@ -1,12 +1,13 @@
 //! `siding backup`, `siding seed` and `siding restore`.
 
 use std::cell::RefCell;
-use std::fs::{File, Metadata};
+use std::ffi::OsString;
+use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, IsTerminal, Read};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use siding_backup::{BlobDirectory, BlobsApart, Contents, Purpose, Shelf};
 use siding_members::Scopes;
 use siding_net::Network;
@@ -115,6 +116,52 @@ impl Destination for Files {
     }
 }
 
+/// The right to write the backup with one name. Two that overlapped would remove each other's large
+/// values, or the older would replace the newer.
+struct Claim {
+    path: PathBuf,
+    _locked: File,
+}
+
+impl Claim {
+    fn take(backup: &Path) -> Result<Self> {
+        let parent = backup.parent().unwrap_or(backup);
+        let mut name = OsString::from(".siding-lock-");
+        name.push(backup.file_name().unwrap_or_default());
+        let path = parent.join(name);
+        loop {
+            // One that another user's backup left when it was killed can still be read, and so locked.
+            let file = File::create(&path)
+                .or_else(|error| File::open(&path).map_err(|_| error))
+                .with_context(|| format!("could not write in {}", parent.display()))?;
+            match file.try_lock() {
+                Ok(()) => {}
+                Err(TryLockError::WouldBlock) => bail!(
+                    "another command is writing {}; wait for it, or choose another name",
+                    backup.display()
+                ),
+                Err(TryLockError::Error(error)) => {
+                    return Err(error).context(format!("could not lock {}", path.display()));
+                }
+            }
+            // Its last holder may have removed the file after it was opened here.
+            let inode = file.metadata()?.ino();
+            if path.metadata().is_ok_and(|named| named.ino() == inode) {
+                return Ok(Self {
+                    path,
+                    _locked: file,
+                });
+            }
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        _ = std::fs::remove_file(&self.path);
+    }
+}
+
 impl Target {
     fn fetch(&self, request: &Request) -> Result<()> {
         let ask = |out: &mut dyn io::Write, files: Option<&mut dyn Destination>| {
@@ -137,6 +184,7 @@ impl Target {
             path.display()
         );
         let parent = path.parent().unwrap_or(&path);
+        let _claim = Claim::take(&path)?;
         let file = NamedTempFile::with_prefix_in(".siding-unfinished-", parent)
             .with_context(|| format!("could not write in {}", parent.display()))?;
         let mut out = file.as_file().try_clone()?;
