@@ -110,11 +110,47 @@ def scope_while_away(f, region):
     f.expect(not lost, f"kept: reached_depot() is true, and {len(lost)} of 20 photographs are on no node; the tablet has {len(files(tablet))} files")
 
 
-@expected_failure
 @case("loss", "PHOTO-1")
 def scoping_a_table_destroys_undelivered_attachments(f):
     """A table gets its scope while a tablet is away. The tablet deletes its photographs of other scopes before any depot has them."""
     scope_while_away(f, region=2)
+
+
+@case("loss", "PHOTO-1")
+def scoping_a_table_behind_a_regional_depot_keeps_attachments(f):
+    """The same behind a regional depot that loses the rows too, with a restart of the tablet before it may send the bytes."""
+    depot = f.add("depot", flags=PROMPT)
+    depot.run([TABLE, ATTACH])
+    regional = f.add("regional", [depot], (1,), PROMPT, start=False)
+    regional.sync_port, regional.invite = fleet.free_port(), depot.one("SELECT siding.create_invite(ARRAY['1'], may_invite => true)")
+    regional.start()
+    tablet = f.add("tablet", [regional], (1,), PROMPT)
+    f.settle()
+    set_mode(tablet, "rows")
+    take(tablet, range(5), region=2)
+    f.require(until(lambda: count(depot) == 5, 60), f"converges: {errors(tablet)}")
+    depot.rows(SCOPE)
+    f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
+    f.expect(not delivered(tablet), "reached_depot: true before any photograph was sent")
+    tablet.kill()
+    tablet.start()
+    time.sleep(3)
+    set_mode(tablet, "all")
+    f.require(until(lambda: delivered(tablet), 90, 0.5), f"converges: {errors(tablet)}")
+    f.expect((n := local(depot)) == 5, f"kept: the depot has {n} of 5 photographs")
+
+
+@case("loss", "PHOTO-1")
+def scoping_a_table_keeps_the_second_copy(f):
+    """Only one keeper has a photograph when its row leaves the tablet. The tablet keeps it until that keeper has a backup, and no longer."""
+    depot, tablet = f.pair(TABLE, ATTACH, flags=PROMPT)
+    take(tablet, [1], region=2)
+    f.require(until(lambda: delivered(tablet), 60), f"converges: {errors(tablet)}")
+    depot.rows(SCOPE)
+    f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
+    f.expect(not until(lambda: not files(tablet), 8), "kept: the tablet let go on one receipt")
+    f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+    f.expect(until(lambda: not files(tablet), 60, 0.5), f"freed: {files(tablet)}")
 
 
 @case("held")
@@ -123,7 +159,6 @@ def scoping_a_table_spares_attachments_of_own_scope(f):
     scope_while_away(f, region=1)
 
 
-@expected_failure
 @case("wrong", "PHOTO-21")
 def scoping_a_table_lists_sound_attachments_as_lost(f):
     """After set_scope_column, a photograph that is safe on an offline tablet of good standing is listed as lost."""
@@ -150,7 +185,6 @@ def repair_lost_attachment(f, key):
     f.expect(until(lambda: not listed(depot), 20), "listed: it still is")
 
 
-@expected_failure
 @case("loss", "PHOTO-2")
 def writing_a_lost_attachment_again_stores_nothing(f):
     """A lost photograph is found on the camera and written to its row again. COMMIT succeeds, and the bytes are thrown away."""
@@ -322,12 +356,34 @@ def forget_damage(f):
         node.stop()
 
 
-@expected_failure
 @case("stuck", "PHOTO-10")
 def one_damaged_value_stops_all_of_a_tablets_work(f):
     """One wrong bit in an undelivered ordinary value keeps every other commit of its tablet from the depot."""
     depot, tablet = damaged_before_delivery(f)
     f.expect(until(lambda: count(depot, "id = 2"), 60, 0.5), f"converges: {errors(tablet)}")
+    forget_damage(f)
+
+
+@case("stuck", "PHOTO-10")
+def lost_ordinary_value_is_listed_everywhere_and_can_be_written_again(f):
+    """The file of an undelivered value is gone. Every node lists its row and fails to read it, a new one too, until the original is found."""
+    depot, tablet = f.pair(TABLE, SCOPE, "CREATE INDEX ON photos USING hash (jpeg)")
+    take(tablet, [1])
+    f.sync()
+    go_offline(tablet)
+    before = files(tablet)
+    retake(tablet, 1, 2)
+    for path in set(files(tablet)) - set(before):
+        path.unlink()
+    tablet.heal()
+    f.sync()
+    nodes = [depot, tablet, f.add("mate", [depot], (1,))]
+    for node in nodes:
+        f.expect(until(lambda: listed(node), 60, 0.5), f"listed: not on {node.name}")
+        f.expect("XX001" in (found := read(node, 1)), f"bytes-or-error: {node.name} gives {found}")
+    f.require(retake(tablet, 1, 2) is None, "commits: the UPDATE failed")
+    for node in nodes:
+        f.expect(until(lambda: read(node, 1) == digest(2) and not listed(node), 60, 0.5), f"repaired: not on {node.name}")
     forget_damage(f)
 
 
@@ -344,7 +400,6 @@ def overwrite_damaged(f, key, *statements):
     forget_damage(f)
 
 
-@expected_failure
 @case("loss", "PHOTO-2")
 def writing_a_damaged_value_again_stores_nothing(f):
     """A damaged ordinary value is overwritten with its sound original, as the hint says. It stays damaged, and sync stays stopped."""
@@ -357,21 +412,56 @@ def writing_other_bytes_over_a_damaged_value_works(f):
     overwrite_damaged(f, 2)
 
 
-@expected_failure
 @case("stuck", "PHOTO-9")
 def damaged_input_of_generated_column_cannot_be_removed(f):
     """A damaged value that feeds a generated column can be neither overwritten nor deleted, so its tablet never syncs again."""
     overwrite_damaged(f, 2, "ALTER TABLE photos ADD digest text GENERATED ALWAYS AS (md5(jpeg)) STORED")
 
 
-@expected_failure
 @case("stuck", "PHOTO-9")
 def damaged_index_key_cannot_be_removed(f):
     """The same for a value in a column that has an index, of whatever kind."""
     overwrite_damaged(f, 2, "CREATE INDEX ON photos USING hash (jpeg)")
 
 
-@expected_failure
+@case("stuck", "PHOTO-9")
+def row_with_a_damaged_key_can_be_used_and_repaired(f):
+    """Only what needs the damaged value fails: not the rest of its row, nor other rows that go into its unique index."""
+    depot = f.add("depot")
+    depot.run(["""CREATE TABLE reports (id int PRIMARY KEY, note text, part int, body text CHECK (body <> 'x'),
+                  digest text NOT NULL GENERATED ALWAYS AS (md5(body || note)) STORED,
+                  size int GENERATED ALWAYS AS (length(body)) STORED, UNIQUE (part, body))""",
+               "INSERT INTO reports SELECT n, '', 1, repeat(n::text, 50000) FROM generate_series(1, 3) n"])
+    for path in files(depot):
+        flip_a_bit(path)
+    for sql, expected in [
+        ("UPDATE reports SET note = 'seen' RETURNING note", [("seen",)] * 3),
+        ("SELECT length(body) FROM reports WHERE id + 0 = 4", []),
+        ("SELECT count(*) FROM reports a JOIN reports b USING (digest)", "XX001"),
+        ("SELECT count(*) FROM reports GROUP BY digest", "XX001"),
+        ("SELECT sum(size), max(size) FROM reports", "XX001"),
+        ("SELECT id FROM reports WHERE size > 5 ORDER BY size", "XX001"),
+        ("SELECT count(*) FROM reports a JOIN reports b USING (size)", "XX001"),
+        ("SELECT DISTINCT size FROM reports", "XX001"),
+        ("SELECT size FROM reports ORDER BY size", "XX001"),
+        ("SELECT count(*) FROM reports GROUP BY size", "XX001"),
+        ("UPDATE reports SET note = 'again' WHERE id = 1 RETURNING digest", "XX001"),
+        ("UPDATE reports SET note = body WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET part = 2 WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET body = 'x' WHERE id = 1 RETURNING id", "23514"),
+        ("INSERT INTO reports VALUES (4, '', 1, 'short') RETURNING id", [("4",)]),
+        ("INSERT INTO reports VALUES (5, '', 1, 'short') RETURNING id", "23505"),
+        ("SELECT id FROM reports WHERE part = 1 AND body > '' ORDER BY part, body", "XX001"),
+        ("UPDATE reports SET body = repeat('1', 50000) WHERE id = 1 RETURNING length(body)", [("50000",)]),
+        ("INSERT INTO reports VALUES (2, '', 1, 'new') ON CONFLICT (id) DO UPDATE SET body = excluded.body RETURNING body", [("new",)]),
+        ("DELETE FROM reports WHERE id = 3 RETURNING id", [("3",)]),
+        ("SELECT id FROM reports WHERE part = 1 AND body > '' ORDER BY part, body", [("1",), ("2",), ("4",)]),
+    ]:
+        found = answer(depot, sql)
+        f.expect(found == expected or (isinstance(found, str) and found.startswith(f"ERROR {expected}")), f"usable: {sql} gives {found}")
+    forget_damage(f)
+
+
 @case("stuck", "PHOTO-9")
 def damaged_converted_value_cannot_be_removed(f):
     """A damaged value that was written before ALTER TYPE can be neither overwritten nor deleted."""
@@ -384,7 +474,6 @@ def damaged_converted_value_cannot_be_removed(f):
     forget_damage(f)
 
 
-@expected_failure
 @case("stuck", "PHOTO-10")
 def damaged_dead_value_keeps_new_tablets_out(f):
     """A row has moved, and its value is overwritten. Damage to the old value, which no query shows, stops every first copy of the old scope."""
@@ -576,7 +665,6 @@ def index_on_a_part_of_large_values_takes_little_memory(f):
     copy_documents(f, "CREATE INDEX ON surveys ((trace ->> 'line'))")
 
 
-@expected_failure
 @case("crash", "PHOTO-15")
 def counting_conflicts_loads_every_large_value(f):
     """With 400 MB of late photographs listed, count(*) of siding.conflicts, which every status report runs, takes twice that in memory."""
@@ -593,6 +681,8 @@ def counting_conflicts_loads_every_large_value(f):
     depot.reset_peak()
     found = answer(depot, "SELECT count(*) FROM siding.conflicts")
     f.expect(found == [("80",)], f"listed: {found}")
+    found = answer(depot, "SELECT sum(length(row_data ->> 'jpeg')) FROM (SELECT * FROM siding.conflicts ORDER BY written_at) entries")
+    f.expect(found == [(str(80 * (10 * MB + 2)),)], f"shown: {found}")
     f.expect((peak := depot.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
 
 
@@ -616,7 +706,6 @@ def lose_depot_after_undo(f, key):
     f.expect(until(lambda: read(depot, 1) == digest(key), 20, 0.5), f"kept: the author let go of it on the word of a backup that lacks it: {read(depot, 1)}")
 
 
-@expected_failure
 @case("loss", "PHOTO-5")
 def keeper_vouches_for_a_backup_that_lacks_the_value(f):
     """A photograph is replaced, and put back after the next backup. The depot says that it is backed up, so the author evicts it."""
@@ -629,7 +718,6 @@ def keeper_does_not_vouch_for_a_new_value(f):
     lose_depot_after_undo(f, key=3)
 
 
-@expected_failure
 @case("loss", "PHOTO-4")
 def overlapping_backups_leave_none_that_restores(f):
     """A slow backup is still running when the next starts, to the same name. Both report success, and the result cannot be restored."""
