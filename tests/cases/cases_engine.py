@@ -178,7 +178,6 @@ def running_statement_reads_a_new_enum_label_as_null(f):
                 script(f, other, (stored, label))
 
 
-@expected_failure
 @case("wrong", "ENGINE-4")
 def held_cursor_repeats_and_skips_rows(f):
     """A cursor gives each row once and in one order, also across a COMMIT (WITH HOLD) or a step back."""
@@ -223,7 +222,6 @@ def volatile_with_query_is_reused_for_other_rows(f):
                *numbers("SELECT id, (SELECT number FROM gen_random_uuid(), next_number(o.branch) number) FROM orders o"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-5")
 def for_update_loop_skips_rows_that_its_body_has_touched(f):
     """A PL/pgSQL loop over a few rows FOR UPDATE sees them all, although its body updates a row that they share."""
@@ -241,7 +239,6 @@ def for_update_loop_skips_rows_that_its_body_has_touched(f):
                "SELECT post(1)", ("SELECT total FROM orders", "60"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-9")
 def repeated_subquery_condition_multiplies_rows(f):
     """A condition with a subquery that comes twice, in HAVING or through an updatable view, means what it means once."""

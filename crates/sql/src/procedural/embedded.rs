@@ -61,9 +61,7 @@ impl Frame<'_> {
     pub fn evaluate_lazily(&self, sql: &Sql) -> Result<(Value, Type)> {
         if let Some(expr) = sql.expression() {
             // Most expressions need no snapshot. If a stable function asks for one, it must show all writes so far.
-            if !self.runner.in_stable_function.get() {
-                self.runner.current_snapshot.take();
-            }
+            self.runner.forget_snapshot();
             return self.runner.evaluate_lazily(expr, None, self.inputs(sql));
         }
         let mut results = self.runner.execute(&sql.statement, self.inputs(sql))?;
@@ -358,6 +356,10 @@ impl Frame<'_> {
         let Source::Written(sql) = source else {
             let mut results = self.start(source)?;
             self.row_count = self.consume(&mut results, into, false)?;
+            // Unlike a written query, one that EXECUTE is given runs to its end whatever INTO takes from it.
+            if into.is_some() {
+                self.row_count = results.finish(self.runner)?;
+            }
             return Ok(());
         };
         let mut run = || {
