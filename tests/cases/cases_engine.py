@@ -69,7 +69,6 @@ JOBS = ["CREATE TYPE state AS ENUM ('new', 'done', 'cancelled')",
 FIRST_JOBS = "SELECT id, state FROM jobs WHERE id < 100 ORDER BY id"
 
 
-@expected_failure
 @case("wrong", "ENGINE-1")
 def prepared_statement_keeps_old_enum_and_domain(f):
     """A statement that a driver prepared before a migration reads its parameters by the types as they are now."""
@@ -97,7 +96,6 @@ def prepared_statement_keeps_old_enum_and_domain(f):
         script(f, migration, ("SELECT * FROM orders ORDER BY amount", "parked|1;closed|3"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-2")
 def alter_type_freezes_an_index_for_its_transaction(f):
     """After ALTER TYPE ... ADD VALUE, the same transaction's UPDATE changes the rows that match now, and no others."""
@@ -109,7 +107,6 @@ def alter_type_freezes_an_index_for_its_transaction(f):
                (FIRST_JOBS, "1|done;2|cancelled;3|cancelled" if has_run else "1|cancelled;2|cancelled"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-2")
 def alter_domain_lets_its_transaction_duplicate_a_key(f):
     """After ALTER DOMAIN, the same transaction cannot insert a key that another session has committed meanwhile."""
@@ -122,7 +119,6 @@ def alter_domain_lets_its_transaction_duplicate_a_key(f):
                ("SELECT email FROM users ORDER BY 1", "a@x;b@x;c@x"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-2")
 def new_enum_label_lets_a_running_insert_duplicate_a_key(f):
     """An INSERT that is under way while another session adds an enum's label still sees the keys that others commit."""
@@ -144,7 +140,6 @@ def new_enum_label_lets_a_running_insert_duplicate_a_key(f):
         script(f, other, ("SELECT count(*) FROM parts WHERE n = 2", "1"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-2")
 def index_made_again_after_a_savepoint_misses_rows(f):
     """An index that is rolled back to a savepoint and created again has the rows that were committed in between."""
@@ -157,7 +152,6 @@ def index_made_again_after_a_savepoint_misses_rows(f):
         script(f, migration, create, (count, "3"), "COMMIT")
 
 
-@expected_failure
 @case("loss", "ENGINE-3")
 def running_statement_reads_a_new_enum_label_as_null(f):
     """A statement that meets a row with a label newer than itself reads that label, or fails. It does not store NULL."""

@@ -100,21 +100,18 @@ def read_twice_across(f, migration):
     f.expect(after == before, f"snapshot: it read {before} and then {after}; the depot has {depot.rows(query)}")
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def snapshot_shows_half_a_migration(f):
     """B9, B10: a peer's transaction converts speeds and rewrites their unit. An open snapshot reads 161 mph, which never was."""
     read_twice_across(f, TO_KMH)
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def snapshot_reads_rewritten_column_as_null(f):
     """B9, B10: a peer rewrites a column with USING. An open snapshot reads it as NULL."""
     read_twice_across(f, TO_TEXT)
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def snapshot_reads_swapped_table_as_empty(f):
     """B9, B10: a peer replaces a table by a copy, in one transaction. An open snapshot that had read it now finds it empty."""
@@ -127,7 +124,6 @@ def control_snapshot_across_plain_update(f):
     read_twice_across(f, ["UPDATE limits SET speed = speed * 1.609, unit = 'km/h'"])
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def statement_shows_half_a_migration(f):
     """B9, B10: the same within one READ COMMITTED statement, which calls a STABLE function."""
@@ -139,7 +135,6 @@ def statement_shows_half_a_migration(f):
     f.expect(str(rows).startswith("ERROR 40001") or all(row[0] == row[1] for row in rows), f"snapshot: one statement read {rows}")
 
 
-@expected_failure
 @case("loss", "PROM-2")
 def dump_loses_rows_to_a_peers_migration(f):
     """B9, B10: another depot's migration arrives during pg_dump. The dump must have the table's rows, or fail."""

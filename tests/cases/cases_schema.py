@@ -99,7 +99,6 @@ def expect_kept(f, depot, values, *tables):
     f.expect(not lost, f"kept-or-listed: the tablet's {lost} are gone; the tables and siding.conflicts have {seen}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def table_rebuild_destroys_merged_rows(f, trigger=True):
     """One transaction locks a table, copies it and drops it. What a tablet delivers between the copy and the DROP is gone, and not listed."""
@@ -108,7 +107,6 @@ def table_rebuild_destroys_merged_rows(f, trigger=True):
     expect_kept(f, depot, ["7001", "7002"], "readings")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def column_copy_destroys_merged_values(f, trigger=True):
     """One transaction adds a column, fills it and drops the old one. What a tablet delivers before the DROP is gone, and not listed."""
@@ -116,7 +114,6 @@ def column_copy_destroys_merged_values(f, trigger=True):
     expect_kept(f, depot, ["7001", "7002"], "readings")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def archiving_destroys_merged_rows(f, trigger=True):
     """A SERIALIZABLE transaction locks a table, archives it and truncates it. Rows that its snapshot never had are deleted, and not listed."""
@@ -124,7 +121,6 @@ def archiving_destroys_merged_rows(f, trigger=True):
     expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def type_change_destroys_merged_value(f, trigger=True):
     """One ALTER TYPE, whose USING calls a slow function. An update that arrives as it starts is erased without being converted or listed."""
@@ -140,7 +136,6 @@ def type_change_destroys_merged_value(f, trigger=True):
     expect_kept(f, depot, ["7002"], "readings")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-1")
 def renumbering_adopts_merged_child(f, trigger=True):
     """One transaction renumbers children and then parents. A child that arrives in between ends up under another parent, and is not listed."""
@@ -233,7 +228,6 @@ REBUILD = """BEGIN; CREATE TABLE rebuilt (LIKE invoices INCLUDING ALL); INSERT I
              DROP TABLE invoices; ALTER TABLE rebuilt RENAME TO invoices; COMMIT"""
 
 
-@expected_failure
 @case("wrong", "SCHEMA-4")
 def snapshot_loses_values_to_merged_migration(f, trigger=True):
     """A REPEATABLE READ transaction reads a table twice. A peer's migration arrives in between, and it gets NULLs, or no rows."""
@@ -249,7 +243,6 @@ def snapshot_loses_values_to_merged_migration(f, trigger=True):
         f.sync()
 
 
-@expected_failure
 @case("loss", "SCHEMA-4")
 def dump_loses_rows_to_merged_migration(f, trigger=True):
     """pg_dump runs on one depot while the other rebuilds a table. It succeeds, and the dump has none of that table's rows."""
@@ -264,7 +257,6 @@ def dump_loses_rows_to_merged_migration(f, trigger=True):
     f.expect(dump.returncode or "1\t100\t2\tnew" in rest, f"dump-is-whole: pg_dump succeeded, with {rest[rest.find('COPY public.invoices'):][:80]!r}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-3")
 def open_transaction_overwrites_migrated_value(f, trigger=True):
     """READ COMMITTED: a row that the transaction has updated reads NULL in a column that a peer has since migrated, and the NULL is built on."""
@@ -281,7 +273,6 @@ def open_transaction_overwrites_migrated_value(f, trigger=True):
     f.expect(is_right or listed(depot), f"kept-or-listed: 100 was doubled and 1 was added ({outcome}), which gave {net}; nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-3")
 def running_update_overwrites_migrated_value(f, trigger=True):
     """An UPDATE is under way when a peer's change of type arrives. It reads the values written since as NULL, and overwrites them."""
@@ -299,7 +290,6 @@ def running_update_overwrites_migrated_value(f, trigger=True):
     f.expect(n in (101, 200, 201) or listed(depot), f"kept-or-listed: n was 100 and then 200; adding 1 ({outcome}) gave {n}; nothing is listed")
 
 
-@expected_failure
 @case("promise", "SCHEMA-11")
 def open_insert_misses_merged_constraint(f, trigger=True):
     """A peer adds constraints to a table without keys, while a transaction that has inserted there is open. Its own node never lists the rows."""

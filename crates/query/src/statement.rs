@@ -170,7 +170,12 @@ impl Prepared {
         {
             return Ok(false);
         }
-        Ok(transaction.catalog().version() == self.bound.catalog.version())
+        Ok(self.is_current(host))
+    }
+
+    /// Whether it was bound against the schema that the transaction has now.
+    pub fn is_current(&self, host: &dyn Host) -> bool {
+        host.transaction().catalog().version() == self.bound.catalog.version()
     }
 
     /// Whether a table that it reads has a partial index, which only a plan made for constants can use.
@@ -204,6 +209,8 @@ impl Prepared {
 
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
+        let tables = self.bound.uses.locks.iter().map(|(oid, _)| *oid);
+        host.transaction().require_readable(&snapshot, tables)?;
         let running = Running::new(self.plan(host, &snapshot, &parameters), |planned| {
             Execution::new(planned, host, snapshot, parameters, None)
         });

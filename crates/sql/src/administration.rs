@@ -337,6 +337,7 @@ fn wait_for_sync(call: &Call) -> Result<Value> {
         .wait_for_sync(duration(call.value(0))?, &|| {
             runner.check_interrupt().is_err()
         });
+    runner.transaction.catch_up_with_merges();
     runner.check_interrupt().map(|()| synced.into())
 }
 

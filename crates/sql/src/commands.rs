@@ -189,7 +189,8 @@ impl Runner {
     }
 
     fn arguments(&self, name: &str, given: &[ast::Expr], inputs: Inputs) -> Result<Vec<Value>> {
-        let types = &self.session.prepared_statement(name)?.parameter_types;
+        let statement = self.session.prepared_statement(name)?;
+        let types = &*statement.current_types(self);
         if given.len() != types.len() && !types.is_empty() {
             bail!(
                 SYNTAX_ERROR,
@@ -226,7 +227,10 @@ impl Runner {
         };
         let results = self.execute(
             tree,
-            statement.inputs(&self.arguments(name, arguments, inputs)?),
+            statement.inputs(
+                &statement.current_types(self),
+                &self.arguments(name, arguments, inputs)?,
+            ),
         )?;
         statement.check_columns(&results)?;
         Ok(results)
@@ -251,7 +255,11 @@ impl Runner {
                     .tree
                     .as_ref()
                     .ok_or_else(|| Error::unsupported("EXPLAIN of an empty statement"))?;
-                return self.explain(tree, options, prepared.inputs(&arguments));
+                return self.explain(
+                    tree,
+                    options,
+                    prepared.inputs(&prepared.current_types(self), &arguments),
+                );
             }
             _ => return Err(Error::unsupported("EXPLAIN of this statement")),
         };

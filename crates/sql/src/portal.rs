@@ -104,7 +104,10 @@ impl Portal {
             && let Some((statement, arguments)) = &self.bound
             && let Some(tree) = &statement.tree
         {
-            let results = runner.execute(tree, statement.inputs(arguments))?;
+            let results = runner.execute(
+                tree,
+                statement.inputs(&statement.current_types(runner), arguments),
+            )?;
             statement.check_columns(&results)?;
             *cursor = Some(Cursor::new(results));
         }

@@ -262,7 +262,7 @@ impl Runner {
     }
 
     /// A stored type as it is now: a table's row type changes with the table.
-    fn current(&self, ty: &Type) -> Type {
+    pub fn current(&self, ty: &Type) -> Type {
         ty.definition()
             .and_then(|_| self.type_by_oid(ty.oid()))
             .unwrap_or_else(|| ty.clone())

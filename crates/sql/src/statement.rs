@@ -79,8 +79,18 @@ impl<'a> Inputs<'a> {
 }
 
 impl Statement {
-    pub fn inputs<'a>(&'a self, values: &'a [Value]) -> Inputs<'a> {
-        Inputs::new(&self.plan, &self.parameter_types, values)
+    /// The parameters' types as they are now. An enum or a domain may have been altered since it was prepared.
+    pub fn current_types(&self, runner: &Runner) -> Cow<'_, [Type]> {
+        let types = &self.parameter_types;
+        if types.iter().all(|ty| ty.definition().is_none()) {
+            return Cow::Borrowed(types);
+        }
+        types.iter().map(|ty| runner.current(ty)).collect()
+    }
+
+    /// `types` are those that the values were read by.
+    pub fn inputs<'a>(&'a self, types: &'a [Type], values: &'a [Value]) -> Inputs<'a> {
+        Inputs::new(&self.plan, types, values)
     }
 
     /// Fails if a change of schema has given the result other columns than the client was told of.
@@ -289,7 +299,27 @@ impl Runner {
 
     /// Starts a query or a write.
     pub fn start(&self, statement: &DataStatement, inputs: Inputs) -> Result<Results> {
-        self.start_plan(self.plan(statement, inputs)?, inputs.values)
+        loop {
+            let plan = self.plan(statement, inputs)?;
+            if let Some(results) = self.start_if_current(plan, inputs.values)? {
+                return Ok(results);
+            }
+        }
+    }
+
+    /// Starts a plan that is locked. `None` if the schema has changed before its snapshot could be taken.
+    pub fn start_if_current(
+        &self,
+        plan: Rc<Prepared>,
+        values: &[Value],
+    ) -> Result<Option<Results>> {
+        self.check_may_run(&plan)?;
+        let snapshot = self.snapshot();
+        if !plan.is_current(self) {
+            return Ok(None);
+        }
+        let rows = self.while_running(&plan, || plan.run(self, snapshot, values.to_vec()))?;
+        Ok(Some(Results::Running { plan, rows }))
     }
 
     pub fn start_plan(&self, plan: Rc<Prepared>, values: &[Value]) -> Result<Results> {

@@ -136,10 +136,14 @@ impl Shared {
     /// The newest committed schema, with the connection's temporary objects.
     pub fn catalog(&self) -> Arc<Catalog> {
         let stored = self.database.store().snapshot();
-        let stored = StoredSchema::catalog_of(&**stored.schema());
+        self.with_temporary(Arc::clone(StoredSchema::catalog_of(&**stored.schema())))
+    }
+
+    /// A stored schema with the connection's temporary objects.
+    pub fn with_temporary(&self, stored: Arc<Catalog>) -> Arc<Catalog> {
         let state = &mut *self.state.lock();
         if state.temporary_objects.is_empty() {
-            return Arc::clone(stored);
+            return stored;
         }
         state
             .catalog

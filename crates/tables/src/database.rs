@@ -18,6 +18,7 @@ use crate::sample::Samples;
 use crate::sequences::Sequences;
 use crate::serializable::History;
 use crate::touches::Touches;
+use crate::transaction::LocalCommits;
 
 /// A node's tables.
 pub struct Database {
@@ -25,6 +26,7 @@ pub struct Database {
     pub(crate) locks: Locks,
     pub(crate) history: Arc<History>,
     pub(crate) touches: Arc<Touches>,
+    pub(crate) local_commits: LocalCommits,
     pub(crate) samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
@@ -53,6 +55,7 @@ impl Database {
             locks: Locks::default(),
             history: Arc::default(),
             touches: Arc::default(),
+            local_commits: LocalCommits::default(),
             samples: Samples::default(),
             checker: Checker::new(&store, &sequences),
             sequences,

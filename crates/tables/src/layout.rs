@@ -11,7 +11,9 @@ use siding_store::{
     BlobRef, Blobs, CellValue, ColumnId, Document, PackedRow, Record, RowId, StoredRow,
 };
 use siding_values::cell::Shortcut;
-use siding_values::{Body, Error, Expr, ExprKind, NoSession, Result, Value, Volatility, cell};
+use siding_values::{
+    Body, Error, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell,
+};
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
@@ -167,6 +169,29 @@ impl IndexLayout {
     }
 }
 
+/// Whether every enum label that a value of `other` can hold is one of `data_type`'s too, and sorts alike.
+/// Both are versions of one type.
+pub(crate) fn has_labels_of(data_type: &Type, other: &Type) -> bool {
+    let (data_type, other) = (data_type.base(), other.base());
+    if let (Some(ours), Some(theirs)) = (data_type.as_enum(), other.as_enum()) {
+        return theirs.labels.iter().all(|label| {
+            let mut known = ours.labels.iter();
+            known.any(|it| it.oid == label.oid && it.order == label.order)
+        });
+    }
+    if let (Some(ours), Some(theirs)) = (data_type.fields(), other.fields()) {
+        let mut pairs = ours.iter().zip(theirs);
+        return ours.len() == theirs.len()
+            && pairs.all(|(ours, theirs)| has_labels_of(&ours.ty, &theirs.ty));
+    }
+    if data_type.is_array()
+        && let (Some(ours), Some(theirs)) = (data_type.element(), other.element())
+    {
+        return has_labels_of(&ours, &theirs);
+    }
+    data_type.is(other)
+}
+
 /// Stands for what an expression makes of a document, whatever the names and positions of the columns are.
 pub(crate) fn signature(expression: &Expr, columns: &[Column]) -> u128 {
     let mut expression = expression.clone();
@@ -175,6 +200,30 @@ pub(crate) fn signature(expression: &Expr, columns: &[Column]) -> u128 {
 }
 
 impl Table {
+    /// Whether the entries that `stored`, another version of this table, derives serve for the index at `place`.
+    ///
+    /// A key depends on the order of labels, but not on their names, on how many there are, or on a domain's checks.
+    pub(crate) fn can_use_entries_of(&self, stored: &Table, place: usize) -> bool {
+        let (index, layout) = (&self.indexes[place], &self.layout.indexes[place]);
+        let Some(stored_signature) = stored.index_signature(index.oid) else {
+            return false;
+        };
+        if stored_signature == layout.signature {
+            return true;
+        }
+        let mut columns = self.columns.clone();
+        for column in &mut columns {
+            if let Some(position) = stored.position_of(column.oid)
+                && let (ours, theirs) = (&column.data_type, &stored.columns[position].data_type)
+                && ours.is(theirs)
+                && (has_labels_of(ours, theirs) || has_labels_of(theirs, ours))
+            {
+                column.data_type = theirs.clone();
+            }
+        }
+        IndexLayout::new(index, &columns).signature == stored_signature
+    }
+
     /// Whether a NULL in the column at this position needs no cell.
     pub(crate) fn is_null_if_missing(&self, position: usize) -> bool {
         self.layout.missing[position].is_null()

@@ -10,7 +10,7 @@ use siding_store::{Direction, Portion, Reader, RowId, TableId};
 use siding_values::{Result, Value, error};
 
 use crate::catalog::{Oid, Table};
-use crate::errors::{from_store, vanished};
+use crate::errors::{concurrent, from_store, vanished};
 use crate::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
 use crate::layout::Decoder;
 use crate::refreshes::Refresh;
@@ -43,6 +43,8 @@ enum Shown {
     /// Those of a materialized view's latest refresh, which has yet to be looked up.
     LatestRefresh,
     Only(Refresh),
+    /// The stored rows belong to a newer schema than the table does, so reading fails.
+    Unfit,
 }
 
 enum Source {
@@ -55,7 +57,10 @@ impl Scan {
     /// It has no rows until it is started. `columns` are the positions to decode.
     pub fn new(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let has_stored_rows = snapshot.has_stored_rows(table);
-        let shown = if has_stored_rows && table.materialized.is_some() {
+        snapshot.reader.note_use(table, &snapshot.stored);
+        let shown = if !snapshot.fits(table) {
+            Shown::Unfit
+        } else if has_stored_rows && table.materialized.is_some() {
             Shown::LatestRefresh
         } else {
             Shown::All
@@ -78,6 +83,9 @@ impl Scan {
     pub fn lazy(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let mut scan = Self::new(snapshot, table, columns);
         scan.decoder.make_lazy();
+        if !snapshot.columns_with_new_labels(table).is_empty() {
+            scan.shown = Shown::Unfit;
+        }
         scan
     }
 
@@ -159,6 +167,7 @@ impl Scan {
         let (stored, table) = (&self.snapshot.stored, &self.table);
         match (&self.source, self.index.as_deref_mut()) {
             _ if self.log.is_some() || !self.has_stored_rows => None,
+            _ if matches!(self.shown, Shown::Unfit) => None,
             (Source::Table(_), _) => Some(
                 self.rows
                     .take()
@@ -215,6 +224,7 @@ impl Scan {
     pub fn next(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
         match self.shown {
             Shown::All => self.next_of_all(row),
+            Shown::Unfit => Err(concurrent("change of the schema")),
             _ => self.next_of_latest_refresh(row),
         }
     }
@@ -435,7 +445,7 @@ impl IndexScan {
             .iter()
             .position(|candidate| candidate.oid == index)
             .ok_or_else(|| vanished(index))?;
-        let stored_signature = || snapshot.catalog().table(table.oid)?.index_signature(index);
+        let stored_table = snapshot.catalog().table(table.oid);
         let is_marked = unreadable::is_marked(&snapshot.stored, index)?;
         if is_marked && let Some(database) = &snapshot.reader.database {
             // The value may have been fetched again since the checker last looked.
@@ -444,7 +454,7 @@ impl IndexScan {
         let is_marked = is_marked || table.is_index_contested(place);
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
-        } else if !is_marked && stored_signature() == Some(table.layout.indexes[place].signature) {
+        } else if !is_marked && stored_table.is_some_and(|it| table.can_use_entries_of(it, place)) {
             let spare = is_check.then(|| snapshot.take_spare(index)).flatten();
             Entries::Stored(
                 spare
@@ -559,11 +569,14 @@ impl BuiltIndexes {
     ) -> Result<Arc<SortedEntries>> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();
-        // Whoever changes an index has locked the table, so once the store agrees about its schema, only merges count.
-        // Nobody has locked the table of a marked one.
+        // If no other session can have written the table since the entries were built, only merges count.
+        let locked_out_since = snapshot.reader.locked_out_since(table.oid);
         let is_current = |built: &Built| {
             built.from.sequence() == stored.sequence()
                 || !is_marked
+                    && locked_out_since
+                        .as_ref()
+                        .is_some_and(|it| it.sequence() <= built.from.sequence())
                     && built.from.last_merge() == stored.last_merge()
                     && Arc::ptr_eq(built.from.schema(), stored.schema())
         };

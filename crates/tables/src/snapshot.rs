@@ -1,6 +1,6 @@
 //! What one statement reads: a snapshot of the store, with its own transaction's earlier writes laid over it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use siding_store::{RowId, RowKey, TableId};
 use siding_values::{Result, Value};
 
-use crate::catalog::{Catalog, Oid, Table};
+use crate::catalog::{Catalog, Column, Oid, Table};
 use crate::database::Database;
 use crate::derive::StoredSchema;
 use crate::errors::from_store;
@@ -16,7 +16,7 @@ use crate::heirs::Parent;
 use crate::interpreter::Interpreter;
 use crate::interrupt::Interrupt;
 use crate::keys::{self, KeyRange, Link, Reference, Span};
-use crate::layout::Decoder;
+use crate::layout::{Decoder, has_labels_of};
 use crate::scan::{BuiltIndexes, Scan};
 use crate::serializable::Participant;
 use crate::writes::{RowVersion, TableWrites, Tick, Write, Writes};
@@ -50,6 +50,40 @@ pub(crate) struct Reader {
     pub keys_read: AtomicU64,
     /// Those that have checked a key and can do so again, which a bulk load does for every row.
     pub spare_readers: Mutex<VecDeque<Box<siding_store::Reader>>>,
+    /// For each table, the oldest snapshot in which the transaction has read or written it.
+    pub first_uses: Mutex<BTreeMap<Oid, siding_store::Snapshot>>,
+    /// The tables that the transaction has locked other writers out of.
+    pub lockouts: Mutex<Vec<Lockout>>,
+}
+
+/// A lock of SHARE mode or more.
+pub(crate) struct Lockout {
+    pub table: Oid,
+    /// Its place among the transaction's locks.
+    pub place: usize,
+    /// No other session has written the table after this.
+    pub since: siding_store::Snapshot,
+}
+
+impl Reader {
+    pub fn note_use(&self, table: &Table, stored: &siding_store::Snapshot) {
+        let mut first_uses = self.first_uses.lock();
+        let is_older = |first: &siding_store::Snapshot| stored.sequence() < first.sequence();
+        if first_uses.get(&table.oid).is_none_or(is_older) {
+            first_uses.insert(table.oid, stored.clone());
+        }
+    }
+
+    pub fn has_locked_writers_out(&self) -> bool {
+        !self.lockouts.lock().is_empty()
+    }
+
+    /// The snapshot since which no other session can have written a table, if the transaction has seen to that.
+    pub fn locked_out_since(&self, table: Oid) -> Option<siding_store::Snapshot> {
+        let lockouts = self.lockouts.lock();
+        let lockout = lockouts.iter().find(|it| it.table == table)?;
+        Some(lockout.since.clone())
+    }
 }
 
 /// One row of `siding.check()`.
@@ -94,9 +128,10 @@ impl Snapshot {
     pub fn count(&self, table: &Table) -> Option<u64> {
         self.remember(table, None);
         // A materialized view may store rows that it does not show.
-        if self.log(table).is_some() || table.materialized.is_some() {
+        if self.log(table).is_some() || table.materialized.is_some() || !self.fits(table) {
             return None;
         }
+        self.reader.note_use(table, &self.stored);
         Some(self.stored.row_count(TableId(table.oid)))
     }
 
@@ -204,6 +239,44 @@ impl Snapshot {
     /// The schema that the stored rows and index entries belong to.
     pub(crate) fn catalog(&self) -> &Arc<Catalog> {
         StoredSchema::catalog_of(&**self.stored.schema())
+    }
+
+    /// Whether this version of a table can read the stored rows. It cannot if a merge has dropped the
+    /// table or a column since, or changed a column's type.
+    pub(crate) fn fits(&self, table: &Table) -> bool {
+        let catalog = self.catalog();
+        let is_dropped = |oid| catalog.objects.get(oid).is_some_and(|it| it.is_dropped());
+        let Some(stored) = catalog.table(table.oid) else {
+            return !is_dropped(table.oid);
+        };
+        let fits = |column: &Column| match stored.position_of(column.oid) {
+            Some(position) => {
+                let history = &stored.columns[position].storage.history;
+                column.storage.history.includes(history)
+            }
+            None => !is_dropped(column.oid),
+        };
+        std::ptr::eq(&**stored, table) || table.columns.iter().all(fits)
+    }
+
+    /// The positions of the columns that may hold a label which this version of a table does not know.
+    pub(crate) fn columns_with_new_labels(&self, table: &Table) -> Vec<usize> {
+        let stored = self.catalog().table(table.oid);
+        let mut positions = Vec::new();
+        if let Some(stored) = stored.filter(|stored| !std::ptr::eq(Arc::as_ptr(stored), table)) {
+            for (position, column) in table.columns.iter().enumerate() {
+                if column.data_type.definition().is_some()
+                    && !has_labels_of(
+                        &column.data_type,
+                        &self.catalog().current(&column.data_type),
+                    )
+                    && stored.position_of(column.oid).is_some()
+                {
+                    positions.push(position);
+                }
+            }
+        }
+        positions
     }
 
     #[inline]

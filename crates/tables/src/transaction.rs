@@ -14,6 +14,7 @@ mod constraints;
 mod conversions;
 mod define;
 mod locking;
+mod merges;
 mod numbering;
 mod parents;
 mod renumber;
@@ -34,10 +35,12 @@ pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
 pub use locking::{Locked, LockedRow};
+pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
+use self::merges::{Sight, catalog_of};
 use self::renumber::Renumbered;
 use self::repair::Dismissal;
 use crate::catalog::stored::Cells;
@@ -81,6 +84,7 @@ struct State {
     advisory_locks: usize,
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
+    sight: Sight,
     participant: Option<Arc<Participant>>,
     watcher: Option<Watcher>,
     /// No constraint was checked against an older snapshot than this.
@@ -187,9 +191,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// The newest committed schema, with this transaction's changes and the connection's temporary objects.
+    /// The committed schema, with this transaction's changes and the connection's temporary objects. It is the
+    /// newest, unless a peer has changed it after the transaction's one snapshot.
     pub fn catalog(&self) -> Arc<Catalog> {
-        let committed = self.connection.0.catalog();
+        let committed = self.connection.0.with_temporary(self.stored_catalog());
         let state = &mut *self.state.lock();
         if state.definitions.is_empty() {
             return committed;
@@ -211,19 +216,22 @@ impl Transaction {
 
     /// What a statement that starts now reads: this transaction's writes so far, and none that follow.
     pub fn snapshot(&self) -> Snapshot {
-        let state = &mut *self.state.lock();
-        if !std::mem::replace(&mut state.has_read, true)
-            && state.isolation != Isolation::ReadCommitted
-        {
+        let mut state = self.state.lock();
+        let pins = !std::mem::replace(&mut state.has_read, true)
+            && state.isolation != Isolation::ReadCommitted;
+        if pins {
             let is_serializable = state.isolation == Isolation::Serializable;
             state.participant = is_serializable.then(|| Arc::new(self.database().history.join()));
             state.watcher = Some(self.database().touches.watch());
-            state.pinned = Some(self.database().store().snapshot());
         }
-        let stored = state
-            .pinned
-            .clone()
-            .unwrap_or_else(|| self.database().store().snapshot());
+        let pinned = state.pinned.clone();
+        drop(state);
+        let stored = pinned.unwrap_or_else(|| self.stored());
+        let state = &mut *self.state.lock();
+        if pins {
+            state.sight.schema = Some(Arc::clone(catalog_of(&stored)));
+            state.pinned = Some(stored.clone());
+        }
         let dismissed = state
             .dismissed
             .iter()
@@ -239,7 +247,7 @@ impl Transaction {
 
     /// The newest committed rows with this transaction's writes, whatever the isolation. Constraints hold for these.
     fn latest(&self) -> Snapshot {
-        let stored = self.database().store().snapshot();
+        let stored = self.stored();
         self.state
             .lock()
             .first_checked
@@ -272,7 +280,7 @@ impl Transaction {
 
     /// Whether anything was committed after `snapshot` was taken.
     fn is_outdated(&self, snapshot: &Snapshot) -> bool {
-        self.database().store().snapshot().sequence() != snapshot.stored.sequence()
+        self.stored().sequence() != snapshot.stored.sequence()
     }
 
     pub fn savepoint(&self) -> Savepoint {
@@ -319,6 +327,7 @@ impl Transaction {
             self.connection.0.roll_back(self.start());
         }
         self.connection.0.end_transaction();
+        self.reader.first_uses.lock().clear();
         let mut state = self.state.lock();
         *state = State {
             is_over: true,

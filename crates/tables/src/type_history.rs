@@ -272,6 +272,13 @@ impl TypeHistory {
         self.steps.iter().chain(&self.abandoned)
     }
 
+    /// Whether it has every conversion that `other` has, and so can read what was written under that.
+    pub fn includes(&self, other: &Self) -> bool {
+        other
+            .all()
+            .all(|theirs| self.all().any(|ours| ours.id == theirs.id))
+    }
+
     /// The newest conversion of the branch that counts.
     pub fn last_step(&self) -> Option<&Conversion> {
         self.steps.last().map(Arc::as_ref)

@@ -31,8 +31,9 @@ impl<'p> LockRows<'p> {
                 *mode,
                 *wait,
             )? {
-                Locked::Same(_) => {}
+                Locked::Same(row) => run.session().transaction().keep_as_seen(&row),
                 Locked::Changed(row) => {
+                    run.session().transaction().keep_as_seen(&row);
                     frame[slots.columns()].clone_from_slice(&row.values);
                     has_changed = true;
                 }

@@ -119,7 +119,7 @@ impl Session {
                 if let Some(columns) = &columns {
                     check_formats(result_formats, columns.len(), "result")?;
                 }
-                let arguments = decode(runner, &prepared.parameter_types, parameter_formats, parameters)?;
+                let arguments = decode(runner, &prepared.current_types(runner), parameter_formats, parameters)?;
                 let mut bound = Portal::new(runner, Arc::clone(&prepared.text), columns, result_formats.to_vec());
                 if !portal.is_empty() {
                     let kept = arguments.iter().map(Value::memory_size).sum::<usize>();

@@ -129,10 +129,10 @@ impl Template {
     }
 
     fn start(&self, runner: &Runner, arguments: &[Value]) -> Result<Option<Results>> {
-        self.plan
-            .lock(runner)?
-            .then(|| runner.start_plan(Rc::clone(&self.plan), arguments))
-            .transpose()
+        if !self.plan.lock(runner)? {
+            return Ok(None);
+        }
+        runner.start_if_current(Rc::clone(&self.plan), arguments)
     }
 }
 

@@ -31,9 +31,9 @@ pub struct Using {
 }
 
 /// Why a migration relies on the values of a column that it does not change.
-enum Reliance {
-    /// It computes this cell of another column from them.
-    Input(ColumnId),
+enum Reliance<'a> {
+    /// It computes this cell of another column from them, as they are in this snapshot.
+    Input(ColumnId, &'a Snapshot),
     /// They point to a key that it converts by this formula.
     ForeignKey(Formula),
 }
@@ -72,7 +72,7 @@ impl Transaction {
         let is_rewrite = matches!(method, Method::Rewrite { .. });
         if is_rewrite {
             self.require_all_rows(&table)?;
-            self.sweep_at_commit(&table, SweepKind::EraseConverted(position));
+            self.sweep_at_commit(&table, &before, SweepKind::EraseConverted(position));
         }
         let formula = using.sql.map(|sql| stable_hash(&sql) as Formula);
         column.number = old.number;
@@ -93,7 +93,11 @@ impl Transaction {
         self.convert_first_keys(&before, &table, old)?;
         if is_rewrite {
             for input in other_inputs(&table, position, &unchecked) {
-                self.fence(&table.columns[input], Reliance::Input(new_cell), context)?;
+                self.fence(
+                    &table.columns[input],
+                    Reliance::Input(new_cell, &before),
+                    context,
+                )?;
             }
         }
         if let Some(formula) = formula {
@@ -189,10 +193,11 @@ impl Transaction {
         let (table, position) = self.lock_column(column)?;
         let old = &table.columns[position];
         self.require_all_rows(&table)?;
-        let before = self.latest();
-        let (lifted_by, reader) = match reliance {
-            Reliance::Input(reader) => (None, Some(reader)),
-            Reliance::ForeignKey(formula) => (Some(formula), None),
+        let (lifted_by, reader, before) = match reliance {
+            Reliance::Input(reader, read) => {
+                (None, Some(reader), self.overlay(read.stored.clone()))
+            }
+            Reliance::ForeignKey(formula) => (Some(formula), None, self.latest()),
         };
         let mut new = old.clone();
         new.storage.history = old.storage.history.then(

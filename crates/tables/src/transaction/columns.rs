@@ -17,6 +17,7 @@ use crate::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
 use crate::errors::vanished;
 use crate::locks::{TableLock, Wait};
 use crate::scopes;
+use crate::snapshot::Snapshot;
 
 /// PostgreSQL's limit, which counts dropped columns too.
 const COLUMNS_MAX: i16 = 1600;
@@ -129,15 +130,16 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        self.sweep_at_commit(table, SweepKind::EraseDropped(position));
+        self.sweep_at_commit(table, &self.latest(), SweepKind::EraseDropped(position));
         Ok(())
     }
 
-    /// Has the commit do this to all the rows that there are now.
-    pub(super) fn sweep_at_commit(&self, table: &Arc<Table>, kind: SweepKind) {
+    /// Has the commit do this to the rows of `rows`, leaving out the late writes among them.
+    pub(super) fn sweep_at_commit(&self, table: &Arc<Table>, rows: &Snapshot, kind: SweepKind) {
         let sweep = Sweep {
             table: Arc::clone(table),
-            seen: self.latest().stored,
+            seen: rows.stored.clone(),
+            late: self.late_writes(table.oid, &rows.stored),
             kind,
         };
         let tick = self.connection.0.take_tick(0);

@@ -121,6 +121,7 @@ impl Transaction {
         let heading = definition.heading();
         if !is_temporary(heading.oid) {
             self.database().require_schema_rights()?;
+            self.require_newest_schema()?;
         }
         let lock = |oid, mode| self.lock_table(oid, mode, Wait::Block);
         match definition {
@@ -168,7 +169,11 @@ impl Transaction {
     }
 
     fn stage(&self, oid: Oid, cells: Cells) {
-        let committed_version = self.connection.0.catalog().version();
+        let committed_version = self
+            .connection
+            .0
+            .with_temporary(self.stored_catalog())
+            .version();
         let catalog = self.catalog();
         let catalog = Arc::new(
             catalog

@@ -9,9 +9,9 @@ use super::rows::Change;
 use super::{Isolation, Transaction};
 use crate::catalog::{Oid, Table, identity};
 use crate::errors::{concurrent, schema_moved};
-use crate::layout::Decoder;
+use crate::layout::{CellSource, Decoder};
 use crate::locks::{AdvisoryKey, Grant, Mode, RowLock, Subject, TableLock, Target, Wait};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Lockout, Snapshot};
 use crate::writes::{RowVersion, Tick};
 
 /// Other locks are on things that take memory of their own, and so have a limit already.
@@ -80,6 +80,23 @@ impl LockedRow {
         }
     }
 
+    /// Fails if the row, as `latest` has it, holds a value that the statement's version of the table cannot read.
+    fn require_fit(&self, latest: &Snapshot) -> Result<()> {
+        if !latest.fits(&self.table) {
+            return Err(schema_moved());
+        }
+        for position in latest.columns_with_new_labels(&self.table) {
+            let column = &self.table.columns[position];
+            let bytes = self.version.cell_value(column.storage.cell)?;
+            if self.values[position].is_null()
+                && bytes.is_some_and(|it| column.try_read(&it).is_err())
+            {
+                return Err(concurrent("change of a type"));
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless the values are at the positions that `table` has for them.
     pub(super) fn require_layout_of(&self, table: &Table) -> Result<()> {
         if self.table.extends(table) && table.extends(&self.table) {
@@ -120,6 +137,9 @@ impl Transaction {
     pub(super) fn release_locks_from(&self, place: usize) {
         let mut state = self.state.lock();
         state.exclusive.retain(|(_, held_at)| *held_at < place);
+        let mut lockouts = self.reader.lockouts.lock();
+        while lockouts.pop_if(|it| it.place >= place).is_some() {}
+        drop(lockouts);
         while state.locks.len() > place
             && let Some((target, bit)) = state.locks.pop()
         {
@@ -148,7 +168,23 @@ impl Transaction {
         if mode >= TableLock::Exclusive && self.locks_held() > place {
             self.state.lock().exclusive.push((relation, place));
         }
-        Ok(())
+        if mode >= TableLock::Share && self.locks_held() > place {
+            if !self.reader.has_locked_writers_out() {
+                self.catch_up_with_merges();
+            }
+            let since = self.stored();
+            let lockout = Lockout {
+                table: relation,
+                place,
+                since,
+            };
+            self.reader.lockouts.lock().push(lockout);
+        }
+        if mode >= TableLock::RowExclusive && self.state.lock().first_checked.is_none() {
+            // A constraint that is merged from now on may be one that the statement does not know.
+            self.latest();
+        }
+        self.require_same_definition(relation, mode)
     }
 
     /// Whether no other transaction can lock or write a row of the table.
@@ -241,7 +277,9 @@ impl Transaction {
 
         let (latest, is_repeatable) = (self.latest(), self.isolation() != Isolation::ReadCommitted);
         let Some(version) = latest.version(table, row)? else {
-            return if is_repeatable {
+            return if !latest.fits(table) {
+                Err(schema_moved())
+            } else if is_repeatable {
                 Err(concurrent("delete"))
             } else {
                 Ok(Locked::Deleted)
@@ -260,6 +298,9 @@ impl Transaction {
             }
         }
         let locked = LockedRow::new(table, row, version, None)?;
+        if !is_same {
+            locked.require_fit(&latest)?;
+        }
         let is_touched = || {
             self.state
                 .lock()

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use siding_store::{ColumnId, Location, RowId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility};
 
-use super::commit::Sweep;
 use super::commit::SweepKind;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
@@ -198,21 +197,11 @@ impl Transaction {
         self.connection
             .0
             .write(&table, |log, tick| log.truncate(tick))?;
-        let tick = self.connection.0.take_tick(0);
         self.forget_parents();
-        let seen = self.latest().stored;
-        let mut state = self.state.lock();
-        if let Some(participant) = &state.participant {
+        if let Some(participant) = &self.state.lock().participant {
             participant.footprint.lock().write(table.oid, None);
         }
-        state.sweeps.push((
-            tick,
-            Sweep {
-                table,
-                seen,
-                kind: SweepKind::Delete,
-            },
-        ));
+        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete);
         Ok(())
     }
 
@@ -408,6 +397,9 @@ impl Transaction {
         deleted: bool,
     ) -> Result<Tick> {
         version.hold_blobs(table, row)?;
+        if !self.reader.first_uses.lock().contains_key(&table.oid) {
+            self.reader.note_use(table, &self.stored());
+        }
         self.connection
             .0
             .write(table, |log, tick| log.push(row, tick, version, deleted))
