@@ -156,7 +156,6 @@ def renumbering_adopts_merged_child(f, trigger=True):
 
 # A merged schema that stops sync, or a table
 
-@expected_failure
 @case("stuck", "SCHEMA-2")
 def index_meets_type_change_stops_sync(f, trigger=True):
     """One depot changes a column's type while another indexes an expression of it. Every merge between them panics, for all tables."""
@@ -167,7 +166,6 @@ def index_meets_type_change_stops_sync(f, trigger=True):
         arrives(f, node, "SELECT body FROM notes ORDER BY 1", [("north",), ("south",)], 30)
 
 
-@expected_failure
 @case("stuck", "SCHEMA-2")
 def check_meets_type_change_stops_tablet(f, trigger=True):
     """The same with a CHECK on an empty table. The depots agree, and then a tablet that has a late row can never sync again."""

@@ -44,6 +44,9 @@ pub enum Error {
         table = .0.row.table.0
     )]
     BlobWithheld(siding_store::BlobId),
+    /// A bug has stopped a merge.
+    #[error("the peer's changes could not be merged because of an internal error; see the log")]
+    MergePanicked,
     /// This node's own store has failed.
     #[error(transparent)]
     Store(#[from] siding_store::Error),

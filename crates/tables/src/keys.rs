@@ -17,6 +17,7 @@ use siding_values::{Category, Coercion, NoSession, Result, Type, Value};
 use smallvec::SmallVec;
 
 use crate::catalog::{Catalog, Constraint, ForeignKey, Index, IndexKey, KeySource, Oid, Table};
+use crate::layout::evaluate;
 
 pub(crate) const OID_LEN: usize = 4;
 pub(crate) const ROW_ID_LEN: usize = 16;
@@ -72,7 +73,7 @@ impl IndexKey {
     pub(crate) fn value(&self, row: &[Value]) -> Result<Value> {
         match &self.source {
             KeySource::Column(position) => Ok(row[*position].clone()),
-            KeySource::Expression(expression, _) => expression.bound.eval(row, &NoSession),
+            KeySource::Expression(expression, _) => evaluate(&expression.bound, row, &NoSession),
         }
     }
 }
@@ -81,11 +82,9 @@ impl Index {
     /// Replaces `out` with a row's key, which lacks only the row id. A merge cannot fail, so an expression that does
     /// counts as NULL.
     pub(crate) fn key(&self, row: &[Value], out: &mut Vec<u8>) -> Membership {
-        if self
-            .predicate
-            .as_ref()
-            .is_some_and(|predicate| predicate.bound.test(row, &NoSession) != Ok(true))
-        {
+        if self.predicate.as_ref().is_some_and(|predicate| {
+            !evaluate(&predicate.bound, row, &NoSession).is_ok_and(|it| it.is_true())
+        }) {
             return Membership::Absent;
         }
         out.clear();

@@ -5,6 +5,7 @@
 //! one that does not fit reads as NULL and is listed as a conflict. Generated columns have no cells:
 //! they are computed from the merged row, so they never disagree with it.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use siding_store::{
@@ -12,7 +13,7 @@ use siding_store::{
 };
 use siding_values::cell::Shortcut;
 use siding_values::{
-    Body, Error, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell,
+    Body, Context, Error, Expr, ExprKind, NoSession, Result, Type, Value, Volatility, cell,
 };
 use smallvec::SmallVec;
 
@@ -124,6 +125,17 @@ impl Layout {
             .iter()
             .any(|check| !check.calling_parts.is_empty())
     }
+}
+
+/// Evaluates an expression of the schema for a stored row. A merge does that, and must not be
+/// stopped by one row, so even a panic is only this expression's error.
+#[inline]
+pub(crate) fn evaluate(expression: &Expr, row: &[Value], context: &dyn Context) -> Result<Value> {
+    catch_unwind(AssertUnwindSafe(|| expression.eval(row, context))).unwrap_or_else(|_| {
+        Err(Error::internal(
+            "an expression of the schema failed; see the log",
+        ))
+    })
 }
 
 /// Whether an expression gives the same result on every node, with no session to ask.
@@ -463,10 +475,9 @@ impl Decoder {
         )?;
         for &position in &generated.wanted {
             row[position] = match &self.table.columns[position].generated {
-                Some(expression) => expression
-                    .bound
-                    .eval(&generated.row, &NoSession)
-                    .unwrap_or_default(),
+                Some(expression) => {
+                    evaluate(&expression.bound, &generated.row, &NoSession).unwrap_or_default()
+                }
                 None => generated.row[position].clone(),
             };
         }
@@ -688,10 +699,10 @@ impl<'a> LazyRow<'a> {
             let column = &self.table.columns[position];
             self.buffers.values[position] =
                 match (&column.generated, self.document.value(column.storage.cell)) {
-                    (Some(it), _) => it
-                        .bound
-                        .eval(self.with(&it.bound.columns()), &NoSession)
-                        .unwrap_or_default(),
+                    (Some(it), _) => {
+                        evaluate(&it.bound, self.with(&it.bound.columns()), &NoSession)
+                            .unwrap_or_default()
+                    }
                     (None, Some(bytes)) => self
                         .read(column, bytes, ByteUse::Expression)
                         .unwrap_or_default(),

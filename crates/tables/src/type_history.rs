@@ -32,6 +32,7 @@ use siding_values::{Coercion, Context, Error, Expr, Result, Settings, Type, Valu
 
 use crate::catalog::Oid;
 use crate::catalog::identity::{cell_id, stable_hash};
+use crate::layout::evaluate;
 
 /// Identifies a conversion among those of its column.
 pub(crate) type ConversionId = NonZeroU32;
@@ -368,7 +369,7 @@ impl TypeHistory {
         for (place, step) in self.steps.iter().enumerate().skip(next) {
             if let Method::Replay(expression, environment) = &step.method {
                 let old = cell::decode(converted.as_deref().unwrap_or(written), &step.from)?;
-                let new = expression.eval(&[old], environment)?;
+                let new = evaluate(expression, &[old], environment)?;
                 if place + 1 == self.steps.len() && data_type.definition().is_none() {
                     return Ok(new);
                 }

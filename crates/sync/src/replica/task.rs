@@ -1,5 +1,6 @@
 //! The work that the replica hands out: applying a group of transfers, or dropping scopes.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use siding_store::{DotSet, NodeId, ScopeSet, Snapshot};
@@ -93,7 +94,9 @@ fn apply(
     }
 
     let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
-    let merged = merge(store, claimed, gained, clear_cache);
+    // Without an outcome, the batch would be tried again for ever, and `siding.peers` would not say why.
+    let attempt = AssertUnwindSafe(|| merge(store, claimed, gained, clear_cache));
+    let merged = catch_unwind(attempt).unwrap_or(Err(Error::MergePanicked));
     if let Some(error) = merged.as_ref().err().and_then(Error::of_bad_disk) {
         let group = std::mem::take(claimed);
         replica.shortages.abandon_merge(inbox, store, group, error);

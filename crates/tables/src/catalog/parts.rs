@@ -4,8 +4,11 @@
 //! - Columns that got the same number follow each other in the order of their OIDs.
 //! - Of two primary keys, the second counts as a unique constraint.
 //! - An expression casts a column whose type has changed back to the type that it was written for.
+//!   If there is no such cast, that part of a check or an index does nothing, and a generated column fails.
 
-use siding_values::{Constant, Expr, ExprKind, Test, Volatility, cell};
+use siding_values::{
+    Coercion, Constant, Expr, ExprKind, Test, Value, Volatility, can_coerce, cell,
+};
 
 use super::resolve::free_name;
 use super::stored::map_columns;
@@ -325,7 +328,10 @@ impl Catalog {
         }
         for position in 0..columns.len() {
             if let Some(mut generated) = columns[position].generated.take() {
-                self.fit(&mut generated.bound, &columns);
+                if !self.fit(&mut generated.bound, &columns) {
+                    let failure = failure(&generated.bound.ty);
+                    stand_in(&mut generated.bound, failure);
+                }
                 columns[position].generated = Some(generated);
             }
         }
@@ -335,14 +341,14 @@ impl Catalog {
     fn resolve_index(&self, mut index: Index, columns: &[Column]) -> Index {
         for key in &mut index.keys {
             if let KeySource::Expression(expression, data_type) = &mut key.source {
-                self.fit(&mut expression.bound, columns);
+                self.fit_or_disable(&mut expression.bound, columns);
                 *data_type = self.current(data_type);
             }
         }
         index
             .predicate
             .iter_mut()
-            .for_each(|predicate| self.fit(&mut predicate.bound, columns));
+            .for_each(|predicate| self.fit_or_disable(&mut predicate.bound, columns));
         index
     }
 
@@ -367,7 +373,9 @@ impl Catalog {
                 }
                 ConstraintKind::PrimaryKey { .. } => has_primary_key = true,
                 ConstraintKind::ForeignKey(key) if !self.has_parent_index(key) => continue,
-                ConstraintKind::Check(condition) => self.fit(&mut condition.bound, columns),
+                ConstraintKind::Check(condition) => {
+                    self.fit_or_disable(&mut condition.bound, columns)
+                }
                 ConstraintKind::Unique { .. } | ConstraintKind::ForeignKey(_) => {}
             }
             let is_taken = |name: &str| constraints.iter().any(|other| other.name == name);
@@ -418,8 +426,33 @@ impl Catalog {
         triggers
     }
 
-    /// Brings the types within a stored expression up to date.
-    fn fit(&self, expression: &mut Expr, columns: &[Column]) {
+    /// [`Self::fit`], after which each part of an AND that does not fit gives NULL.
+    fn fit_or_disable(&self, expression: &mut Expr, columns: &[Column]) {
+        if let ExprKind::And(parts) = &mut expression.kind {
+            for part in parts {
+                self.fit_or_disable(part, columns);
+            }
+        } else if !self.fit(expression, columns) {
+            let null = Expr::null(expression.ty.clone());
+            stand_in(expression, null);
+        }
+    }
+
+    /// Brings the types within a stored expression up to date. False if it must not be evaluated,
+    /// because a column cannot be cast back to the type that it had.
+    fn fit(&self, expression: &mut Expr, columns: &[Column]) -> bool {
+        // A test for NULL takes any type.
+        expression.walk_mut(&mut |node| {
+            if let ExprKind::Is {
+                operand,
+                test: Test::Null | Test::NotNull,
+            } = &mut node.kind
+                && let ExprKind::Column(position) = operand.kind
+            {
+                operand.ty = columns[position].data_type.clone();
+            }
+        });
+        let mut fits = true;
         expression.walk_mut(&mut |node| {
             node.ty = self.current(&node.ty);
             // A constant holds its labels' texts too.
@@ -433,6 +466,7 @@ impl Catalog {
                 return;
             };
             let column = Expr::column(position, columns[position].data_type.clone());
+            fits &= can_coerce(&column.ty, &node.ty, Coercion::Explicit);
             *node = if column.ty.is(&node.ty) {
                 column
             } else {
@@ -445,5 +479,32 @@ impl Catalog {
                 )
             };
         });
+        fits
     }
+}
+
+/// Makes an expression give what `substitute` does. It still mentions its columns, so it still goes when they do.
+fn stand_in(expression: &mut Expr, substitute: Expr) {
+    let never = Expr::constant(Value::Bool(false), Type::BOOL);
+    expression.kind = ExprKind::Case {
+        branches: vec![(never, expression.clone())],
+        otherwise: Box::new(substitute),
+    };
+}
+
+/// An expression of this type that fails.
+fn failure(data_type: &Type) -> Expr {
+    let reason =
+        "this generated column does not fit another node's change of the columns that it reads";
+    let cast = |operand, to| {
+        Expr::new(
+            ExprKind::Cast {
+                operand: Box::new(operand),
+                explicit: true,
+            },
+            to,
+        )
+    };
+    let failing = cast(Expr::constant(Value::text(reason), Type::TEXT), Type::INT4);
+    Expr::new(ExprKind::Relabel(Box::new(failing)), data_type.clone())
 }

@@ -12,7 +12,7 @@ use siding_values::{Body, Context, Expr, ExprKind, Result, SqlState, Value, Vola
 
 use crate::catalog::{Column, identity};
 use crate::interpreter::Judge;
-use crate::layout::{LazyRow, RowBuffers};
+use crate::layout::{self, LazyRow, RowBuffers};
 use crate::snapshot::Snapshot;
 
 /// A statement's `now()` is earlier than its commit, and its `current_date` is in its own time zone. So a part that
@@ -62,7 +62,9 @@ impl RowCheck {
 
     /// Whether a part that calls no user's function is false for these values, or fails for them.
     pub fn is_broken_by(&self, row: &[Value], document: &Document) -> bool {
-        self.has_broken(&self.parts, document, |part, now| part.eval(row, &At(now)))
+        self.has_broken(&self.parts, document, |part, now| {
+            layout::evaluate(part, row, &At(now))
+        })
     }
 
     fn has_broken(

@@ -8,7 +8,7 @@ use super::upkeep::FILLED_AT;
 use crate::catalog::identity::COLUMN_CELLS;
 use crate::catalog::{Catalog, Expression, Oid};
 use crate::large::ByteUse;
-use crate::layout::LazyRow;
+use crate::layout::{LazyRow, evaluate};
 use crate::witness::Witness;
 
 /// What is wrong with a row that queries return.
@@ -123,9 +123,10 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
     let column = &table.columns[position];
     let mut flaws = SmallVec::new();
     let value = match (&column.generated, document.value(column.storage.cell)) {
-        (Some(Expression { bound, .. }), _) => bound
-            .eval(row.with(&bound.columns()), &NoSession)
-            .map_err(|_| Flaw::Generation(position)),
+        (Some(Expression { bound, .. }), _) => {
+            evaluate(bound, row.with(&bound.columns()), &NoSession)
+                .map_err(|_| Flaw::Generation(position))
+        }
         (None, Some(bytes)) => {
             if column.is_behind_fence(document) {
                 flaws.push(Flaw::BehindFence(position));
