@@ -358,7 +358,6 @@ def serial_to_identity_repeats_keys(f, trigger=True):
 
 # Two depots that create the same name
 
-@expected_failure
 @case("hole", "SCHEMA-6")
 def second_create_table_removes_scope(f, trigger=True):
     """A depot that has not yet heard of a scoped table creates it too. The scope rule goes, and new rows reach every region's tablets."""
@@ -580,3 +579,25 @@ def enum_array_literal_ignores_rename(f):
               "ALTER TYPE sev ADD VALUE 'high' BEFORE 'critical'", "INSERT INTO rules VALUES (1, 'critical'), (2, 'high')"])
     for sql, wanted in ("SELECT DISTINCT alert_on FROM rules", [("{critical}",)]), ("SELECT id FROM worst", [("1",)]):
         f.expect((got := answer(node, sql)) == wanted, f"as-postgresql: {sql} gives {got}, not {wanted}")
+
+
+@case("loss", "SCHEMA-6")
+def second_creation_undoes_no_rename(f):
+    """A depot that has not heard of a table and an enum creates them too. What was renamed keeps its new name."""
+    create = ["CREATE TYPE sev AS ENUM ('low')", "ALTER TYPE sev ADD VALUE 'high'", "CREATE TABLE faults (id int PRIMARY KEY, s sev)"]
+    north, south = apart(f, [], [*create, "INSERT INTO faults VALUES (1, 'high')", "ALTER TYPE sev RENAME VALUE 'high' TO 'top'",
+                                 "ALTER TABLE faults RENAME s TO severity", "ALTER TABLE faults RENAME TO defects"], create)
+    for node in north, south:
+        arrives(f, node, "SELECT severity FROM defects", [("top",)])
+
+
+@case("hole", "SCHEMA-6")
+def dropped_scope_column_opens_no_table(f):
+    """One depot scopes a table by a column while another drops that column. New rows do not go to every tablet."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)"],
+                     ["SELECT siding.set_scope_column('defects', 'region')"], ["ALTER TABLE defects DROP region"])
+    tablet = f.add("tablet", [north], (2,))
+    f.sync()
+    north.rows("INSERT INTO defects VALUES (1)")
+    f.sync()
+    f.expect(not (rows := tablet.rows("SELECT * FROM defects")), f"stays-in-scope: a tablet has {rows}")

@@ -101,7 +101,6 @@ pub(crate) fn is_misplaced(row: &mut LazyRow) -> bool {
         return false;
     };
     match table.scope {
-        // The rule has gone with its column. The rows stay where they are, rather than go to every node.
         ScopeRule::Global => false,
         ScopeRule::Depots => location.scope != ScopeId::DEPOTS,
         ScopeRule::Column(position) => {

@@ -77,7 +77,7 @@ impl Catalog {
         let mut definition = match self.positioned(&Definition::Table(stored.clone()), &own) {
             Some(Definition::Table(definition)) => definition,
             _ => TableDefinition {
-                scope: ScopeRule::Global,
+                scope: ScopeRule::LOST_COLUMN,
                 ..stored.clone()
             },
         };

@@ -328,7 +328,7 @@ impl Transaction {
         }
         let location = match table.scope {
             ScopeRule::Global => Some(Location::GLOBAL),
-            ScopeRule::Depots => Some(scopes::depots_location(
+            ScopeRule::Depots | ScopeRule::LOST_COLUMN => Some(scopes::depots_location(
                 &self.database().store().snapshot(),
                 table,
             )?),

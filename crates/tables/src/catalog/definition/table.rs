@@ -71,6 +71,12 @@ pub enum ScopeRule {
     Depots,
 }
 
+impl ScopeRule {
+    /// The rule of a table whose scope column another node has dropped. It names no foreign key, so the
+    /// rows stay where they are. New ones are kept on the depots.
+    pub(crate) const LOST_COLUMN: Self = Self::Parent(0);
+}
+
 /// A column of a table.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Column {

@@ -1,0 +1,15 @@
+# SCHEMA-6: a second CREATE TABLE removed the scope rule
+
+**How it showed.** A depot that had not heard of a scoped table created it too. The rule went, and new rows reached every region. Renames were undone in the same way.
+
+**Cause.** A creation wrote every cell of the definition with its own time.
+
+**Fix.** A creation writes cells of its own, which count only where nobody has changed the field. And a table whose scope column was
+dropped by another node keeps new rows on the depots, where it used to become unscoped.
+
+**Tests.** The three cases of SCHEMA-6.
+
+**Cost.** The format of definitions has changed, on disk, in backups and between peers. Old ones can still be read. Tablets cannot insert into a
+table that has lost its scope column until it is given another rule.
+
+**What is left.** What `CREATE TABLE` does in a second step, such as the NOT NULL of a primary key, still counts as a change.
