@@ -107,7 +107,6 @@ def sync_after_stranger(f, serial_of_last_call):
     f.expect(has_arrived, f"sync: the tablet's row has not reached the depot in 40 s: {errors(tablet)}")
 
 
-@expected_failure
 @case("crash", "SEC-1")
 def stranger_repeats_a_connection_id(f):
     """Four UDP packets from somebody with no key, invite or fleet id must not end a depot."""

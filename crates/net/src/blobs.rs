@@ -142,7 +142,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     let fetcher = Fetcher(Arc::downgrade(node));
     node.store.blobs().set_fetcher(Arc::new(fetcher));
     node.follow_sync_mode();
-    tokio::spawn(tend(node.clone()));
+    node.spawn_vital(tend(node.clone()));
 }
 
 async fn tend(node: Arc<Node>) {

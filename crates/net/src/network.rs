@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use siding_members::{Membership, Refusal};
 use siding_store::{BlobId, NodeId, Reached, ScopeSet, Store, Unsynced};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
 
 use crate::error::Trouble;
 use crate::fleet::collection;
@@ -74,6 +75,12 @@ fn listen_by_tcp(
     listener.ok()
 }
 
+/// It holds the dialler, whose endpoint therefore stops only by a fault.
+async fn watch_dialler(node: Arc<Node>, _dialler: Dialler) {
+    node.calling.until_stopped().await;
+    node.break_down("the socket that calls peers has failed");
+}
+
 impl Network {
     /// Founds or joins a fleet if the store is in none, and starts listening and dialling. It does not wait for peers.
     pub fn start(store: Arc<Store>, config: Config) -> Result<Self> {
@@ -109,9 +116,7 @@ impl Network {
             let _for_endpoint = runtimes.packets.enter();
             let tcp = listen_by_tcp(socket.local_addr()?, &identity, most_tcp_callers);
             let udp = Listener::with_router(socket, &identity, node.listening.clone())?;
-            runtimes
-                .sessions
-                .spawn(calls::keep_listening(node.clone(), udp, tcp));
+            node.spawn_vital(calls::keep_listening(node.clone(), udp, tcp));
         }
         let tcp = Arc::new(TcpDialler::new(
             identity.clone(),
@@ -124,26 +129,27 @@ impl Network {
                 let _for_endpoint = runtimes.packets.enter();
                 Dialler::with_router(&identity, node.calling.clone())?
             };
+            node.spawn_vital(watch_dialler(node.clone(), dialler.clone()));
             for index in 0..dials {
                 let udp = UdpPath::new(node.clone(), dialler.clone(), index);
                 let paths = Paths::new(node.clone(), tcp.clone(), index);
-                tokio::spawn(dialling::keep_dialling(node.clone(), udp, paths, index));
+                node.spawn_vital(dialling::keep_dialling(node.clone(), udp, paths, index));
             }
             if let Some(address) = discovering_at {
                 // A neighbour is not behind the proxy.
                 let tcp = TcpDialler::new(identity, None, runtimes.packets.handle().clone());
-                tokio::spawn(discovery::keep_discovering(
+                node.spawn_vital(discovery::keep_discovering(
                     node.clone(),
                     address,
                     dialler,
                     tcp,
                 ));
             }
-            tokio::spawn(dialling::follow_network(node.clone()));
+            node.spawn_vital(dialling::follow_network(node.clone()));
         }
         housekeeping::start(&node, collection_interval);
         crate::blobs::start(&node);
-        tokio::spawn(collection::keep_collecting(
+        node.spawn_vital(collection::keep_collecting(
             node.clone(),
             collection_interval,
         ));
@@ -166,6 +172,9 @@ impl Network {
 
     /// Fails, with a message for the client, while the node is catching up.
     pub fn readiness(&self) -> Result<(), String> {
+        if let Some(reason) = &*self.node.breakdown.borrow() {
+            return Err(reason.clone());
+        }
         if self.can_be_mended() {
             return Err("the node is about to fetch a new copy of its damaged database".to_owned());
         }
@@ -194,7 +203,19 @@ impl Network {
 
     /// Calls `give_up` with the reason if this node turns out to have no way into its peers' fleet.
     pub fn on_failed_join(&self, give_up: impl FnOnce(String) + Send + 'static) {
-        let mut failure = self.node.failed_join.subscribe();
+        self.on_failure(self.node.failed_join.subscribe(), give_up);
+    }
+
+    /// Calls `give_up` with the reason if a socket or a task has died without which this node cannot sync.
+    pub fn on_breakdown(&self, give_up: impl FnOnce(String) + Send + 'static) {
+        self.on_failure(self.node.breakdown.subscribe(), give_up);
+    }
+
+    fn on_failure(
+        &self,
+        mut failure: watch::Receiver<Option<String>>,
+        give_up: impl FnOnce(String) + Send + 'static,
+    ) {
         if let Some(runtimes) = &*self.runtimes.lock() {
             runtimes.sessions.spawn(async move {
                 if let Some(reason) = failure
@@ -359,5 +380,33 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         self.shutdown();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_whose_task_has_panicked_is_not_ready_and_says_so() {
+        let folder = tempfile::tempdir().unwrap();
+        let schema = Arc::new(siding_store::Unindexed);
+        let store = Store::open(folder.path(), Default::default(), schema).unwrap();
+        let config = Config::new("depot", folder.path().join("staging"));
+        let network = Network::start(Arc::new(store), config).unwrap();
+        let (sender, reasons) = std::sync::mpsc::channel();
+        network.on_breakdown(move |reason| sender.send(reason).unwrap());
+
+        let sessions = network
+            .runtimes
+            .lock()
+            .as_ref()
+            .unwrap()
+            .sessions
+            .handle()
+            .clone();
+        sessions.block_on(async { network.node.spawn_vital(async { panic!("a bug") }) });
+        let reason = reasons.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert_eq!(network.readiness(), Err(reason));
     }
 }

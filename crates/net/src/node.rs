@@ -94,6 +94,8 @@ pub(crate) struct Node {
     pub decoders: Semaphore,
     /// Why this node can never join, once that is known.
     pub failed_join: watch::Sender<Option<String>>,
+    /// Why this node cannot sync until it is restarted, if something that it needs has died.
+    pub breakdown: watch::Sender<Option<String>>,
     pub is_stopping: AtomicBool,
     /// When a greeting or a connection last failed, with this node damaged and the peer able to supply a new copy.
     pub full_peer_left_at: Mutex<Option<Instant>>,
@@ -171,6 +173,7 @@ impl Node {
             encoders: Semaphore::new(store.options().threads),
             decoders: Semaphore::new(store.options().threads),
             failed_join: watch::Sender::new(None),
+            breakdown: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
             full_peer_left_at: Mutex::default(),
             spare: config
@@ -214,6 +217,25 @@ impl Node {
     pub fn note_failure(&self, line: &Line) {
         if self.store.is_damaged() && self.could_supply_copy(line) {
             *self.full_peer_left_at.lock() = Some(Instant::now());
+        }
+    }
+
+    /// Starts a task that the node cannot do without. If it panics, the node [breaks down](Self::break_down).
+    pub fn spawn_vital(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let (node, task) = (self.clone(), tokio::spawn(task));
+        tokio::spawn(async move {
+            if task.await.is_err_and(|error| error.is_panic()) {
+                node.break_down("one of its tasks has panicked");
+            }
+        });
+    }
+
+    /// From now on the node is not ready, and whoever runs it is told to end it.
+    pub fn break_down(&self, reason: &str) {
+        if !self.is_stopping.load(Ordering::Relaxed) {
+            let reason = format!("the node cannot sync, because {reason}; restart it");
+            tracing::error!("{reason}");
+            self.breakdown.send_replace(Some(reason));
         }
     }
 

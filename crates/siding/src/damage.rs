@@ -45,7 +45,7 @@ pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Result
     std::thread::Builder::new()
         .name("damage".into())
         .spawn(move || {
-            wait_until_a_restart_helps(&store, &network);
+            siding_store::restart_after_panics(|| wait_until_a_restart_helps(&store, &network));
             flag.store(true, Ordering::SeqCst);
             stop.close();
         })?;

@@ -25,7 +25,7 @@ pub fn start(store: &Arc<Store>) -> Result<()> {
     };
     std::thread::Builder::new()
         .name("packing".into())
-        .spawn(work)?;
+        .spawn(move || siding_store::restart_after_panics(&work))?;
     Ok(())
 }
 

@@ -87,7 +87,8 @@ impl Surveyor {
     fn start(&self, sources: Sources) -> Option<Instant> {
         let (shared, started) = (self.0.clone(), Instant::now());
         let survey = move || {
-            let (latest, time) = (Some(Survey::take(&sources)), started.elapsed());
+            let survey = siding_store::restart_after_panics(|| Survey::take(&sources));
+            let (latest, time) = (Some(survey), started.elapsed());
             let rests_until = (time > QUICK).then(|| Instant::now() + time * REST_PER_SURVEY);
             *shared.0.lock() = State {
                 latest,

@@ -101,7 +101,7 @@ pub(crate) async fn keep_listening(
         });
         greetings.push_back((line, task));
     }
-    tracing::error!("the socket that listens for peers has failed; restart the node");
+    node.break_down("the socket that listens for peers has failed");
 }
 
 /// The next caller by either path, or `None` if a socket has failed.

@@ -20,6 +20,8 @@ const SMALL_PACKET: usize = 200;
 pub struct Meter {
     /// `None` if the connection has no route of its own. It is then closed.
     pub route: Option<Arc<Route>>,
+    /// The route whose ids it has, even if that is another connection's.
+    ids_of: Option<Arc<Route>>,
     /// Known once the handshake is done.
     pub peer_key: Option<[u8; 32]>,
 }
@@ -28,6 +30,9 @@ impl Drop for Meter {
     fn drop(&mut self) {
         if let Some(route) = &self.route {
             route.finish();
+        }
+        if let Some(route) = &self.ids_of {
+            route.release();
         }
     }
 }
@@ -52,12 +57,14 @@ impl Subscriber for Meters {
             return;
         };
         let is_free = route.with(|state| {
+            state.connections += 1;
             let is_free = state.stage == Stage::Proposed;
             if is_free {
                 state.stage = Stage::Handshaking;
             }
             is_free
         });
+        meter.ids_of = Some(route.clone());
         meter.route = is_free.then_some(route);
     }
 

@@ -153,6 +153,10 @@ pub struct State {
     /// The serial of the next connection id, and how many there have been.
     pub next_serial: u16,
     pub connection_ids: u16,
+    /// How many of QUIC's connections have ids of this route. It is kept until they are all gone.
+    pub connections: usize,
+    /// The destination id of the packet that a listener's connection began with.
+    pub first_destination: Vec<u8>,
     /// What a dialler's probe has measured, before QUIC has.
     pub probed_round_trip: Option<Duration>,
     /// For pings. Weak, so that dropping the last `Line` closes the connection.
@@ -214,6 +218,8 @@ impl Route {
             newest_packet: None,
             next_serial: rand::random(),
             connection_ids: 0,
+            connections: 0,
+            first_destination: Vec::new(),
             probed_round_trip: None,
             handle: Weak::new(),
             dialling: target.as_ref().map(|target| target.bytes.clone()),
@@ -270,6 +276,12 @@ impl Route {
             state.stage = Stage::Finished;
             state.liveness.end();
         });
+        self.alarm.ring_soon();
+    }
+
+    /// One of its [connections](State::connections) is gone.
+    pub fn release(&self) {
+        self.with(|state| state.connections -= 1);
         self.alarm.ring_soon();
     }
 

@@ -14,6 +14,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use s2n_quic_core::path::{MINIMUM_MAX_DATAGRAM_SIZE, remote_port_blocked};
+use tokio::sync::watch;
 
 use super::alarm::Alarm;
 use super::link::Transport;
@@ -40,6 +41,7 @@ pub struct Router {
     /// An IPv6 socket takes IPv4 addresses only in their IPv6 form.
     has_ipv6_socket: AtomicBool,
     is_paused: AtomicBool,
+    has_stopped: watch::Sender<bool>,
     /// Never held while QUIC is called, or a route is locked.
     table: Mutex<Table>,
 }
@@ -90,6 +92,7 @@ impl Router {
             alarm: Arc::default(),
             has_ipv6_socket: AtomicBool::new(false),
             is_paused: AtomicBool::new(false),
+            has_stopped: watch::Sender::new(false),
             table: Mutex::default(),
         })
     }
@@ -108,6 +111,11 @@ impl Router {
     /// When someone last asked for this listener who has no connection with it.
     pub fn called_at(&self) -> Option<Instant> {
         self.table.lock().called_at
+    }
+
+    /// Waits until the endpoint has stopped, as it does if its socket fails or QUIC panics.
+    pub async fn until_stopped(&self) {
+        _ = self.has_stopped.subscribe().wait_for(|has| *has).await;
     }
 
     /// Whether peers may be on IPv6.
@@ -207,18 +215,30 @@ impl Router {
             }
             None => return None,
         };
-        route.with(|state| {
+        // QUIC starts a connection for any first packet whose id it does not know, and panics if
+        // that is given an id which is in use. So a caller has a say in the serial only while the
+        // route has no connection, and each later packet must belong to the call that began it.
+        let may_start_connection = header.is_initial && !self.dials;
+        let is_admitted = route.with(|state| {
             match (state.stage, header.destination) {
-                // After a retry, QUIC takes the id that the caller names for the connection's first.
-                (Stage::Proposed, [.., high, low]) if !self.dials => {
+                (Stage::Established, _) => return !may_start_connection,
+                (Stage::Proposed, [.., high, low]) if may_start_connection => {
+                    // After a retry, QUIC takes the id that the caller names for the connection's first.
                     state.next_serial = u16::from_be_bytes([*high, *low]).wrapping_add(1);
+                    state.first_destination = header.destination.to_vec();
                 }
-                (Stage::Established, _) => return,
+                (_, destination) if may_start_connection => {
+                    let is_reply = named == Some(route.id) && !header.has_token;
+                    if destination != state.first_destination && !is_reply {
+                        return false;
+                    }
+                }
                 _ => {}
             }
             state.peer_id = RouteId::of_connection_id(header.source);
+            true
         });
-        Some(route)
+        is_admitted.then_some(route)
     }
 
     /// The route of a caller's first packet. All packets of one call get the same.
@@ -396,13 +416,15 @@ impl Router {
         }
         let routes = Vec::from_iter(self.table.lock().routes.values().cloned());
         for route in routes {
-            let (stage, path, due, is_muted) = route.update(|state| {
+            let (is_over, path, due, is_muted) = route.update(|state| {
                 state.disarm();
                 let is_established = state.stage == Stage::Established;
                 let due = is_established.then(|| state.liveness.poll(now)).flatten();
-                (state.stage, state.path, due, state.liveness.is_muted())
+                // A route that was made anew would hand out the ids of a connection that still lives.
+                let is_over = state.stage == Stage::Finished && state.connections == 0;
+                (is_over, state.path, due, state.liveness.is_muted())
             });
-            if stage == Stage::Finished {
+            if is_over {
                 let mut table = self.table.lock();
                 table.routes.remove(&route.id);
                 self.remove_tag(&mut table, path.remote, route.id);
@@ -422,6 +444,7 @@ impl Router {
 
     /// Called when the endpoint has stopped.
     fn finish_all(&self) {
+        self.has_stopped.send_replace(true);
         let routes = std::mem::take(&mut self.table.lock().routes);
         for route in routes.values() {
             route.finish();

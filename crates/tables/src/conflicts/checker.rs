@@ -148,7 +148,13 @@ impl Checker {
         let builder = thread::Builder::new()
             .name("conflicts".into())
             .stack_size(siding_store::STACK_BYTES);
-        *thread.lock() = Some(builder.spawn(move || worker.run())?);
+        let run = move || {
+            siding_store::restart_after_panics(|| {
+                worker.bell.ring();
+                worker.run();
+            });
+        };
+        *thread.lock() = Some(builder.spawn(run)?);
         Ok(())
     }
 
