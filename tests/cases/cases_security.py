@@ -226,7 +226,6 @@ def resident_mb(node):
     return int(Path(f"/proc/{node.proc.pid}/status").read_text().split("RssAnon:")[1].split()[0]) // 1024
 
 
-@expected_failure
 @case("crash", "SEC-12")
 def abandoned_status_requests_pile_up(f):
     """A stranger who sends requests to the status port and hangs up must not make the node's memory grow without a limit."""

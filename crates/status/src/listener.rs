@@ -25,7 +25,7 @@ use crate::{Watcher, routes};
 const CONNECTIONS_MAX: usize = 128;
 const REQUEST_TIME: Duration = Duration::from_secs(10);
 /// Bounds the share of the machine that reports can take.
-const THREADS: usize = 2;
+pub(crate) const THREADS: usize = 2;
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// The far end of a connection.

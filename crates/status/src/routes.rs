@@ -10,8 +10,9 @@ use axum::routing::{get, post};
 use axum::{Extension, Form, Router, middleware};
 use serde::{Deserialize, Serialize};
 use siding_sql::Login;
+use tokio::sync::Semaphore;
 
-use crate::listener::Caller;
+use crate::listener::{Caller, THREADS};
 use crate::logins::Logins;
 use crate::report::Audience;
 use crate::{Selection, Show, Watcher, conflicts, metrics, views};
@@ -24,6 +25,8 @@ struct Site {
     logins: Logins,
     /// Browsers share cookies among a host's ports, and one host may run many nodes.
     cookie: String,
+    /// One for each thread that makes reports.
+    turns: Arc<Semaphore>,
 }
 
 type Shared = State<Arc<Site>>;
@@ -76,6 +79,7 @@ pub(crate) fn router(watcher: Arc<Watcher>, port: u16) -> Router {
             watcher,
             logins: Logins::default(),
             cookie: format!("siding-{port}"),
+            turns: Arc::new(Semaphore::new(THREADS)),
         }))
 }
 
@@ -99,9 +103,18 @@ fn typed(kind: &str, body: impl IntoResponse) -> Response {
         .into_response()
 }
 
-/// For whatever may read the disk.
-async fn blocking(answer: impl FnOnce() -> Response + Send + 'static) -> Response {
-    tokio::task::spawn_blocking(answer)
+/// For whatever may read the disk. A job that is queued cannot be taken back, so a request waits for
+/// its turn here, where it ends with its connection.
+async fn blocking(
+    site: Arc<Site>,
+    answer: impl FnOnce(&Site) -> Response + Send + 'static,
+) -> Response {
+    let turn = site.turns.clone().acquire_owned().await;
+    let job = move || {
+        let _turn = turn;
+        answer(&site)
+    };
+    tokio::task::spawn_blocking(job)
         .await
         .unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response())
 }
@@ -118,7 +131,7 @@ async fn health(State(site): Shared) -> Response {
 }
 
 async fn metrics(State(site): Shared) -> Response {
-    blocking(move || {
+    blocking(site, move |site| {
         typed(
             "text/plain; version=0.0.4",
             metrics::render(
@@ -136,7 +149,7 @@ async fn json(
     headers: HeaderMap,
     Query(selection): Query<Selection>,
 ) -> Response {
-    blocking(move || {
+    blocking(site, move |site| {
         let login = site.login(site.token(&headers));
         let report = site.watcher.report(&selection, audience(login.as_ref()));
         let text = serde_json::to_string(&report).expect("reports serialise");
@@ -153,7 +166,10 @@ fn audience(login: Option<&Login>) -> Audience {
 }
 
 async fn page(State(site): Shared, headers: HeaderMap, Query(visit): Query<Visit>) -> Response {
-    blocking(move || site.render(visit, site.token(&headers)).into_response()).await
+    blocking(site, move |site| {
+        site.render(visit, site.token(&headers)).into_response()
+    })
+    .await
 }
 
 async fn log_in(
@@ -161,7 +177,7 @@ async fn log_in(
     Extension(caller): Extension<Caller>,
     Form(given): Form<Credentials>,
 ) -> Response {
-    blocking(move || {
+    blocking(site, move |site| {
         let refuse =
             |status, refusal| (status, site.render(Visit { refusal, ..Visit::default() }, None)).into_response();
         if !caller.may_log_in {
