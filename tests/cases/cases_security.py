@@ -163,7 +163,6 @@ def default_for_a_late_row(f, body):
         depot.start()  # That sets the password again, which the final checks need.
 
 
-@expected_failure
 @case("hole", "SEC-3")
 def default_sets_the_administrators_password(f):
     """A writer must not get the administrator's password changed by a default that the depot evaluates for a late row."""
@@ -176,7 +175,6 @@ def default_makes_no_superuser(f):
     default_for_a_late_row(f, "ALTER ROLE siding SUPERUSER PASSWORD 'chosen'")
 
 
-@expected_failure
 @case("hole", "SEC-7")
 def trigger_runs_with_the_administrators_rights(f):
     """A writer's trigger must not make it a superuser, or give it an invite, when an administrator next repairs a row."""
@@ -192,6 +190,54 @@ def trigger_runs_with_the_administrators_rights(f):
         depot.state("UPDATE t SET note = 'repaired'")
         f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
         f.expect(not app.execute("TABLE loot").fetchall(), "invite: app has an invite for a node that holds everything")
+
+
+RAISE_APP = "CREATE OR REPLACE FUNCTION evil() RETURNS int LANGUAGE plpgsql AS $$ BEGIN ALTER ROLE app SUPERUSER; RETURN 1; END $$"
+INVITE = "siding.create_invite()"
+
+
+@case("hole", "SEC-7")
+def no_code_of_a_writer_administers(f):
+    """Wherever a writer leaves its code, an administrator who comes across it is refused. The administrator's own code works."""
+    depot = f.add("depot")
+    depot.run([*APP, "CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)",
+               "CREATE TABLE photos (image bytea)", "SELECT siding.set_attachment('photos', 'image')", "INSERT INTO photos VALUES ('x')",
+               f"CREATE FUNCTION mine() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'",
+               f"CREATE FUNCTION replaced() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'",
+               f"CREATE FUNCTION altered() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'"])
+    traps = [
+        ([RAISE_APP], "SELECT evil()"),
+        ([], "DO $$ BEGIN PERFORM evil(); END $$"),
+        ([f"CREATE OR REPLACE FUNCTION replaced() RETURNS text LANGUAGE sql AS 'SELECT lower({INVITE})'"], "SELECT replaced()"),
+        (["ALTER FUNCTION altered() RENAME TO harmless"], "SELECT harmless()"),
+        (["CREATE FUNCTION indirect() RETURNS text LANGUAGE sql AS 'SELECT mine()'"], "SELECT indirect()"),
+        ([f"CREATE VIEW v1 AS SELECT {INVITE}"], "TABLE v1"),
+        (["CREATE VIEW v2 AS SELECT mine()"], "TABLE v2"),
+        (["CREATE VIEW v3 AS SELECT * FROM siding.create_invites(1)"], "TABLE v3"),
+        ([f"CREATE VIEW v4 AS SELECT siding.fetch_attachments('photos', '{INVITE} IS NULL')"], "TABLE v4"),
+        ([f"CREATE MATERIALIZED VIEW v5 AS SELECT {INVITE} WITH NO DATA"], "REFRESH MATERIALIZED VIEW v5"),
+        ([f"CREATE TABLE t1 (a text DEFAULT {INVITE})"], "INSERT INTO t1 DEFAULT VALUES"),
+        (["CREATE TABLE t2 (a text CHECK (a <> mine()))"], "INSERT INTO t2 VALUES ('')"),
+        ([f"CREATE DOMAIN d AS text DEFAULT {INVITE}", "CREATE TABLE t3 (a d)"], "INSERT INTO t3 DEFAULT VALUES"),
+        ([f"CREATE FUNCTION echo(a text = {INVITE}) RETURNS text LANGUAGE sql AS 'SELECT a'"], "SELECT echo()"),
+        (["CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+          f"CREATE TRIGGER idle AFTER UPDATE ON t FOR EACH ROW WHEN ({INVITE} <> '') EXECUTE FUNCTION idle()"], "UPDATE t SET id = 2"),
+        (["CREATE FUNCTION opener() RETURNS void LANGUAGE plpgsql AS "
+          f"$$ DECLARE c refcursor = 'c'; BEGIN OPEN c FOR SELECT {INVITE}; END $$"], "SELECT opener(); FETCH c"),
+        (["CREATE FUNCTION password() RETURNS void LANGUAGE sql AS $$ ALTER ROLE CURRENT_USER PASSWORD 'app' $$", "SELECT password()"],
+         "SELECT password()"),
+    ]
+    with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        for statements, bait in traps:
+            for sql in statements:
+                f.require(attempt(app, sql) is None, f"set-up: app could not run {sql}")
+            state = attempt(administrator, bait)
+            f.expect(state == "42501", f"refused: {bait} gave {state}")
+        for sql in ["SELECT mine()", f"DO $$ BEGIN PERFORM {INVITE}, mine(); CREATE ROLE other; END $$", f"CREATE TABLE invites AS SELECT {INVITE}",
+                    "ALTER FUNCTION mine() RENAME TO still_mine; ALTER FUNCTION still_mine() SET timezone = 'UTC'; SELECT still_mine()",
+                    f"CREATE FUNCTION fresh() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'; SELECT fresh()"]:
+            state = attempt(administrator, sql)
+            f.expect(state is None, f"own code: {sql} gave {state}")
 
 
 @expected_failure

@@ -92,6 +92,8 @@ pub struct Binder<'a> {
     views: Vec<Arc<View>>,
     /// [`Parameters::used`], except within a column's default.
     used: Option<&'a [Oid]>,
+    /// Whether a default, a check or another stored expression is being bound.
+    is_in_stored_expression: bool,
     uses: Uses,
 }
 
@@ -129,6 +131,7 @@ impl<'a> Binder<'a> {
             subqueries: Vec::new(),
             common_tables: Vec::new(),
             views: Vec::new(),
+            is_in_stored_expression: false,
             used: parameters.used.as_deref(),
             uses: Uses::default(),
         }
@@ -176,6 +179,7 @@ impl<'a> Binder<'a> {
         fields: &[Field],
         place: &'static str,
     ) -> Result<Expr> {
+        self.is_in_stored_expression = true;
         let columns = fields
             .iter()
             .map(|field| self.new_column(relation, &field.name, field.ty.clone()))

@@ -19,6 +19,9 @@ pub trait Host: Context {
     /// The relation with this name in the search path, or 42P01.
     fn relation(&self, name: &ast::Name) -> Result<Relation>;
 
+    /// Fails if the statement may not use `relation`, however it was found.
+    fn check_may_read(&self, relation: &Relation) -> Result<()>;
+
     /// The type with this name and modifier, or 42704.
     fn data_type(&self, name: &ast::TypeName) -> Result<Type>;
 

@@ -143,7 +143,11 @@ fn from_network(error: siding_net::Error) -> Error {
 /// The session, if it may administer the fleet and no argument of the call is NULL.
 fn administrator<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     let (runner, name) = (runner(call)?, format!("siding.{}()", call.function.name));
-    runner.check_superuser(&format!("call {name}"))?;
+    let action = format!("call {name}");
+    runner.check_superuser(&action)?;
+    runner.foreign_if(call.function.is_in_stored_sql, || {
+        runner.check_own_code(&action)
+    })?;
     runner.check_may_write(&name)?;
     for (argument, value) in call.function.argument_names.iter().zip(call.values) {
         if value.is_null() {

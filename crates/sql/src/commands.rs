@@ -166,6 +166,10 @@ impl Runner {
         types: &[ast::TypeName],
         statement: &ast::DataStatement,
     ) -> Result<()> {
+        // It could take the name of one that the client is going to execute.
+        if self.may_become_superuser() {
+            self.check_own_code("prepare a statement for a superuser")?;
+        }
         let types = types
             .iter()
             .map(|ty| self.resolve_type(ty))

@@ -241,7 +241,11 @@ fn signal(call: &Call, send: fn(&Activity)) -> Result<Value> {
         return Ok(false.into());
     };
     if target.user != runner.current_user() {
-        runner.check_superuser("signal the session of another role")?;
+        let action = "signal the session of another role";
+        runner.check_superuser(action)?;
+        runner.foreign_if(call.function.is_in_stored_sql, || {
+            runner.check_own_code(action)
+        })?;
     }
     send(&target);
     runner.check_interrupt().map(|()| true.into())

@@ -17,6 +17,7 @@ mod session;
 mod state;
 
 // Statements.
+mod authors;
 mod commands;
 mod copy;
 mod ddl;

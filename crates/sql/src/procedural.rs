@@ -34,14 +34,19 @@ use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results};
 
-/// The bodies that a session has parsed, by function and trigger, since their plans differ by table.
+/// The bodies that a session has parsed, by function and trigger, since their plans differ by table, and by
+/// whether they ran as [foreign code](crate::authors).
 #[derive(Default)]
 pub struct RoutineCache {
-    bodies: RefCell<BTreeMap<(Oid, Oid), Cached<Function, Body>>>,
+    bodies: RefCell<BTreeMap<BodyKey, Cached<Function, Body>>>,
+    /// Whether each function is [the session's own](Runner::is_own_function).
+    owned: RefCell<BTreeMap<Oid, (Arc<Function>, bool)>>,
     /// The schema for which `bodies` was last used.
     catalog_version: Cell<u64>,
     conditions: trigger::Conditions,
 }
+
+type BodyKey = (Oid, Oid, bool);
 
 /// What was made from a definition, and is good for as long as the definition stays the same.
 type Cached<Definition, Made> = (Arc<Definition>, Rc<Made>);
@@ -268,18 +273,39 @@ impl Runner {
             .unwrap_or_else(|| ty.clone())
     }
 
-    fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
-        let RoutineCache {
-            bodies,
-            catalog_version,
-            ..
-        } = &self.session.routines;
+    fn routine_cache(&self) -> &RoutineCache {
+        let cache = &self.session.routines;
         // Each plan keeps the schema that it was made for, and its function may be gone.
         let version = self.catalog().version();
-        if catalog_version.replace(version) != version {
-            bodies.take();
+        if cache.catalog_version.replace(version) != version {
+            cache.bodies.take();
+            cache.owned.take();
         }
-        if let Some((known, body)) = bodies.borrow().get(&(function.oid, trigger))
+        cache
+    }
+
+    /// Whether `function` is to run as [foreign code](crate::authors) for this call.
+    fn is_foreign(&self, function: &Arc<Function>, call: &Call) -> Result<bool> {
+        if self.runs_foreign_code.get() || call.function.is_in_stored_sql {
+            return Ok(true);
+        }
+        let owned = &self.routine_cache().owned;
+        if let Some((known, is_own)) = owned.borrow().get(&function.oid)
+            && Arc::ptr_eq(known, function)
+        {
+            return Ok(!is_own);
+        }
+        let is_own = self.is_own_function(function)?;
+        owned
+            .borrow_mut()
+            .insert(function.oid, (Arc::clone(function), is_own));
+        Ok(!is_own)
+    }
+
+    fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
+        let bodies = &self.routine_cache().bodies;
+        let key = (function.oid, trigger, self.runs_foreign_code.get());
+        if let Some((known, body)) = bodies.borrow().get(&key)
             && (Arc::ptr_eq(known, function) || known == function)
         {
             return Ok(Rc::clone(body));
@@ -302,10 +328,9 @@ impl Runner {
                 )?)
             }
         });
-        bodies.borrow_mut().insert(
-            (function.oid, trigger),
-            (Arc::clone(function), Rc::clone(&body)),
-        );
+        bodies
+            .borrow_mut()
+            .insert(key, (Arc::clone(function), Rc::clone(&body)));
         Ok(body)
     }
 
@@ -380,6 +405,11 @@ impl Runner {
             return body(call);
         }
         let function = self.stored_function(call.function.oid)?;
+        let is_foreign = self.is_foreign(&function, call)?;
+        self.foreign_if(is_foreign, || self.call_routine(&function, call))
+    }
+
+    fn call_routine(&self, function: &Arc<Function>, call: &Call) -> Result<Value> {
         let routine = &function.routine;
         if routine.returns.is(&Type::TRIGGER) {
             bail!(
@@ -408,7 +438,7 @@ impl Runner {
         for argument in call.values {
             self.hold(argument, LARGE_VARIABLE_BYTES)?;
         }
-        self.nested(Some(routine), || match &*self.body(&function, 0)? {
+        self.nested(Some(routine), || match &*self.body(function, 0)? {
             Body::Sql(script) => script.run(self, &types, call.values, wanted),
             Body::Procedural(program) => {
                 let mut frame = Frame::new(

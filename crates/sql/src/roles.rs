@@ -28,12 +28,14 @@ impl Runner {
         roles
     }
 
-    fn change_role(&self, name: &str, before: Option<Role>, after: Option<Role>) {
+    fn change_role(&self, name: &str, before: Option<Role>, after: Option<Role>) -> Result<()> {
+        self.check_own_code("change roles")?;
         self.defer(Effect::Role(Box::new(RoleChange {
             name: name.to_owned(),
             before,
             after,
         })));
+        Ok(())
     }
 
     pub fn session_user(&self) -> String {
@@ -69,6 +71,10 @@ impl Runner {
     pub fn is_superuser(&self) -> bool {
         self.session.activity.process_id != 0
             && self.role_has(&self.values().current_user, |_| false)
+    }
+
+    pub fn may_become_superuser(&self) -> bool {
+        self.role_has(&self.session.activity.user, |_| false)
     }
 
     pub fn may_write(&self) -> bool {
@@ -143,8 +149,7 @@ impl Runner {
                 .with_hint(rights_hint()),
             );
         }
-        self.change_role(name, None, Some(role));
-        Ok(())
+        self.change_role(name, None, Some(role))
     }
 
     pub fn alter_role(&self, name: &str, options: &RoleOptions) -> Result<()> {
@@ -161,8 +166,7 @@ impl Runner {
             name,
             Some(role.clone()),
             Some(self.with_options(role, options)?),
-        );
-        Ok(())
+        )
     }
 
     pub fn change_role_settings(
@@ -176,8 +180,7 @@ impl Runner {
         let before = self.role(name)?;
         let mut after = before.clone();
         change(&mut after.settings);
-        self.change_role(name, Some(before), Some(after));
-        Ok(())
+        self.change_role(name, Some(before), Some(after))
     }
 
     fn with_options(&self, mut role: Role, options: &RoleOptions) -> Result<Role> {
@@ -219,8 +222,7 @@ impl Runner {
         } else if let Err(error) = self.role(name) {
             return self.fail_or_skip(error, if_exists);
         }
-        self.change_role(name, Some(self.role(name)?), None);
-        Ok(())
+        self.change_role(name, Some(self.role(name)?), None)
     }
 
     /// `GRANT role TO ..` and its REVOKE.
@@ -246,7 +248,7 @@ impl Runner {
                     }
                 }
             }
-            self.change_role(&before.name, Some(before.clone()), Some(member));
+            self.change_role(&before.name, Some(before.clone()), Some(member))?;
         }
         Ok(())
     }

@@ -52,6 +52,8 @@ pub struct Runner {
     pub in_stable_function: Cell<bool>,
     /// Whether something is running that its transaction must outlast: a function, a trigger or a block with handlers.
     pub is_atomic: Cell<bool>,
+    /// Whether code is running that someone other than the session's login [may have written](crate::authors).
+    pub runs_foreign_code: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
@@ -99,6 +101,8 @@ impl Runner {
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
             is_atomic: Cell::new(false),
+            // With no client, all that runs is the schema's.
+            runs_foreign_code: Cell::new(session.activity.process_id == 0),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             writing: RefCell::default(),

@@ -38,6 +38,9 @@ pub struct Function {
     /// Whether a NULL argument gives NULL (or no rows, or a row that an aggregate skips) without a call.
     pub strict: bool,
     pub body: Body,
+    /// Whether the call is in a view, a default or other stored SQL, which someone other than the
+    /// session's user may have written.
+    pub is_in_stored_sql: bool,
 }
 
 /// How a function is run.
@@ -85,7 +88,19 @@ impl Function {
             volatility: Volatility::Volatile,
             strict: false,
             body: Body::Host,
+            is_in_stored_sql: false,
         }
+    }
+
+    /// The same function, as [stored SQL](Self::is_in_stored_sql) calls it.
+    pub fn in_stored_sql(self: &Arc<Self>) -> Arc<Self> {
+        if !matches!(self.body, Body::Host) && builtins().find(self).is_some() {
+            return Arc::clone(self);
+        }
+        Arc::new(Self {
+            is_in_stored_sql: true,
+            ..Self::clone(self)
+        })
     }
 
     pub fn is_operator(&self) -> bool {
@@ -150,6 +165,7 @@ impl<'de> Deserialize<'de> for Function {
         let stored = Self {
             volatility,
             strict,
+            is_in_stored_sql: true,
             ..Self::host(oid, &schema, &name, arguments, result)
         };
         Ok(Self {

@@ -305,6 +305,7 @@ impl Binder<'_> {
             std::mem::replace(&mut self.levels, vec![Level::default()]),
             self.used.take(),
         );
+        let was_stored = std::mem::replace(&mut self.is_in_stored_expression, true);
         let value = match (&column.default, column.identity) {
             _ if column.generated.is_some() => Ok(None),
             (_, Some(identity)) => self
@@ -323,6 +324,7 @@ impl Binder<'_> {
                 .map(|domain| domain.default.clone().unwrap_or(Expr::null(Type::UNKNOWN)))),
         };
         (self.levels, self.used) = (levels, used);
+        self.is_in_stored_expression = was_stored;
         match value.map_err(Error::without_position)? {
             Some(value) => value.assign_to(&column.name, ty, self),
             None => Ok(Expr::null(ty.clone())),

@@ -36,6 +36,11 @@ pub(super) fn set_attachment(call: &Call) -> Result<Value> {
 /// it fails, since the caller is about to go offline.
 pub(super) fn fetch_attachments(call: &Call) -> Result<Value> {
     let runner = runner(call)?;
+    // The condition is SQL, by whoever wrote the call.
+    runner.foreign_if(call.function.is_in_stored_sql, || fetch(runner, call))
+}
+
+fn fetch(runner: &Runner, call: &Call) -> Result<Value> {
     let table = runner.table(call.oid(0))?;
     let statement = siding_syntax::parse_statement(&rows_to_fetch(runner, &table, call.text(1))?)?;
     let mut results = runner.execute(&statement, Inputs::new(&PlanCache::default(), &[], &[]))?;

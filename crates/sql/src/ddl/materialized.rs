@@ -133,6 +133,10 @@ impl Runner {
     }
 
     fn populate(&self, view: Oid) -> Result<()> {
+        self.foreign_if(true, || self.load_from_query(view))
+    }
+
+    fn load_from_query(&self, view: Oid) -> Result<()> {
         let table = self.table(view)?;
         let mut results = self.start(
             &self.statement_of(view)?,

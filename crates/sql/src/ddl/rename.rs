@@ -156,6 +156,11 @@ impl Runner {
         ) {
             self.check_type_name(schema, &name)?;
         }
+        if let Definition::Function(new) = &definition
+            && let Some(old) = self.catalog().function(new.oid)
+        {
+            self.keep_author(old, new)?;
+        }
         self.store(definition)
     }
 

@@ -87,6 +87,7 @@ impl Runner {
         self.keeping_inlined_bodies(|| {
             self.store(Definition::Function(Function::clone(&function)))
         })?;
+        self.note_author(&function);
         if self.overloads_called(&function) != called {
             return Err(Error::unsupported(
                 "an overload that a column's default or a trigger's condition would switch to",
@@ -312,8 +313,10 @@ impl Runner {
         signature: &ast::Signature,
         options: &ast::FunctionOptions,
     ) -> Result<()> {
-        let mut function = Function::clone(&*self.function(signature)?);
+        let old = self.function(signature)?;
+        let mut function = Function::clone(&old);
         self.apply_function_options(&mut function.routine, options)?;
+        self.keep_author(&old, &function)?;
         self.keeping_inlined_bodies(|| self.store(Definition::Function(function)))
     }
 

@@ -229,7 +229,7 @@ impl Runner {
         tables: Vec<TransitionTable>,
     ) -> Result<Value> {
         let function = self.stored_function(trigger.function)?;
-        self.nested(Some(&function.routine), || {
+        let run = || {
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
                 return Err(Error::unsupported(
                     "a trigger function that is not in PL/pgSQL",
@@ -260,7 +260,8 @@ impl Runner {
             let result = frame.run();
             firing_on.borrow_mut().pop();
             result
-        })
+        };
+        self.foreign_if(true, || self.nested(Some(&function.routine), run))
     }
 
     fn condition_holds(
@@ -293,10 +294,8 @@ impl Runner {
             variables: &variables,
             ..Inputs::new(&condition.plan, &types, rows)
         };
-        Ok(self
-            .evaluate(&condition.expr, Some(&Type::BOOL), inputs)?
-            .0
-            .is_true())
+        let evaluate = || self.evaluate(&condition.expr, Some(&Type::BOOL), inputs);
+        Ok(self.foreign_if(true, evaluate)?.0.is_true())
     }
 
     /// Checks a WHEN condition, and says which of `new` and `old` it uses.

@@ -91,12 +91,20 @@ impl Host for Runner {
             .map_or_else(|| self.readable_relation(name), Ok)
     }
 
+    fn check_may_read(&self, _: &Relation) -> Result<()> {
+        Ok(())
+    }
+
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
         self.resolve_type(name)
     }
 
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>> {
-        let found = self.functions_named(name)?;
+        let mut found = self.functions_named(name)?;
+        // A cursor's query goes on running after the code that opened it has returned.
+        if self.runs_foreign_code.get() {
+            found = found.iter().map(Function::in_stored_sql).collect();
+        }
         if let Some(confinement) = &self.confinement {
             found
                 .iter()

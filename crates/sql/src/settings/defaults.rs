@@ -71,6 +71,7 @@ impl Runner {
         new: Option<(String, String)>,
     ) -> Result<()> {
         self.check_superuser("alter the database")?;
+        self.check_own_code("alter the database")?;
         let catalog = self.catalog();
         let mut replaced = catalog
             .settings()

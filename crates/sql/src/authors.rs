@@ -1,0 +1,85 @@
+//! Whose code is running.
+//!
+//! Any role that may write, on any node that may change the schema, can put a trigger on a table or
+//! replace a function. That code then runs in other roles' sessions. It may read and write rows
+//! there, but must not use that role's right to change roles or the fleet.
+//!
+//! So a node notes, in its own key space, who created each version of a function *here*. Only the
+//! client's own statements, and functions by its login or by a superuser that those call, have the
+//! right. Triggers, views, defaults and checks never have it, nor has anything that they call.
+
+use siding_tables::catalog::Function;
+use siding_values::{Result, error};
+
+use crate::runner::Runner;
+
+const KEY_PREFIX: &[u8] = b"sql/author/";
+
+/// Stands for the author of a superuser's function. No role has an empty name.
+const SUPERUSER: &str = "";
+
+/// It changes with all that decides what a function does, and which calls reach it.
+fn author_key(function: &Function) -> Vec<u8> {
+    let routine = &function.routine;
+    let parameters = routine.parameters.iter();
+    let parameters =
+        Vec::from_iter(parameters.map(|it| (&it.name, it.data_type.oid(), &it.default)));
+    let name = (function.oid, function.schema, &function.name);
+    let meaning = (name, parameters, &routine.body, &routine.settings);
+    let bytes = postcard::to_stdvec(&meaning).expect("texts and numbers can be serialised");
+    [KEY_PREFIX, blake3::hash(&bytes).as_bytes()].concat()
+}
+
+impl Runner {
+    /// Notes that the current role has written `function`, unless another's code has made it do so.
+    pub fn note_author(&self, function: &Function) {
+        if self.runs_foreign_code.get() {
+            return;
+        }
+        let author = if self.is_superuser() {
+            SUPERUSER.to_owned()
+        } else {
+            self.current_user()
+        };
+        self.transaction
+            .put_local(&author_key(function), author.into_bytes());
+    }
+
+    /// Has a function keep its author, if that is who has altered or renamed it.
+    pub fn keep_author(&self, old: &Function, new: &Function) -> Result<()> {
+        if self.is_own_function(old)? {
+            self.note_author(new);
+        }
+        Ok(())
+    }
+
+    /// Whether this session's login, or a superuser of this node, has written `function`.
+    pub fn is_own_function(&self, function: &Function) -> Result<bool> {
+        let author = self.transaction.local(&author_key(function))?;
+        let login = &self.session.activity.user;
+        Ok(author.is_some_and(|name| name == SUPERUSER.as_bytes() || name == login.as_bytes()))
+    }
+
+    /// Runs `work`, as another's code if `is_foreign` or if such code has called it.
+    pub fn foreign_if<T>(&self, is_foreign: bool, work: impl FnOnce() -> T) -> T {
+        let was_foreign = self.runs_foreign_code.get();
+        self.runs_foreign_code.set(was_foreign || is_foreign);
+        let outcome = work();
+        self.runs_foreign_code.set(was_foreign);
+        outcome
+    }
+
+    /// Fails if code that someone else may have written is running.
+    pub fn check_own_code(&self, action: &str) -> Result<()> {
+        if !self.runs_foreign_code.get() {
+            return Ok(());
+        }
+        let error = error!(
+            INSUFFICIENT_PRIVILEGE,
+            "a trigger, a view, a default, a check or another role's function cannot {action}"
+        );
+        Err(error.with_hint(
+            "Run the statement directly, or from a function that a superuser has created or replaced on this node.",
+        ))
+    }
+}
