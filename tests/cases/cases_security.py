@@ -240,10 +240,8 @@ def no_code_of_a_writer_administers(f):
             f.expect(state is None, f"own code: {sql} gave {state}")
 
 
-@expected_failure
-@case("hole", "SEC-8")
-def default_copies_other_scopes_to_a_tablet(f):
-    """A tablet that may change the schema may still read only its own scopes, whatever default a login there adds."""
+def schema_change_on_a_tablet(f, *statements):
+    """A login runs `statements` on a tablet of region 1 that may change the schema. Region 2 has a secret."""
     depot = f.add("depot")
     depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int, note text)", "SELECT siding.set_scope_column('defects', 'region')",
                "INSERT INTO defects VALUES (1, 1, 'own'), (2, 2, 'secret')"])
@@ -251,14 +249,49 @@ def default_copies_other_scopes_to_a_tablet(f):
     tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'], may_change_schema => true)")
     tablet.start()
     f.settle()
+    tablet.cut()
+    depot.run(["INSERT INTO defects VALUES (3, 1, 'late')"])
     tablet.run(APP)
     with log_in(tablet, "app", "app") as app:
-        attempt(app, "CREATE TABLE loot (note text)",
-                "CREATE FUNCTION stamp() RETURNS int VOLATILE LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects; SELECT 1'",
-                "ALTER TABLE defects ADD stamp int DEFAULT stamp()")
+        attempt(app, "CREATE TABLE loot (note text)", *statements)
+    tablet.heal()
     f.sync(tablet)
-    has_leaked = until(lambda: ("secret",) in list(answer(tablet, "TABLE loot")), 5)
+    return depot, tablet
+
+
+def expect_no_secret(f, tablet, query):
+    has_leaked = until(lambda: ("secret",) in list(answer(tablet, query)), 5)
     f.expect(not has_leaked, "scopes: the tablet of region 1 shows the note of region 2")
+
+
+@case("hole", "SEC-8")
+def default_copies_other_scopes_to_a_tablet(f):
+    """A tablet that may change the schema may still read only its own scopes, whatever default a login there adds."""
+    _, tablet = schema_change_on_a_tablet(
+        f, "CREATE FUNCTION stamp() RETURNS int VOLATILE LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects; SELECT 1'",
+        "ALTER TABLE defects ADD stamp int DEFAULT stamp()")
+    expect_no_secret(f, tablet, "TABLE loot")
+
+
+@case("hole", "SEC-8")
+def default_reads_other_scopes_into_a_tablets_row(f):
+    """The same for a default that writes nothing, and is the value of a late row in the tablet's own scope."""
+    _, tablet = schema_change_on_a_tablet(
+        f, "CREATE FUNCTION stamp() RETURNS text VOLATILE RETURN (SELECT max(note) FROM defects)",
+        "ALTER TABLE defects ADD stamp text DEFAULT stamp()")
+    expect_no_secret(f, tablet, "SELECT stamp FROM defects")
+
+
+@expected_failure
+@case("hole", "SEC-18")
+def trigger_copies_other_scopes_to_a_tablet(f):
+    """The same for a trigger, which a depot's client fires by its ordinary work."""
+    depot, tablet = schema_change_on_a_tablet(
+        f, "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO loot VALUES (NEW.note); RETURN NULL; END'",
+        "CREATE TRIGGER audit AFTER UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit()")
+    depot.state("UPDATE defects SET note = note WHERE id = 2")
+    f.sync(tablet)
+    expect_no_secret(f, tablet, "TABLE loot")
 
 
 # The status port.

@@ -101,6 +101,19 @@ impl Roster {
             .collect()
     }
 
+    /// Whether some node was invited with scopes, and with the right to change the schema.
+    pub fn has_scoped_schema_author(&self) -> Result<bool> {
+        for history in self.histories() {
+            for certificate in history?.certificates {
+                let offer = certificate.offer();
+                if offer.rights.schema && offer.scopes != Scopes::Everything {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether the membership has changed after the snapshot with this sequence number.
     pub fn has_changed_since(&self, sequence: u64) -> bool {
         let is_membership = |table| table == layout::NODES || table == layout::INVITES;

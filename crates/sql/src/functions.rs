@@ -25,7 +25,11 @@ pub fn library() -> &'static Library {
 }
 
 pub fn runner<'a>(call: &Call<'a>) -> Result<&'a Runner> {
-    call.host()
+    let runner: &Runner = call.host()?;
+    if runner.is_guarded && call.function.schema == "siding" {
+        runner.check_unguarded(format_args!("call siding.{}()", call.function.name))?;
+    }
+    Ok(runner)
 }
 
 /// The result of a function of type `void`.

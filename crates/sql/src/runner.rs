@@ -64,6 +64,9 @@ pub struct Runner {
     /// The labels that this transaction has added to enums.
     pub new_labels: RefCell<Vec<Oid>>,
     pub confinement: Option<Confinement>,
+    /// Whether it evaluates, with no client, a default that a node with scopes could have written. That
+    /// may use sequences and read unscoped tables, and so cannot show that node any other scope.
+    pub is_guarded: bool,
     /// Set if it has no client, and then in the place of its connection's interrupt.
     pub step_limit: Option<StepLimit>,
     started_at: Cell<i64>,
@@ -109,6 +112,7 @@ impl Runner {
             literals: RefCell::default(),
             new_labels: RefCell::default(),
             confinement: None,
+            is_guarded: false,
             step_limit: None,
             started_at: Cell::new(now),
             stack_base: stack_position(),
@@ -254,6 +258,7 @@ impl Runner {
                 "{command} is not allowed in a non-volatile function"
             );
         }
+        self.check_unguarded(format_args!("run {command}"))?;
         self.check_may_change_sequence(command)
     }
 

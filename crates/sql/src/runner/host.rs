@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use siding_query::{Firing, Host, Relation};
 use siding_syntax::ast;
+use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{Call, Context, EnumLabel, Function, Result, Settings, Type, Value, error};
 
@@ -91,8 +92,17 @@ impl Host for Runner {
             .map_or_else(|| self.readable_relation(name), Ok)
     }
 
-    fn check_may_read(&self, _: &Relation) -> Result<()> {
-        Ok(())
+    fn check_may_read(&self, relation: &Relation) -> Result<()> {
+        let is_for_all_nodes = match relation {
+            Relation::Table(table) => table.scope == ScopeRule::Global,
+            // What it reads is checked in its turn.
+            Relation::View(_) => true,
+            Relation::Virtual(it) => self.catalog().sequence(it.oid).is_some(),
+        };
+        if is_for_all_nodes {
+            return Ok(());
+        }
+        self.check_unguarded(format_args!("read \"{}\"", relation.name()))
     }
 
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
