@@ -147,11 +147,13 @@ impl Roster {
             return Ok(Some(Refusal::OtherFleet));
         }
         let history = self.history(node)?;
-        if history.has(certificate.claim.invite) && certificate.claim.node == node {
-            return Ok(self.resolve(history)?.and_then(|member| member.shut_out));
-        }
-        if certificate.claim.node != node || !certificate.is_authentic(fleet) {
+        let is_genuine =
+            history.certificates.contains(certificate) || certificate.is_authentic(fleet);
+        if certificate.claim.node != node || !is_genuine {
             return Ok(Some(Refusal::Forged));
+        }
+        if history.has(certificate.claim.invite) {
+            return Ok(self.resolve(history)?.and_then(|member| member.shut_out));
         }
         if let Some(objection) = self.objection(certificate.claim.invite, node)? {
             return Ok(Some(objection));

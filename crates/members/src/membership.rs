@@ -226,14 +226,25 @@ impl Membership {
         caller: Caller,
     ) -> Result<Result<Admitted, Refusal>> {
         let certificate = credential.certificate();
-        let is_new = !self.roster().history(node)?.has(certificate.claim.invite);
-        let _turn = is_new.then(|| self.turn.lock());
-        let roster = self.roster();
         // The operator chose the address that we called, and we may know none of those who witnessed its node joining.
         let now = (caller == Caller::Peer).then(|| self.now());
-        if let Some(refusal) = roster.refusal(self.store.fleet(), node, credential, now)? {
+        let refusal = |roster: &Roster| roster.refusal(self.store.fleet(), node, credential, now);
+        let is_new_to = |roster: &Roster| -> Result<bool> {
+            Ok(!roster.history(node)?.has(certificate.claim.invite))
+        };
+        // Only a caller that would be let in may wait for the turn, or keep others from it.
+        let mut roster = self.roster();
+        if let Some(refusal) = refusal(&roster)? {
             return Ok(Err(refusal));
         }
+        let turn = is_new_to(&roster)?.then(|| self.turn.lock());
+        if turn.is_some() {
+            roster = self.roster();
+            if let Some(refusal) = refusal(&roster)? {
+                return Ok(Err(refusal));
+            }
+        }
+        let is_new = is_new_to(&roster)?;
         let own = roster.member(self.store.node())?;
         // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
         if let Some(own) = own.as_ref().filter(|_| is_new)
