@@ -179,6 +179,9 @@ impl Roster {
         now: u64,
     ) -> Result<bool> {
         let mut warrants = chain.iter().take(LONGEST_CHAIN);
+        let mut followed = 0;
+        // From the trusted end, where a chain that a stranger has made up fails at the first check.
+        let are_authentic = |count| chain[..count].iter().rev().all(|it| it.is_authentic(fleet));
         loop {
             let known = self.member(issuer)?;
             // Its old warrant would vouch for it for ever.
@@ -189,22 +192,20 @@ impl Roster {
                 return Ok(false);
             }
             if fleet_of(issuer) == fleet {
-                return Ok(known.is_none_or(|founder| founder.shut_out.is_none()));
+                return Ok(known.is_none_or(|founder| founder.shut_out.is_none())
+                    && are_authentic(followed));
             }
             // Otherwise the chain may know better: of a promotion, say, since this node last synced.
             if known.is_some_and(|member| member.rights.members && member.shut_out.is_none()) {
-                return Ok(true);
+                return Ok(are_authentic(followed));
             }
             match warrants.next() {
-                Some(next)
-                    if next.holder() == issuer
-                        && next.rights().members
-                        && next.is_authentic(fleet) =>
-                {
+                Some(next) if next.holder() == issuer && next.rights().members => {
                     if self.objection(next.invite(), issuer)?.is_some() {
                         return Ok(false);
                     }
                     issuer = next.signer();
+                    followed += 1;
                 }
                 _ => return Ok(false),
             }

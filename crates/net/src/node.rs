@@ -25,6 +25,9 @@ use crate::signal::Signal;
 use crate::transport::{Line, Router, Transport};
 use crate::{Config, Error, Result, Strict, local};
 
+/// How many callers' hellos are judged at once. Those of members mostly wait for one fsync.
+const ADMISSIONS_MAX: usize = 16;
+
 /// What to do about a folder that is in the wrong fleet.
 pub(crate) const HOW_TO_CHANGE_FLEETS: &str = "Its rows are untouched. To join the other fleet, first save \
     any rows that you need, by starting without --join and --peer and using pg_dump; then move the folder \
@@ -92,6 +95,8 @@ pub(crate) struct Node {
     /// Turns at encoding and at decoding rows, so that a crowd of tablets does not become a crowd of threads.
     pub encoders: Semaphore,
     pub decoders: Semaphore,
+    /// Turns at judging callers' hellos.
+    pub admissions: Arc<Semaphore>,
     /// Why this node can never join, once that is known.
     pub failed_join: watch::Sender<Option<String>>,
     /// Why this node cannot sync until it is restarted, if something that it needs has died.
@@ -172,6 +177,7 @@ impl Node {
             progress: Signal::default(),
             encoders: Semaphore::new(store.options().threads),
             decoders: Semaphore::new(store.options().threads),
+            admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
             failed_join: watch::Sender::new(None),
             breakdown: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),

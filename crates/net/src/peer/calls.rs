@@ -210,8 +210,13 @@ async fn answer(node: &Arc<Node>, mut link: Link) -> Result<(), Trouble> {
     let admitted = match decode_opening::<Hello>(&theirs.greeting.read(LARGEST_FRAME).await?) {
         Ok(hello) => {
             let session = Session::new(node.replica.clone(), NodeId(line.peer_key), Role::Listener);
-            node.blocking(move |node| node.admit(line, session, &hello))
-                .await?
+            // A job cannot be taken back, so the caller waits here, where the wait ends with its connection.
+            let turn = node.admissions.clone().acquire_owned().await;
+            let admit = move |node: &Arc<Node>| {
+                let _turn = turn;
+                node.admit(line, session, &hello)
+            };
+            node.blocking(admit).await?
         }
         Err(rejection) => Err(rejection),
     };
