@@ -15,6 +15,7 @@
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
 //!                            CONTESTED            -             the same
+//!                            holder(node)         NodeId        a node with the `members` right
 //!                            claim(node)          Claim         any node, since the value proves itself
 //! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
 //! ```
@@ -63,6 +64,7 @@ pub(crate) enum Kind {
     Relinquished,
     Distrusted,
     Namesake,
+    Holder,
 }
 
 impl Kind {

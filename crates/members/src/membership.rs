@@ -409,22 +409,25 @@ impl Membership {
         Ok(revoked)
     }
 
-    /// Changes the scopes of every node that has this name. The node gains and drops them when it hears of it.
+    /// Changes the scopes of the node that has this name. The node gains and drops them when it hears of it.
     pub fn set_scopes(&self, name: &str, scopes: &Scopes) -> Result<()> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
         Self::check_within(&own, scopes, Rights::NONE)?;
         let mut change = Change::default();
-        for node in roster.named(name)? {
+        for node in roster.named_for_scopes(name)? {
             if node == own.node {
                 return Err(Error::Invalid(
                     "a node cannot change its own scopes; change them from another node",
                 ));
             }
             let history = roster.history(node)?;
-            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else {
+            let Some((Certificate { claim, .. }, objection)) = roster.current(&history)? else {
                 continue;
             };
+            if objection.is_none() {
+                change.state(invite_row(claim.invite), Kind::Holder.column(&node), &node);
+            }
             let number = history
                 .latest_change(claim.invite)
                 .map_or(0, |last| last.number.saturating_add(1));

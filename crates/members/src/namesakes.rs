@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::NodeId;
 
-use crate::{Error, Member, Result, Roster};
+use crate::{Error, Member, Refusal, Result, Roster};
 
 /// An error lists no more keys than this.
 const KEYS_MAX: usize = 10;
@@ -77,13 +77,52 @@ impl Roster {
             return Err(Error::UnknownNode(name.to_owned()));
         }
         if let Some(nodes) = self.shared_names(&members)?.get(name) {
-            let keys = Vec::from_iter(nodes.iter().take(KEYS_MAX).map(NodeId::to_string));
-            return Err(Error::SharedName {
-                name: name.to_owned(),
-                keys: keys.join(", "),
-            });
+            return Err(shared_name(name, nodes));
         }
         Ok(members.iter().map(|member| member.node).collect())
+    }
+
+    /// Those of the [named](Self::named) nodes that may be given scopes.
+    ///
+    /// A stolen tablet can certify further keys with its invite, under any name. Such a key has either
+    /// lost the invite, and is left out, or has taken it from another, and must be asked for by its key.
+    pub(crate) fn named_for_scopes(&self, name: &str) -> Result<BTreeSet<NodeId>> {
+        let named = self.named(name)?;
+        let (mut standing, mut revoked) = (BTreeSet::new(), BTreeSet::new());
+        let mut is_disputed = false;
+        for &node in &named {
+            if node.to_string() == name {
+                return Ok(named);
+            }
+            match self.current(&self.history(node)?)? {
+                Some((certificate, None)) => {
+                    standing.insert(node);
+                    is_disputed |= self.is_disputed(certificate.claim.invite, node)?;
+                }
+                Some((_, Some(Refusal::Revoked))) => _ = revoked.insert(node),
+                _ => {}
+            }
+        }
+        if is_disputed && standing.len() + revoked.len() > 1 {
+            Err(shared_name(name, &named))
+        } else if !standing.is_empty() {
+            Ok(standing)
+        } else if !revoked.is_empty() {
+            // That is how its late work is accepted.
+            Ok(revoked)
+        } else {
+            Err(Error::Invalid(
+                "the node of that name has lost its invite to another; give its key (see siding.nodes)",
+            ))
+        }
+    }
+}
+
+fn shared_name(name: &str, nodes: &BTreeSet<NodeId>) -> Error {
+    let keys = Vec::from_iter(nodes.iter().take(KEYS_MAX).map(NodeId::to_string));
+    Error::SharedName {
+        name: name.to_owned(),
+        keys: keys.join(", "),
     }
 }
 

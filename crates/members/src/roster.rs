@@ -162,6 +162,14 @@ impl Roster {
         }
     }
 
+    /// Whether another key than `node` has claimed `invite`.
+    pub(crate) fn is_disputed(&self, invite: InviteId, node: NodeId) -> Result<bool> {
+        let document = self.document(invite_row(invite))?;
+        Ok(Kind::Claim
+            .read::<Claim>(&document)
+            .any(|(claim, _)| claim.node != node))
+    }
+
     pub(crate) fn history(&self, node: NodeId) -> Result<History> {
         Ok(History::read(&self.document(node_row(node))?))
     }
@@ -257,7 +265,14 @@ impl Roster {
 }
 
 /// The node that keeps an invite, given the invite's row.
+///
+/// Whoever has the invite can certify another key and put any time on its claim. So once the scopes
+/// of its holder have been changed, it stays with that key, or the next would start afresh on its terms.
 fn first_claimant(document: &Document) -> Option<NodeId> {
+    let holders = Kind::Holder.read::<NodeId>(document);
+    if let Some((holder, _)) = holders.min_by_key(|(_, cell)| cell.version) {
+        return Some(holder);
+    }
     let claims = Kind::Claim.read::<Claim>(document);
     let first = claims.min_by_key(|(_, cell)| cell.version);
     first.map(|(claim, _)| claim.node)
