@@ -91,7 +91,14 @@ impl Roster {
             certificate.claim.invite,
             history.standing(certificate.claim.invite),
         );
-        if history.states(Kind::Distrusted.column(&standing)) {
+        let distrusted = Kind::Distrusted.column(&standing);
+        if history.states(distrusted)
+            || (is_out
+                && self
+                    .document(invite_row(invite))?
+                    .cell(distrusted)
+                    .is_some())
+        {
             return Ok(Some(0));
         }
         if !is_out && !history.states(Kind::Relinquished.column(&standing)) {

@@ -16,6 +16,7 @@
 //!                            CONFIRMED            -             the same
 //!                            CONTESTED            -             the same
 //!                            holder(node)         NodeId        a node with the `members` right
+//!                            distrusted(terms)    -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
 //! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
 //! ```

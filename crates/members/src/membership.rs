@@ -14,6 +14,7 @@ use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Sto
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
+use crate::lapse::Standing;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::NAMESAKES_MAX;
 use crate::slots::Slot;
@@ -391,19 +392,33 @@ impl Membership {
         }
         let mut change = Change::default();
         let mut revoked = BTreeSet::new();
+        let mut has_spared_holder = false;
         for node in nodes {
             for Certificate { claim, .. } in roster.history(node)?.certificates {
+                // A thief can list any number of keys under one name.
+                if change.rows.contains_key(&invite_row(claim.invite)) {
+                    continue;
+                }
                 let holder = match roster.objection(claim.invite, node)? {
                     None => node,
-                    Some(Refusal::InviteUsed) => match roster.usurper(claim.invite, node)? {
+                    Some(Refusal::InviteUsed) => match roster.usurper(claim.invite)? {
                         Some(usurper) => usurper,
-                        None => continue,
+                        None => {
+                            has_spared_holder = true;
+                            continue;
+                        }
                     },
                     Some(_) => continue,
                 };
                 change.state(invite_row(claim.invite), layout::REVOKED, &());
                 revoked.insert(holder);
             }
+        }
+        if revoked.is_empty() && has_spared_holder {
+            return Err(Error::Invalid(
+                "nothing was revoked: that node is shut out already, and another holds its invite; \
+                 if that one is not yours either, find it in siding.nodes and revoke it",
+            ));
         }
         self.commit(change)?;
         Ok(revoked)
@@ -448,9 +463,18 @@ impl Membership {
         let mut change = Change::default();
         for node in roster.named(name)? {
             let history = roster.history(node)?;
-            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else {
+            let Some((Certificate { claim, .. }, objection)) = roster.current(&history)? else {
                 continue;
             };
+            // Its invite can certify any number of further keys, which are on the invite's own terms.
+            if objection == Some(Refusal::Revoked) {
+                let first_terms: Standing = (claim.invite, None);
+                change.state(
+                    invite_row(claim.invite),
+                    Kind::Distrusted.column(&first_terms),
+                    &(),
+                );
+            }
             change.state(
                 node_row(node),
                 Kind::Distrusted.column(&history.standing(claim.invite)),

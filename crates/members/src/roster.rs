@@ -192,21 +192,30 @@ impl Roster {
         Ok(is_anothers.then_some(Refusal::InviteUsed))
     }
 
-    /// The node that `node` has lost `invite` to, unless depots have vouched for both and for that
-    /// one first. Any node can put any time on a claim, so otherwise it may be a second key of the
-    /// same thief.
-    pub(crate) fn usurper(&self, invite: InviteId, node: NodeId) -> Result<Option<NodeId>> {
+    /// The node that holds `invite`, unless depots have vouched for every key that has used it, and
+    /// for that one first. Any node can put any time on a claim, and one that no depot has vouched for
+    /// can change its name, so otherwise it may be a second key of the same thief.
+    pub(crate) fn usurper(&self, invite: InviteId) -> Result<Option<NodeId>> {
         let Some(holder) = first_claimant(&self.document(invite_row(invite))?) else {
             return Ok(None);
         };
         let vouched = Kind::Vouched.column(&invite);
-        let holder_vouched_at = self.history(holder)?.micros_of(vouched);
-        let node_vouched_at = self.history(node)?.micros_of(vouched);
-        let is_rightful = match (holder_vouched_at, node_vouched_at) {
-            (Some(holder), Some(node)) => holder < node,
-            _ => false,
+        let Some(holder_vouched_at) = self.history(holder)?.micros_of(vouched) else {
+            return Ok(Some(holder));
         };
-        Ok((!is_rightful).then_some(holder))
+        for history in self.histories() {
+            let history = history?;
+            let mut claims = history.certificates.iter().map(|it| &it.claim);
+            let is_rival = claims.any(|claim| claim.invite == invite && claim.node != holder);
+            if is_rival
+                && history
+                    .micros_of(vouched)
+                    .is_none_or(|at| at <= holder_vouched_at)
+            {
+                return Ok(Some(holder));
+            }
+        }
+        Ok(None)
     }
 
     /// The certificate that counts: the newest in good standing, or else the newest.
