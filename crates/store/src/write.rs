@@ -11,6 +11,7 @@ pub(crate) mod parallel;
 pub(crate) mod placer;
 pub(crate) mod rehearsal;
 pub(crate) mod rewrite;
+pub(crate) mod room;
 pub(crate) mod round;
 pub(crate) mod row_ids;
 pub(crate) mod run;

@@ -1,9 +1,12 @@
 //! The rows of a transfer. This is where a peer's frames are checked against their manifest.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use siding_store::{Batch, Head, Item, LiveSet, NodeId, Store, VersionVector};
+use siding_store::{
+    Batch, Dot, Head, Item, LiveSet, NodeId, RowKey, ScopeId, Store, VersionVector,
+};
 
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::error::{Error, Result};
@@ -17,6 +20,11 @@ use crate::staging::transfer::{Addition, TransferHandle};
 
 /// About what a head, or a cell of the catalog, takes in memory while it waits.
 const KEPT_BYTES: usize = 256;
+
+/// The most needs and undecided transactions of a head, with which it still fits in a frame beside the
+/// largest chunk. An honest one has a few hundred needs, and one transaction for each session.
+const HEAD_NEEDS_MAX: usize = 1 << 19;
+const HEAD_UNDECIDED_MAX: usize = 1 << 16;
 
 /// How much of a frame has to be checked.
 #[derive(Clone, Copy)]
@@ -75,6 +83,8 @@ pub(crate) struct Payload {
     live_sets: Vec<LiveSet>,
     /// `None` while the items are only in the file.
     items: Option<Batch>,
+    /// For a repair, whose items come in any order: the row at each place that it has brought.
+    repaired: HashMap<(ScopeId, Dot), RowKey>,
     file: Option<StagingFile>,
     is_taken: bool,
 }
@@ -255,6 +265,7 @@ impl Payload {
                 start,
                 end,
                 current: None,
+                last: None,
             };
             chunk::decode(frame.chunk, |item| {
                 bounds.check(&item)?;
@@ -297,6 +308,9 @@ impl Payload {
     ) -> Result<()> {
         let (scope, writer) = span.lane;
         head.position = span.to;
+        if head.needs.len() > HEAD_NEEDS_MAX || head.undecided.len() > HEAD_UNDECIDED_MAX {
+            return Err(Error::Malformed("it has a head that is too large"));
+        }
         if !checker.is_checked_already() && !head.is_authentic(checker.store.fleet(), scope, writer)
         {
             return Err(Error::Forbidden(
@@ -319,6 +333,16 @@ impl Payload {
         let ceiling = ceiling_for(matches!(trust, Trust::Depot));
         if !checker.is_checked_already() && !store.is_under(ceiling, item.key, &item.cells)? {
             return Err(Error::Forbidden(IMPOSSIBLE_TIME.into()));
+        }
+        if !siding_store::fit_in_one_item(&item.cells) {
+            return Err(Error::Malformed("it has a row that is too large"));
+        }
+        if checker.manifest.is_repair() {
+            let other = self.repaired.insert((item.scope, item.place), item.key);
+            if other.is_some_and(|other| other != item.key) {
+                return Err(Error::Malformed("it has two rows at one place"));
+            }
+            addition.memory += 2 * size_of::<(ScopeId, Dot, RowKey)>();
         }
         let cell_bytes: usize = item.cells.iter().map(|cell| 4 + cell.value.len()).sum();
         let bytes = 32 + cell_bytes;
@@ -360,11 +384,17 @@ struct Bounds<'a> {
     start: Cursor,
     end: Cursor,
     current: Option<Span>,
+    /// The place of the frame's latest item.
+    last: Option<(ScopeId, Dot)>,
 }
 
 impl Bounds<'_> {
     fn check(&mut self, item: &Item) -> Result<()> {
         const STRAY: Error = Error::Malformed("it has a row that is no part of its batch");
+        let place = Some((item.scope, item.place));
+        if std::mem::replace(&mut self.last, place) >= place && !self.manifest.is_repair() {
+            return Err(Error::Malformed("its rows are out of order"));
+        }
         let lane = (item.scope, item.place.writer);
         let span = match self.current.filter(|span| span.lane == lane) {
             Some(span) => span,

@@ -1,0 +1,18 @@
+# SEC-5: a depot stored things that it could never send on
+
+**How it showed.** Swollen heads, an item that two repairs had grown beyond a chunk, or a row at the place of the founder's certificate each stopped
+returning or new tablets for good.
+
+**Cause.** Heads had no limit and did not count towards a frame's size. Cells that came for a place behind a head were stored there, whatever was
+there already.
+
+**Fix.** A head and an item have limits, which every node checks on arrival, and a frame ends early when its heads are large. A batch may have one
+item for each place. Cells that come for a place which another row has, or which they would overfill, get a new place of the receiver's own
+(`store/src/write/room.rs`). They are not refused, since an honest mate may be the one that brings them.
+
+**Tests.** The three tests in `hostile/poison.rs`, and `many_large_heads_do_not_stop_the_fleet`.
+
+**Cost, and what is left.** One more look-up for each head that is sent, and for each item that arrives from behind a head. Left: two peers' batches
+that bring different rows for one *new* place, and are merged at the same moment, still leave one of those rows unsendable from that node. Two signed
+cells that a thief has put at one place on two nodes both spread, but those nodes' fingerprints go on differing. Nothing but the quota limits how many
+heads a tablet can make, and several million would fill a manifest.
