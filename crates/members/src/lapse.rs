@@ -10,7 +10,7 @@
 use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet};
 
 use crate::certificate::{Certificate, InviteId};
-use crate::layout::{self, Kind, decode, invite_row, node_row, takes_schema_right};
+use crate::layout::{self, Kind, decode, node_row, takes_schema_right};
 use crate::roster::History;
 use crate::{Member, Result, Rights, Roster};
 
@@ -93,11 +93,7 @@ impl Roster {
         );
         let distrusted = Kind::Distrusted.column(&standing);
         if history.states(distrusted)
-            || (is_out
-                && self
-                    .document(invite_row(invite))?
-                    .cell(distrusted)
-                    .is_some())
+            || (is_out && self.invite(invite)?.document.cell(distrusted).is_some())
         {
             return Ok(Some(0));
         }
@@ -110,7 +106,8 @@ impl Roster {
             .map(|change| Kind::Rescoping.column(change));
         let changed_at = change.and_then(|column| history.stated_at(column));
         let revoked = if is_out {
-            self.document(invite_row(invite))?
+            self.invite(invite)?
+                .document
                 .cell(layout::REVOKED)
                 .map(seconds)
         } else {

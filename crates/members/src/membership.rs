@@ -392,7 +392,7 @@ impl Membership {
         }
         let mut change = Change::default();
         let mut revoked = BTreeSet::new();
-        let mut has_spared_holder = false;
+        let mut spared = BTreeSet::new();
         for node in nodes {
             for Certificate { claim, .. } in roster.history(node)?.certificates {
                 // A thief can list any number of keys under one name.
@@ -401,10 +401,11 @@ impl Membership {
                 }
                 let holder = match roster.objection(claim.invite, node)? {
                     None => node,
+                    Some(Refusal::InviteUsed) if spared.contains(&claim.invite) => continue,
                     Some(Refusal::InviteUsed) => match roster.usurper(claim.invite)? {
                         Some(usurper) => usurper,
                         None => {
-                            has_spared_holder = true;
+                            spared.insert(claim.invite);
                             continue;
                         }
                     },
@@ -414,7 +415,7 @@ impl Membership {
                 revoked.insert(holder);
             }
         }
-        if revoked.is_empty() && has_spared_holder {
+        if revoked.is_empty() && !spared.is_empty() {
             return Err(Error::Invalid(
                 "nothing was revoked: that node is shut out already, and another holds its invite; \
                  if that one is not yours either, find it in siding.nodes and revoke it",

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use siding_store::{Cell, ColumnId, Document, FleetId, Item, Location, NodeId, RowKey, ScopeId};
 
 use crate::certificate::{Certificate, Claim, fleet_of};
+use crate::lapse::Standing;
 use crate::layout::{Kind, decode, invite_row, node_row, takes_schema_right};
 use crate::{Error, Result, Rights, Roster};
 
@@ -20,6 +21,8 @@ pub struct Review {
     roster: Roster,
     /// A first copy has thousands of cells from each of a few signers.
     rights: Mutex<BTreeMap<NodeId, Rights>>,
+    /// The terms that each node has been on. One that is not of the fleet has none.
+    known: Mutex<BTreeMap<NodeId, Vec<Standing>>>,
 }
 
 impl Review {
@@ -29,6 +32,7 @@ impl Review {
             fleet,
             roster,
             rights: Mutex::default(),
+            known: Mutex::default(),
         };
         let membership = arriving
             .iter()
@@ -51,12 +55,18 @@ impl Review {
             if allowed.is_empty() {
                 return Ok(review);
             }
+            let mut rows = BTreeMap::<RowKey, Vec<Cell>>::new();
             for (key, cell) in allowed {
-                let mut document = review.roster.document(key)?;
-                document.join(Document::from_cells(vec![cell.clone()]));
+                rows.entry(key).or_default().push(cell.clone());
+            }
+            for (key, mut cells) in rows {
+                cells.extend(review.roster.document(key)?.into_cells());
+                let document = Document::from_cells(cells);
                 review.roster.arriving.insert(key, document);
             }
             review.rights.get_mut().clear();
+            review.known.get_mut().clear();
+            review.roster.forget_invites();
             waiting = doubtful;
         }
     }
@@ -108,8 +118,38 @@ impl Review {
         if cell.column.is_location() {
             return Ok(Location::decode(&cell.value) == Some(Location::GLOBAL));
         }
-        let is_about_itself = Kind::is_own_word(cell.column) && key == node_row(seal.signer);
-        Ok(rights.members || is_about_itself || self.proves_itself(key, cell)?)
+        if rights.members {
+            return Ok(true);
+        }
+        if Kind::is_own_word(cell.column) {
+            return Ok(key == node_row(seal.signer) && self.may_say(seal.signer, cell)?);
+        }
+        self.proves_itself(key, cell)
+    }
+
+    /// Whether the cell is one of the few that `node` has reason to write about itself. They go to
+    /// every node, and cannot be deleted.
+    fn may_say(&self, node: NodeId, cell: &Cell) -> Result<bool> {
+        if Kind::Relinquished.has(cell.column) {
+            let is_meant = |terms: &Standing| Kind::Relinquished.column(terms) == cell.column;
+            return Ok(cell.value.is_empty() && self.standings(node)?.iter().any(is_meant));
+        }
+        let Some(namesake) = decode::<NodeId>(&cell.value) else {
+            return Ok(false);
+        };
+        Ok(
+            Kind::Namesake.column(&namesake) == cell.column
+                && !self.standings(namesake)?.is_empty(),
+        )
+    }
+
+    fn standings(&self, node: NodeId) -> Result<Vec<Standing>> {
+        if let Some(standings) = self.known.lock().get(&node) {
+            return Ok(standings.clone());
+        }
+        let standings = self.roster.history(node)?.standings();
+        self.known.lock().insert(node, standings.clone());
+        Ok(standings)
     }
 
     /// Whether the cell records an enrolment, which any node may do for a newcomer that it meets.

@@ -3,18 +3,24 @@
 //! A question about one node takes two point look-ups, however large the fleet, so nothing is cached or kept up to date.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeSet, Snapshot};
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
 use crate::certificate::{Certificate, Claim, InviteId, Rescoping, Warrant};
+use crate::lapse::Standing;
 use crate::layout::{self, Kind, decode, invite_row, node_row, release_row};
 use crate::slots::Slot;
 use crate::{Refusal, Result, Rights, Scopes};
 
 /// Bounds the look-ups that a stolen tablet can cause by what it states about itself.
 pub(crate) const NAMESAKES_MAX: usize = 64;
+
+/// More than the row of an invite has that only honest nodes have used.
+const CROWDED_INVITE_CELLS: usize = 16;
 
 /// A node of the fleet, or one that was.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,6 +67,15 @@ pub struct Roster {
     pub(crate) snapshot: Snapshot,
     /// Rows as they will be once a batch is merged, for a [`Review`](crate::Review).
     pub(crate) arriving: BTreeMap<RowKey, Document>,
+    /// The invites that many keys have claimed. Each of those keys would read all the claims.
+    crowded_invites: Arc<Mutex<BTreeMap<InviteId, Arc<InviteRecord>>>>,
+}
+
+/// All that has been stated about one invite.
+pub(crate) struct InviteRecord {
+    pub document: Document,
+    /// The node that keeps it.
+    holder: Option<NodeId>,
 }
 
 impl Roster {
@@ -68,6 +83,7 @@ impl Roster {
         Self {
             snapshot: snapshot.clone(),
             arriving: BTreeMap::new(),
+            crowded_invites: Arc::default(),
         }
     }
 
@@ -162,6 +178,24 @@ impl Roster {
         }
     }
 
+    pub(crate) fn invite(&self, invite: InviteId) -> Result<Arc<InviteRecord>> {
+        if let Some(record) = self.crowded_invites.lock().get(&invite) {
+            return Ok(record.clone());
+        }
+        let document = self.document(invite_row(invite))?;
+        let holder = first_claimant(&document);
+        let record = Arc::new(InviteRecord { document, holder });
+        if record.document.cells().len() > CROWDED_INVITE_CELLS {
+            self.crowded_invites.lock().insert(invite, record.clone());
+        }
+        Ok(record)
+    }
+
+    /// To be called when the arriving rows have changed.
+    pub(crate) fn forget_invites(&mut self) {
+        self.crowded_invites = Arc::default();
+    }
+
     /// Whether another key than `node` has claimed `invite`.
     pub(crate) fn is_disputed(&self, invite: InviteId, node: NodeId) -> Result<bool> {
         let document = self.document(invite_row(invite))?;
@@ -184,11 +218,11 @@ impl Roster {
     /// Why `node` may not use `invite`, if it may not. Where two nodes used one invite unknown to each other, the first
     /// keeps it.
     pub(crate) fn objection(&self, invite: InviteId, node: NodeId) -> Result<Option<Refusal>> {
-        let document = self.document(invite_row(invite))?;
-        if document.cell(layout::REVOKED).is_some() {
+        let record = self.invite(invite)?;
+        if record.document.cell(layout::REVOKED).is_some() {
             return Ok(Some(Refusal::Revoked));
         }
-        let is_anothers = first_claimant(&document).is_some_and(|first| first != node);
+        let is_anothers = record.holder.is_some_and(|first| first != node);
         Ok(is_anothers.then_some(Refusal::InviteUsed))
     }
 
@@ -196,7 +230,7 @@ impl Roster {
     /// for that one first. Any node can put any time on a claim, and one that no depot has vouched for
     /// can change its name, so otherwise it may be a second key of the same thief.
     pub(crate) fn usurper(&self, invite: InviteId) -> Result<Option<NodeId>> {
-        let Some(holder) = first_claimant(&self.document(invite_row(invite))?) else {
+        let Some(holder) = self.invite(invite)?.holder else {
             return Ok(None);
         };
         let vouched = Kind::Vouched.column(&invite);
@@ -252,11 +286,11 @@ impl Roster {
             Slot::FOUNDER => 0,
             _ => u64::from_be_bytes(*invite.0.first_chunk().expect("an id has 32 bytes")).max(1),
         };
-        let booking = self.document(invite_row(invite))?;
+        let record = self.invite(invite)?;
         Ok(Some(Member {
             node: certificate.claim.node,
             name: certificate.claim.name.clone(),
-            slot: usable_slot(offer.slot, &booking),
+            slot: usable_slot(offer.slot, &record.document),
             seat,
             inviter: offer.issuer,
             joined_at: history
@@ -377,6 +411,16 @@ impl History {
             .iter()
             .filter(|change| change.invite == invite)
             .max_by_key(|change| (change.number, change.signer))
+    }
+
+    /// All the terms that the node has been on.
+    pub fn standings(&self) -> Vec<Standing> {
+        let first = self.certificates.iter().map(|it| (it.claim.invite, None));
+        let later = self
+            .changes
+            .iter()
+            .map(|it| (it.invite, Some((it.number, it.signer))));
+        first.chain(later).collect()
     }
 
     pub fn ever_held(&self) -> ScopeSet {
