@@ -14,6 +14,7 @@ use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Sto
 
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
+use crate::lapse::Standing;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::NAMESAKES_MAX;
 use crate::slots::Slot;
@@ -226,14 +227,25 @@ impl Membership {
         caller: Caller,
     ) -> Result<Result<Admitted, Refusal>> {
         let certificate = credential.certificate();
-        let is_new = !self.roster().history(node)?.has(certificate.claim.invite);
-        let _turn = is_new.then(|| self.turn.lock());
-        let roster = self.roster();
         // The operator chose the address that we called, and we may know none of those who witnessed its node joining.
         let now = (caller == Caller::Peer).then(|| self.now());
-        if let Some(refusal) = roster.refusal(self.store.fleet(), node, credential, now)? {
+        let refusal = |roster: &Roster| roster.refusal(self.store.fleet(), node, credential, now);
+        let is_new_to = |roster: &Roster| -> Result<bool> {
+            Ok(!roster.history(node)?.has(certificate.claim.invite))
+        };
+        // Only a caller that would be let in may wait for the turn, or keep others from it.
+        let mut roster = self.roster();
+        if let Some(refusal) = refusal(&roster)? {
             return Ok(Err(refusal));
         }
+        let turn = is_new_to(&roster)?.then(|| self.turn.lock());
+        if turn.is_some() {
+            roster = self.roster();
+            if let Some(refusal) = refusal(&roster)? {
+                return Ok(Err(refusal));
+            }
+        }
+        let is_new = is_new_to(&roster)?;
         let own = roster.member(self.store.node())?;
         // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
         if let Some(own) = own.as_ref().filter(|_| is_new)
@@ -380,13 +392,22 @@ impl Membership {
         }
         let mut change = Change::default();
         let mut revoked = BTreeSet::new();
+        let mut spared = BTreeSet::new();
         for node in nodes {
             for Certificate { claim, .. } in roster.history(node)?.certificates {
+                // A thief can list any number of keys under one name.
+                if change.rows.contains_key(&invite_row(claim.invite)) {
+                    continue;
+                }
                 let holder = match roster.objection(claim.invite, node)? {
                     None => node,
-                    Some(Refusal::InviteUsed) => match roster.usurper(claim.invite, node)? {
+                    Some(Refusal::InviteUsed) if spared.contains(&claim.invite) => continue,
+                    Some(Refusal::InviteUsed) => match roster.usurper(claim.invite)? {
                         Some(usurper) => usurper,
-                        None => continue,
+                        None => {
+                            spared.insert(claim.invite);
+                            continue;
+                        }
                     },
                     Some(_) => continue,
                 };
@@ -394,26 +415,35 @@ impl Membership {
                 revoked.insert(holder);
             }
         }
+        if revoked.is_empty() && !spared.is_empty() {
+            return Err(Error::Invalid(
+                "nothing was revoked: that node is shut out already, and another holds its invite; \
+                 if that one is not yours either, find it in siding.nodes and revoke it",
+            ));
+        }
         self.commit(change)?;
         Ok(revoked)
     }
 
-    /// Changes the scopes of every node that has this name. The node gains and drops them when it hears of it.
+    /// Changes the scopes of the node that has this name. The node gains and drops them when it hears of it.
     pub fn set_scopes(&self, name: &str, scopes: &Scopes) -> Result<()> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
         Self::check_within(&own, scopes, Rights::NONE)?;
         let mut change = Change::default();
-        for node in roster.named(name)? {
+        for node in roster.named_for_scopes(name)? {
             if node == own.node {
                 return Err(Error::Invalid(
                     "a node cannot change its own scopes; change them from another node",
                 ));
             }
             let history = roster.history(node)?;
-            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else {
+            let Some((Certificate { claim, .. }, objection)) = roster.current(&history)? else {
                 continue;
             };
+            if objection.is_none() {
+                change.state(invite_row(claim.invite), Kind::Holder.column(&node), &node);
+            }
             let number = history
                 .latest_change(claim.invite)
                 .map_or(0, |last| last.number.saturating_add(1));
@@ -434,9 +464,18 @@ impl Membership {
         let mut change = Change::default();
         for node in roster.named(name)? {
             let history = roster.history(node)?;
-            let Some((Certificate { claim, .. }, _)) = roster.current(&history)? else {
+            let Some((Certificate { claim, .. }, objection)) = roster.current(&history)? else {
                 continue;
             };
+            // Its invite can certify any number of further keys, which are on the invite's own terms.
+            if objection == Some(Refusal::Revoked) {
+                let first_terms: Standing = (claim.invite, None);
+                change.state(
+                    invite_row(claim.invite),
+                    Kind::Distrusted.column(&first_terms),
+                    &(),
+                );
+            }
             change.state(
                 node_row(node),
                 Kind::Distrusted.column(&history.standing(claim.invite)),
