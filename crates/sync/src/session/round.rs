@@ -153,7 +153,8 @@ impl Round {
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
-            let may_count = transfer.peer == *peer || !transfer.lacks_blobs();
+            let may_count =
+                transfer.peer == *peer || !inbox_view.transfers.waits_for_blobs(transfer);
             if resumed
                 .as_ref()
                 .is_some_and(|it| resume::stands_for(it, transfer))

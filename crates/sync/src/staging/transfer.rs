@@ -361,8 +361,7 @@ impl Transfer {
         }
     }
 
-    /// Whether it refers to ordinary large values that are not here. No other peer's batch counts
-    /// on it then, since its sender may never supply them.
+    /// Whether it refers to ordinary large values that are not here.
     pub(crate) fn lacks_blobs(&self) -> bool {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
     }
@@ -507,6 +506,19 @@ impl Transfers {
         sources.filter(|source| self.is_stuck(source))
     }
 
+    /// Whether `transfer` lacks large values, or may have to follow one that does. No other peer's
+    /// batch counts on it then, since its sender may never supply them.
+    ///
+    /// A transfer on disk does not name the batches before it, so all earlier ones of its peer count.
+    pub(crate) fn waits_for_blobs(&self, transfer: &Transfer) -> bool {
+        if matches!(transfer.state, TransferState::Blocked(Blocker::Blobs)) {
+            return true;
+        }
+        let is_ready = matches!(transfer.state, TransferState::Applying);
+        let mut so_far = self.0.range(..=transfer.id).map(|(_, it)| it);
+        !is_ready && so_far.any(|it| it.peer == transfer.peer && it.lacks_blobs())
+    }
+
     /// The sources of `transfer` that wait for large values.
     pub(crate) fn sources_lacking_blobs<'a>(
         &'a self,
@@ -514,7 +526,7 @@ impl Transfers {
     ) -> impl Iterator<Item = &'a Transfer> {
         let sources = transfer.sources.iter();
         let present = sources.filter_map(|source| self.get(source.id));
-        present.filter(|source| source.lacks_blobs())
+        present.filter(|source| self.waits_for_blobs(source))
     }
 
     /// The sources of `transfer` that are still receiving.
