@@ -168,7 +168,6 @@ def deleted_photos_are_freed_over_live_connections(f):
     f.expect(not kept, f"freed: {kept} after 90 s")
 
 
-@expected_failure
 @case("promise", "KNOWN-2")
 def broken_upload_keeps_deleted_photos_for_weeks(f):
     """Fault seed 125009. Two mates return together and one is lost half way. Its depot then frees no file that it had at that moment."""
@@ -195,7 +194,6 @@ def broken_upload_keeps_deleted_photos_for_weeks(f):
     f.expect(not kept, f"freed: {kept} after 75 s")
 
 
-@expected_failure
 @case("stuck", "KNOWN-1")
 def absent_tablet_stops_two_depots_syncing(f):
     """A tablet's link to one depot fails in the middle of a large value. That depot then takes nothing from the other, which has it all."""

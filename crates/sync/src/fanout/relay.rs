@@ -83,6 +83,8 @@ enum RelayState {
 pub(crate) struct Relays {
     /// With the ids of their transfers, which are still in the inbox.
     ready: Vec<(TransferId, Arc<Relay>)>,
+    /// The transfers whose relays were abandoned, until they are whole. They are not begun again before that.
+    abandoned: BTreeSet<TransferId>,
     made: u64,
     crowd: BTreeSet<NodeId>,
 }
@@ -101,12 +103,18 @@ impl Relays {
         for (id, relay) in &self.ready {
             has_moved |= relay.follow(view.transfers.get(*id), view, authority)?;
         }
-        // One that was abandoned stays until its transfer is whole, so that it is not begun again.
+        // A relay has a snapshot, which keeps deleted rows and files. An interrupted transfer can
+        // stay for weeks, and a whole one for ever if it comes to be held back.
         self.ready.retain(|(id, relay)| {
-            let is_abandoned = *relay.state.lock() == RelayState::Abandoned;
-            let transfer = view.transfers.get(*id);
-            transfer.is_some_and(|transfer| !(is_abandoned && transfer.has_last_frame))
+            if relay.is_abandoned() {
+                self.abandoned.insert(*id);
+                return false;
+            }
+            view.transfers.get(*id).is_some_and(|it| !it.is_held_back())
         });
+        let is_unfinished =
+            |id: &TransferId| view.transfers.get(*id).is_some_and(|it| !it.has_last_frame);
+        self.abandoned.retain(is_unfinished);
 
         let mut backlog = Vec::from_iter(view.transfers.iter());
         backlog.retain(|it| it.is_large && !it.is_interrupted() && !it.is_held_back());
@@ -120,7 +128,7 @@ impl Relays {
         for transfer in backlog {
             let is_wanted = self.crowd.len() > 1 && self.ready.len() < MAX_RELAYS;
             let is_known = self.ready.iter().any(|(id, _)| *id == transfer.id);
-            if !is_wanted || is_known {
+            if !is_wanted || is_known || self.abandoned.contains(&transfer.id) {
                 continue;
             }
             if !transfer.has_last_frame && !is_promising(transfer, view)? {
@@ -252,6 +260,10 @@ impl Relay {
             RelayState::Whole { .. } => true,
             RelayState::Abandoned => false,
         }
+    }
+
+    pub(crate) fn is_abandoned(&self) -> bool {
+        *self.state.lock() == RelayState::Abandoned
     }
 
     /// Takes in what has become of its transfer, and tells whether that is news.
