@@ -32,7 +32,6 @@ def repair_then_restore(f, has_duplicate):
     f.expect((got := answer(depot, "SELECT * FROM p ORDER BY id")) == [("5", "1"), ("6", "2")], f"restored: the depot shows {got}")
 
 
-@expected_failure
 @case("stuck", "OTHER-1")
 def restored_depot_waits_for_the_depots_scope(f):
     """A duplicate parent is repaired, and the depot is then restored. The tablets have every row, and must give them back."""

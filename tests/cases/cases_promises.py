@@ -46,7 +46,6 @@ def mate_leaves_in_a_large_value(f, size):
     f.agree([depot, tablet], ["SELECT count(*) FROM orders"]) or f.note(errors(depot))
 
 
-@expected_failure
 @case("stuck", "PROM-1")
 def absent_mates_value_stops_the_depot(f):
     """B11, D30: a mate goes away while its 3 MB value is crossing. The tablet must still take the depot's rows."""
@@ -71,7 +70,6 @@ def depot_restored_after_delete(f, born_in):
     f.agree([depot, tablet], ["SELECT * FROM defects"]) or f.note(errors(depot))
 
 
-@expected_failure
 @case("stuck", "PROM-4")
 def lost_delete_of_moved_row_holds_tablet(f):
     """B11, D20: a depot deletes one row of region 1 that once was in region 3, and is restored. No client wrote across scopes, so sync must go on."""
@@ -177,7 +175,6 @@ def transaction_on_a_moved_row(f, through_mate):
     f.agree([depot, reader], [query])
 
 
-@expected_failure
 @case("wrong", "PROM-5")
 def moved_row_brings_half_a_transaction(f):
     """B10: one UPDATE closes two defects, of which one has been handed to another region. A tablet that has both shows only one closed."""

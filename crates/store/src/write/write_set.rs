@@ -61,6 +61,8 @@ pub struct WriteSet {
     /// Changes to catalog rows wait here, because they are signed once they have a version.
     pub(crate) unsigned: Vec<(RowKey, Document)>,
     pub(crate) scopes: BTreeSet<ScopeId>,
+    /// Whether all that it has written to users' rows in the depots' scope is that they come or go. `None` until there is any.
+    pub(crate) only_moves_in_depots: Option<bool>,
     /// The rows that move to another scope, until there are too many for a medium commit.
     moved: Vec<RowKey>,
     /// The wall clock when the draft began, which says what is in the future and needs a floor.
@@ -97,6 +99,7 @@ impl WriteSet {
             references: References::default(),
             unsigned,
             scopes,
+            only_moves_in_depots: None,
             replaces,
             moved: Vec::new(),
             checked_at,
@@ -401,6 +404,10 @@ impl WriteSet {
         self.note_written(key);
         for cell in change.cells() {
             self.references.add(key, cell);
+            if cell.scope == ScopeId::DEPOTS && key.table >= TableId::FIRST_USER {
+                let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
+                *self.only_moves_in_depots.get_or_insert(true) &= is_move;
+            }
         }
         if key.table.is_catalog() {
             self.unsigned.push((key, change));

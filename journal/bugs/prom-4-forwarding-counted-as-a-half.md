@@ -1,0 +1,18 @@
+# PROM-4, OTHER-1: a commit's own forwarding counted as half of the client's transaction
+
+**How it showed.** A depot deleted a row that had once moved, or moved a child out of `#depots`, and was restored. The tablets had every cell that a
+client wrote, but their batches were held back until `siding.release`.
+
+**Cause.** Every scope that a commit forwarded to or from became a part of its transaction, which all the others needed.
+
+**Fix.** Only the scopes that the client wrote are parts. What a commit forwards elsewhere needs them, and they do not need it. Copies need the places
+that they were copied from, as a merge's do. A move into or out of `#depots` does not make that scope a part. The copy of a parked row needs
+its insert there only if the inserting transaction may have written something else in that scope.
+
+**Tests.** The cases `lost_delete_of_moved_row_holds_tablet` and `restored_depot_waits_for_the_depots_scope`.
+
+**What is left.** A client's own move between two ordinary scopes is still a transaction in both, since it is promised to come with what it could
+have read in each. If no node of the old scope has heard of it when the depot is lost, that takes a release. So does a parked row that was updated in `#depots`, or whose
+neighbour in its lane has been overwritten, since it then cannot be told whether its transaction wrote more.
+
+**Cost.** A commit's head can name other writers' places, within the same bound as a merge's. No format changed.
