@@ -87,7 +87,6 @@ def bulk(region, count, first=100):
     return f"INSERT INTO defects SELECT i, {region}, md5(i::text) FROM generate_series({first}, {first + count - 1}) i"
 
 
-@expected_failure
 @case("stuck", "SYNC-1")
 def mates_at_two_depots_hold_each_other(f):
     """Tablets of two regions meet offline, and return to two depots. Each depot waits for ever for the half that the other holds back."""
@@ -109,7 +108,6 @@ def mates_at_two_depots_hold_each_other(f):
         f.sync()
 
 
-@expected_failure
 @case("stuck", "SYNC-1")
 def halves_at_two_depots_never_meet(f):
     """A depot dies after giving two tablets their halves of one transaction. They fall back to two other depots, which never join the halves."""
@@ -183,7 +181,6 @@ def new_invite_is_ignored_after_issuer_is_lost(f):
     f.expect(arrived, f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "SYNC-4")
 def regional_depot_cannot_be_released(f):
     """Half a transaction is lost with a tablet, and a regional depot holds its mate's batch back. siding.release works on no node."""

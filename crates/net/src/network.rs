@@ -315,7 +315,7 @@ impl Network {
         let mut was_held = self
             .node
             .membership
-            .release(name, |peer| self.node.replica.awaited(&peer))?;
+            .release(name, |peer| self.node.replica.releasable(&peer))?;
         for peer in self.node.membership.roster().named(name)? {
             was_held |= self.node.replica.blobs().give_up(peer)?;
         }

@@ -100,7 +100,7 @@ struct State {
     role: Role,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
-    /// The blobs of strict commits that no row refers to yet, and who may read each.
+    /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
     lent: BTreeSet<(BlobId, NodeId, u64)>,
     custody: Custody,
     /// What [`Exchange::tend`] has yet to look into.
@@ -202,7 +202,7 @@ impl Exchange {
         }
     }
 
-    /// Lets `peer` read the blobs of a strict commit for as long as the result lives.
+    /// Lets `peer` read blobs that no row here refers to yet, for as long as the result lives.
     pub(crate) fn lend(self: &Arc<Self>, ids: &[BlobId], peer: NodeId) -> Loan {
         let mut state = self.state.lock();
         let number = state.next_number();

@@ -30,6 +30,7 @@ use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::is_within;
 use crate::replica::reissue::Reissuers;
 use crate::replica::task::{ApplyTask, ScopeDrop, Work};
+use crate::session::passing::Wants;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;
@@ -51,6 +52,7 @@ pub struct Replica {
     pub(crate) chunks: ChunkCache,
     pub(crate) relays: Mutex<Relays>,
     pub(crate) offer_slots: OfferSlots,
+    pub(crate) wants: Wants,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) collector: Collector,
     pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
@@ -100,6 +102,7 @@ impl Replica {
             chunks: ChunkCache::new(config.chunk_cache_bytes),
             relays: Mutex::default(),
             offer_slots: OfferSlots::default(),
+            wants: Wants::default(),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
             is_alone: AtomicBool::new(false),
@@ -181,7 +184,11 @@ impl Replica {
 
         let judge = Judge::new(&view, authority);
         let ready = judge.largest_gaining_group()?;
-        let blocked_changed = self.inbox.lock().mark_blocked(&view, &ready.left_out);
+        let mut inbox = self.inbox.lock();
+        let blocked_changed = inbox.mark_blocked(&view, &ready.left_out);
+        let is_any_held = inbox.transfers.iter().any(Transfer::is_held_back);
+        drop(inbox);
+        self.wants.note_judgement(is_any_held);
         // A blocked batch may be the very one that takes a scope from us. Act on that now, or it
         // waits for ever.
         let rights_changed = self.preview_pending_rights();
@@ -315,7 +322,6 @@ impl Replica {
     }
 
     /// What this peer's held-back batches wait for, whether or not it is connected.
-    /// `siding.release` records these.
     pub fn awaited(&self, peer: &NodeId) -> Vec<Dependency> {
         let mut inbox = self.inbox.lock();
         let is_held = |transfer: &Transfer| transfer.peer == *peer && transfer.is_held_back();
@@ -327,6 +333,17 @@ impl Replica {
         // A store that cannot be read fails the transfers too, and the error is reported there.
         let awaited = Judge::new(&view, &*self.authority).awaited(*peer);
         awaited.unwrap_or_default()
+    }
+
+    /// What this peer's batches wait for here, and on the nodes that have told this one and cannot
+    /// release them themselves. `siding.release` records these.
+    pub fn releasable(&self, peer: &NodeId) -> Vec<Dependency> {
+        let mut awaited = self.awaited(peer);
+        let elsewhere = self.wants.awaited_elsewhere(self, peer);
+        awaited.extend(elsewhere.unwrap_or_default());
+        awaited.sort_unstable_by(|one, other| other.cmp(one));
+        awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
+        awaited
     }
 
     /// The scopes of what is [awaited](Self::awaited).

@@ -19,14 +19,15 @@
 //! until none does. All of this is a pure function of an [`InboxView`] and the membership: it takes
 //! no lock of the inbox's, reads no clock and changes nothing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use siding_store::{Dependency, Item, NodeId, ScopeSet, Seq};
 
 use crate::authority::{Authority, Review};
 use crate::error::Result;
-use crate::proto::manifest::Lane;
+use crate::proto::manifest::{Lane, Span};
+use crate::proto::message::Want;
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
 use crate::staging::transfer::{Blocker, Transfer, TransferId};
 use crate::staging::view::InboxView;
@@ -170,6 +171,77 @@ impl<'a> Judge<'a> {
         awaited.sort_unstable_by(|one, other| other.cmp(one));
         awaited.dedup_by_key(|dependency| (dependency.scope, dependency.writer));
         Ok(awaited)
+    }
+
+    /// Those of `candidates` that are here for good, and that make whole snapshots together.
+    pub(crate) fn whole_snapshots(
+        &self,
+        mut candidates: Vec<&'a Transfer>,
+    ) -> Result<Vec<&'a Transfer>> {
+        candidates.retain(|transfer| !transfer.is_receiving() && !transfer.lacks_blobs());
+        let lenient = Self {
+            heeds_dependencies: false,
+            ..*self
+        };
+        let scopes_of = |transfers: &[&Transfer]| scopes_with(self.held_scopes(), transfers);
+        Ok(lenient.shrink(candidates, scopes_of)?.transfers)
+    }
+
+    /// The furthest dependency in each lane of the transfers that are held back, if it is not applied.
+    pub(crate) fn wants(&self) -> Result<Vec<Want>> {
+        let mut held = Vec::from_iter(self.view.transfers.iter());
+        held.retain(|transfer| transfer.is_held_back() || transfer.is_interrupted());
+        let scopes = scopes_with(self.held_scopes(), &held);
+        let mut wants = BTreeMap::<Lane, Want>::new();
+        let mut add = |dependency: &Dependency, sender: NodeId| {
+            let lane = (dependency.scope, dependency.writer);
+            let from = self.view.applied(lane)?;
+            if scopes.contains(dependency.scope) && from < dependency.position {
+                let want = wants.entry(lane).or_insert(Want {
+                    span: Span {
+                        lane,
+                        from,
+                        to: from,
+                    },
+                    hops: 0,
+                    senders: BTreeSet::new(),
+                });
+                want.span.to = want.span.to.max(dependency.position);
+                want.senders.insert(sender);
+            }
+            Result::<()>::Ok(())
+        };
+        // An interrupted transfer matters only if one that is held back goes on from it.
+        let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
+        held.retain(|transfer| contains(&whole, transfer.id));
+        for transfer in &held {
+            for dependency in &transfer.requirements.dependencies {
+                add(dependency, transfer.first_sender())?;
+            }
+        }
+        if let Some(gaining) = held
+            .iter()
+            .find(|it| !is_within(&it.scopes, self.held_scopes()))
+        {
+            for dependency in self.unmet_by_gaining(&held, &scopes)? {
+                add(&dependency, gaining.peer)?;
+            }
+        }
+        Ok(wants.into_values().collect())
+    }
+
+    /// What is left of `wants` with all whole snapshots that are staged here.
+    pub(crate) fn still_wanted<T>(&self, wants: Vec<(T, Want)>) -> Result<Vec<(T, Want)>> {
+        let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
+        let mut join = Join::new(self, &whole);
+        let mut left = Vec::new();
+        for (tag, mut want) in wants {
+            if !join.meets(&want.span.dependency())? {
+                want.span.from = join.reaches[&want.span.lane];
+                left.push((tag, want));
+            }
+        }
+        Ok(left)
     }
 
     /// Leaves out the transfers that are blocked, until none is.

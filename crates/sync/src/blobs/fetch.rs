@@ -88,6 +88,11 @@ impl Fetch {
         self.progress.lock().missing_bytes
     }
 
+    /// All of its blobs, here or not.
+    pub(crate) fn ids(&self) -> Vec<BlobId> {
+        self.progress.lock().pins.iter().map(BlobPin::id).collect()
+    }
+
     fn missing(&self) -> Vec<BlobId> {
         self.progress.lock().missing.keys().copied().collect()
     }

@@ -118,6 +118,7 @@ impl Relays {
 
         let mut backlog = Vec::from_iter(view.transfers.iter());
         backlog.retain(|it| it.is_large && !it.is_interrupted() && !it.is_held_back());
+        backlog.retain(|it| !it.manifest.is_passed_on());
         if backlog.is_empty() {
             self.crowd.clear();
         }

@@ -85,12 +85,25 @@ pub(crate) struct Manifest {
     pub overtakes: bool,
     /// For an answer of early transactions. Its spans are of the writer that reissues them.
     pub early: Option<Early>,
+    /// For a batch that the sender holds back itself (`session/passing.rs`). It is relayed too.
+    pub passed_on: Option<PassedOn>,
     /// Not sent. For the sender, the scopes where it has collected tombstones that the batch would
     /// have had.
     pub collected_in: Vec<ScopeId>,
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads
     /// as the sender's.
     pub compared: Option<u64>,
+}
+
+/// What a batch that is passed on says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PassedOn {
+    /// The node that made it.
+    pub sender: NodeId,
+    /// The heads of the batches before it, which must be covered too.
+    pub conditions: Vec<Dependency>,
+    /// Where it stops, if it was interrupted. Another batch then has the rest.
+    pub reach: Option<Cursor>,
 }
 
 /// What a batch of early transactions says of itself.
@@ -133,7 +146,17 @@ impl Manifest {
 
     /// Whether it is one of the batches that follow each other, and that the receiver counts.
     pub(crate) fn is_numbered(&self) -> bool {
-        !self.is_repair() && !self.overtakes
+        !self.is_repair() && !self.overtakes && !self.is_passed_on()
+    }
+
+    pub(crate) fn is_passed_on(&self) -> bool {
+        self.passed_on.is_some()
+    }
+
+    /// Whether it is an interrupted batch that is passed on, and has no frame after `cursor`.
+    pub(crate) fn stops_at(&self, cursor: Option<Cursor>) -> bool {
+        let reach = self.passed_on.as_ref().and_then(|it| it.reach);
+        reach.is_some() && reach <= cursor
     }
 
     /// Two batches with the same token have the same rows. It is taken after trimming.
@@ -223,7 +246,7 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or repairs, if flagged | early, if flagged |
+    /// | flags | whole_in or repairs, if flagged | early, if flagged | passed_on, if flagged |
     /// | snapshot id: 8, if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
@@ -239,6 +262,7 @@ impl Manifest {
             self.overtakes,
             self.early.is_some(),
             snapshot_id.is_some(),
+            self.passed_on.is_some(),
         ];
         bytes.push(
             flags
@@ -251,6 +275,9 @@ impl Manifest {
         }
         if let Some(early) = &self.early {
             bytes.put_bytes(&postcard::to_stdvec(early).expect("places serialise"));
+        }
+        if let Some(passed_on) = &self.passed_on {
+            bytes.put_bytes(&postcard::to_stdvec(passed_on).expect("heads serialise"));
         }
         if let Some(id) = snapshot_id {
             bytes.put_u64(id);
@@ -283,6 +310,10 @@ impl Manifest {
         if flags & 32 != 0 {
             early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
         }
+        let mut passed_on = None;
+        if flags & 128 != 0 {
+            passed_on = Some(postcard::from_bytes::<PassedOn>(reader.bytes()?).or(Err(BAD))?);
+        }
         let snapshot_id = (flags & 64 != 0).then(|| reader.u64()).transpose()?;
         let mut scope = ScopeId::GLOBAL;
         let spans = reader.list(|reader| {
@@ -307,7 +338,7 @@ impl Manifest {
         } else {
             early.is_none()
         };
-        let is_sound = flags < 128
+        let is_sound = (passed_on.is_none() || flags == 128 | 8)
             && (snapshot_id.is_none() || (repairs.is_none() && !overtakes))
             && is_sound_answer
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
@@ -322,6 +353,7 @@ impl Manifest {
             is_relayed,
             overtakes,
             early,
+            passed_on,
             ..Self::default()
         };
         if is_sound { Ok(manifest) } else { Err(BAD) }

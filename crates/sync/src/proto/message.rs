@@ -1,8 +1,10 @@
 //! What is said on the control stream. Each frame is one [`Message`], in postcard's encoding.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, DotSet, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, DotSet, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{seal, unseal};
@@ -80,6 +82,21 @@ pub(crate) enum Body {
     },
     /// I no longer have the batch that your terms would resume. This round goes no further.
     CannotResume,
+    /// All that I, or nodes behind me, hold batches back for. Pass on those of yours that have it.
+    Awaits {
+        wants: Vec<Want>,
+    },
+}
+
+/// A part of a lane that some held batch needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Want {
+    /// It starts where the teller's rows end, applied or staged.
+    pub span: Span,
+    /// How many nodes it has come through.
+    pub hops: u8,
+    /// Whose batches wait for it, on nodes that cannot release them.
+    pub senders: BTreeSet<NodeId>,
 }
 
 /// What one side wants of a round.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crate::error::Result;
 use crate::fanout::relay::Replay;
 use crate::session::overtaking::Search;
+use crate::session::passing::Passing;
 use crate::session::upload::{Cut, Source};
 
 /// Whether the peer still wants a job's frame. One that it does not want need not be sent, nor any
@@ -41,6 +42,7 @@ pub(crate) enum Work {
     /// Frames that are made already, and the rows that are to follow them. There is at least one.
     Made(VecDeque<Bytes>, Option<Cut>),
     Replay(Replay),
+    Pass(Box<Passing>),
     /// Finds the early transactions of a snapshot, and sends them.
     Early(Search, Box<Source>),
 }
@@ -49,7 +51,7 @@ impl Job {
     /// Whether it takes about as long as a commit, rather than tens of milliseconds.
     pub fn is_small(&self) -> bool {
         match &self.work {
-            Work::Heading(..) | Work::Made(..) | Work::Replay(_) => true,
+            Work::Heading(..) | Work::Made(..) | Work::Replay(_) | Work::Pass(_) => true,
             Work::Rows(cut) => cut.is_small(),
             Work::Early(..) => false,
         }
@@ -67,6 +69,9 @@ impl Job {
             Work::Rows(cut) => first_of(cut.encode()?),
             Work::Made(frames, rest) => first_of((frames, rest)),
             Work::Early(search, source) => first_of(search.run(*source)?.encode()?),
+            Work::Pass(passing) => passing
+                .next()
+                .map(|(frame, rest)| (frame, rest.map(Work::Pass)))?,
             Work::Replay(replay) => replay
                 .next()
                 .map(|(frame, rest)| (frame, rest.map(Work::Replay)))?,

@@ -46,7 +46,8 @@ pub(crate) fn choose<'a>(
     scopes: &ScopeSet,
     may_take_over: bool,
 ) -> Result<Option<&'a Transfer>> {
-    let all = Vec::from_iter(view.transfers.iter());
+    let mut all = Vec::from_iter(view.transfers.iter());
+    all.retain(|transfer| !transfer.manifest.is_passed_on());
     let Some(&newest) = all.iter().rfind(|it| it.peer == peer && it.is_on_disk) else {
         return Ok(None);
     };

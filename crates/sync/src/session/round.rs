@@ -24,6 +24,7 @@ use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
 use crate::session::overtaking::Requester;
+use crate::session::passing::{self, Passer};
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
 use crate::session::resume::{self, Resumption};
@@ -106,6 +107,7 @@ pub(crate) struct Round {
     pub questions: Questions,
     pub audit: Audit,
     pub requester: Requester,
+    pub passer: Passer,
     announcer: EpochAnnouncer,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
@@ -152,6 +154,9 @@ impl Round {
         receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
+            if transfer.manifest.is_passed_on() {
+                continue;
+            }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
             let may_count =
                 transfer.peer == *peer || !inbox_view.transfers.waits_for_blobs(transfer);
@@ -191,6 +196,7 @@ impl Round {
             questions: Questions::default(),
             audit: Audit::default(),
             requester: Requester::default(),
+            passer: Passer::new(replica.clone(), *peer),
             announcer: EpochAnnouncer::default(),
             acknowledged: (0, false),
             has_settled: false,
@@ -290,6 +296,7 @@ impl Round {
             ) => sender.acknowledge(batches, holds_back)?,
             (Body::Take { lengths }, Some(sender)) => sender.receive_take(&lengths)?,
             (Body::Overtake(request), Some(sender)) => sender.responder.receive(request)?,
+            (Body::Awaits { wants }, _) => self.passer.hear(wants, &self.scopes)?,
             (Body::GcEpochs { news }, _) => {
                 self.setting
                     .replica
@@ -475,6 +482,32 @@ impl Round {
             .requester
             .next_request(replica, *peer, &mut self.receiver, now)?;
         Ok(request.map(Body::Overtake))
+    }
+
+    /// Queues the held batches that the peer waits for, and tells it what is awaited here.
+    pub(crate) fn next_wants(&mut self, now: Instant) -> Result<Option<Body>> {
+        let Some(sender) = &mut self.sender else {
+            return Ok(None);
+        };
+        if !self.passer.take_turn(now) {
+            return Ok(None);
+        }
+        if sender.is_live() {
+            let parcels = self.passer.parcels(&sender.scopes)?;
+            if !parcels.is_empty() {
+                sender.parcels.queue.extend(parcels);
+                (self.setting.replica.wake)();
+            }
+        }
+        let Permissions {
+            reads, peer_reads, ..
+        } = &self.setting.permissions;
+        let mut scopes = ScopeSet::only([]);
+        if self.setting.follows && passing::is_worth_telling(reads, peer_reads) {
+            scopes = self.mutual_scopes();
+        }
+        let wants = self.passer.news(&scopes, now)?;
+        Ok(wants.map(|wants| Body::Awaits { wants }))
     }
 
     pub(crate) fn next_epochs(&mut self) -> Option<Body> {

@@ -275,7 +275,7 @@ impl Inbox {
         let handle = transfer.handle();
         self.transfers.insert(transfer);
         self.payloads.insert(id, payload);
-        if new.is_large {
+        if new.is_large || handle.manifest.is_passed_on() {
             self.move_to_disk(id);
         }
         handle
@@ -287,16 +287,10 @@ impl Inbox {
         let Some(transfer) = self.transfers.get(id).filter(|it| !it.is_on_disk) else {
             return;
         };
-        let mut conditions = Vec::new();
-        let mut after = transfer.after;
-        while let Some(earlier) = after.and_then(|id| self.transfers.get(id)) {
-            conditions.extend(earlier.basis());
-            after = earlier.after;
+        let mut conditions = self.transfers.heads_before(transfer);
+        if let Some(passed_on) = &transfer.manifest.passed_on {
+            conditions.extend(&passed_on.conditions);
         }
-        // The furthest of each lane stands for the rest. Each transfer has the conditions of those
-        // before it, so they would otherwise double with each that is held back.
-        conditions.sort_unstable_by(|one, other| other.cmp(one));
-        conditions.dedup_by_key(|head| (head.scope, head.writer));
 
         let transfer = self.transfers.get_mut(id).expect("it was just found");
         transfer.memory += size_of_val(&conditions[..]);
@@ -318,7 +312,10 @@ impl Inbox {
         self.has_changed = true;
         let has_anything =
             transfer.positions_done > 0 || transfer.partial_bytes > 0 || transfer.is_lent;
-        if transfer.is_on_disk && has_anything {
+        // Nothing goes on from a batch that was being passed on.
+        let manifest = &transfer.manifest;
+        let is_of_use = !manifest.is_passed_on() || manifest.stops_at(Some(transfer.cursor));
+        if transfer.is_on_disk && has_anything && is_of_use {
             transfer.set_state(TransferState::Interrupted);
         } else {
             self.finish(id, TransferState::Discarded);
@@ -397,7 +394,8 @@ impl Inbox {
         let mut has_changed = false;
         let mut peers_owing_blobs = BTreeSet::new();
         for judged in view.transfers.iter() {
-            if blockers.get(&judged.id) == Some(&Blocker::Blobs) {
+            let lacks_blobs = blockers.get(&judged.id) == Some(&Blocker::Blobs);
+            if lacks_blobs && !judged.manifest.is_passed_on() {
                 peers_owing_blobs.insert(judged.peer);
             }
             if !judged.has_last_frame {
@@ -522,12 +520,15 @@ impl Inbox {
         }
     }
 
-    /// Keeps `peer` within `limit`, if giving up its interrupted transfers will do that.
+    /// Keeps `peer` within `limit`, if giving up its interrupted transfers, and those that it has
+    /// passed on, will do that.
     pub(crate) fn limit_bytes(&mut self, peer: NodeId, limit: u64) -> Result<()> {
         if self.check_bytes(peer, limit).is_ok() {
             return Ok(());
         }
-        self.discard_where(|transfer| transfer.peer == peer && transfer.is_interrupted());
+        self.discard_where(|transfer| {
+            transfer.peer == peer && (transfer.is_interrupted() || transfer.manifest.is_passed_on())
+        });
         self.check_bytes(peer, limit)
     }
 

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet};
 
 use crate::blobs::{Exchange, Failure, Fetch};
@@ -111,6 +112,8 @@ pub(crate) struct Addition {
     pub memory: usize,
     /// The size of the large values that do not count towards `bytes`.
     pub uncounted_bytes: u64,
+    /// The frame itself, if it has all the rows of a transfer that has no file.
+    pub only_frame: Option<Bytes>,
 }
 
 impl Addition {
@@ -241,6 +244,8 @@ pub(crate) struct Transfer {
     pub is_large: bool,
     pub is_from_depot: bool,
     pub is_on_disk: bool,
+    /// What there is to pass on if it is not on disk.
+    pub only_frame: Option<Bytes>,
     /// Whether a session has its payload, to add a frame.
     pub is_lent: bool,
 
@@ -285,6 +290,7 @@ impl Transfer {
             sources: Vec::new(),
             is_large: false,
             is_on_disk: false,
+            only_frame: None,
             is_from_depot: false,
             is_lent: false,
             attempt: 0,
@@ -314,6 +320,12 @@ impl Transfer {
             attempt: self.attempt,
             ending: self.ending.clone(),
         }
+    }
+
+    /// The node that made its batch, by the word of any that have passed it on.
+    pub(crate) fn first_sender(&self) -> NodeId {
+        let passed_on = self.manifest.passed_on.as_ref();
+        passed_on.map_or(self.peer, |it| it.sender)
     }
 
     pub(crate) fn state(&self) -> &TransferState {
@@ -396,6 +408,7 @@ impl Transfer {
         if self.manifest.is_repair() {
             self.positions += addition.items;
         }
+        self.only_frame = addition.only_frame;
         self.items += addition.items;
         self.bytes += addition.bytes;
         self.uncounted_bytes += addition.uncounted_bytes;
@@ -489,6 +502,21 @@ impl Transfers {
         selected.map(|transfer| transfer.id).collect()
     }
 
+    /// The heads of the batches that `transfer` comes [after](Transfer::after).
+    pub(crate) fn heads_before(&self, transfer: &Transfer) -> Vec<Dependency> {
+        let mut heads = Vec::new();
+        let mut after = transfer.after;
+        while let Some(earlier) = after.and_then(|id| self.get(id)) {
+            heads.extend(earlier.basis());
+            after = earlier.after;
+        }
+        // The furthest of each lane stands for the rest. Each transfer has the conditions of those
+        // before it, so they would otherwise double with each that is held back.
+        heads.sort_unstable_by(|one, other| other.cmp(one));
+        heads.dedup_by_key(|head| (head.scope, head.writer));
+        heads
+    }
+
     /// Whether a transfer will not be applied as things stand.
     pub(crate) fn is_stuck(&self, handle: &TransferHandle) -> bool {
         match self.get(handle.id) {
@@ -516,7 +544,8 @@ impl Transfers {
         }
         let is_ready = matches!(transfer.state, TransferState::Applying);
         let mut so_far = self.0.range(..=transfer.id).map(|(_, it)| it);
-        !is_ready && so_far.any(|it| it.peer == transfer.peer && it.lacks_blobs())
+        let may_lead = |it: &Transfer| it.manifest.is_numbered() || it.id == transfer.id;
+        !is_ready && so_far.any(|it| it.peer == transfer.peer && may_lead(it) && it.lacks_blobs())
     }
 
     /// The sources of `transfer` that wait for large values.

@@ -1,0 +1,464 @@
+//! Bringing together the halves of a transaction that different nodes hold back.
+//!
+//! Two tablets meet offline, and each takes the other's rows of the unscoped tables. They return to
+//! different depots. Each depot holds its tablet's batch back for the other region's rows, which are
+//! only in the other depot's inbox, and a node's own batches have only what it has applied.
+//!
+//! ```text
+//! depot A                                             depot B
+//! Awaits  the lanes that my held batches need  ---->
+//!                                              <----  the held batches that have some of them
+//! ```
+//!
+//! A node also tells its other peers what it has heard, so the two need not be neighbours. A depot
+//! so learns what any node waits for, and `siding.release` can give that up.
+//!
+//! A batch is *passed on* just as it came, and is checked like a relayed one. It left out what its
+//! first receiver had, so it follows that node's own batches, and names the staged ones that it
+//! needs. From there on it is a transfer like any other, and `apply/readiness.rs` alone says when it
+//! is applied. Nothing waits behind it, and no other batch leaves out what it has.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use siding_store::{Dependency, Error as StoreError, NodeId, ScopeId, ScopeSet, Seq};
+
+use crate::apply::merge::check_rights;
+use crate::apply::readiness::{Judge, catalog_of};
+use crate::authority::Authority;
+use crate::blobs::Loan;
+use crate::error::{Error, Result};
+use crate::proto::frame::Frame;
+use crate::proto::manifest::{Lane, Manifest, PassedOn};
+use crate::proto::message::Want;
+use crate::reconcile::sets::is_within;
+use crate::replica::Replica;
+use crate::staging::files::OpenFile;
+use crate::staging::transfer::{Transfer, TransferId};
+use crate::staging::view::InboxView;
+
+/// How long after a change a session looks at what is awaited. Most holds are over by then.
+const DELAY: Duration = Duration::from_secs(2);
+/// A want goes no further, so one that goes round in a circle dies out.
+const HOPS_MAX: u8 = 8;
+/// For one message. The nearest go first, and the others once those are met.
+const WANTS_MAX: usize = 1 << 14;
+pub(crate) const SENDERS_MAX: usize = 1 << 16;
+
+/// What a node and its peers wait for.
+#[derive(Default)]
+pub(crate) struct Wants {
+    is_any_held: AtomicBool,
+    /// Counts the changes to the transfers and to `heard`.
+    changes: AtomicU64,
+    /// By the number of the [`Passer`] that heard them.
+    heard: Mutex<BTreeMap<u64, (NodeId, Vec<Want>)>>,
+    survey: Mutex<Option<Arc<Survey>>>,
+}
+
+/// The number of changes, and the store's sequence.
+type Moment = (u64, u64);
+
+/// The wants that this node could not meet at one moment, each with the peer that told of it.
+struct Survey {
+    moment: Moment,
+    taken_at: Instant,
+    wants: Vec<(Option<NodeId>, Want)>,
+}
+
+impl Wants {
+    /// Takes in that the transfers have been judged again.
+    pub(crate) fn note_judgement(&self, is_any_held: bool) {
+        self.is_any_held.store(is_any_held, Ordering::Relaxed);
+        self.count_change();
+    }
+
+    fn count_change(&self) -> u64 {
+        self.changes.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn are_none(&self) -> bool {
+        !self.is_any_held.load(Ordering::Relaxed) && self.heard.lock().is_empty()
+    }
+
+    fn moment(&self, replica: &Replica) -> Moment {
+        let changes = self.changes.load(Ordering::Relaxed);
+        (changes, replica.store.snapshot().sequence())
+    }
+
+    fn all_heard(&self) -> Vec<(Option<NodeId>, Want)> {
+        let mut all = Vec::new();
+        for (peer, wants) in self.heard.lock().values() {
+            all.extend(wants.iter().map(|want| (Some(*peer), want.clone())));
+        }
+        all
+    }
+
+    /// What other nodes have said that they hold batches of `sender` back for, and this node lacks.
+    pub(crate) fn awaited_elsewhere(
+        &self,
+        replica: &Replica,
+        sender: &NodeId,
+    ) -> Result<Vec<Dependency>> {
+        let mut heard = self.all_heard();
+        heard.retain(|(_, want)| want.senders.contains(sender));
+        let (view, authority) = (replica.view(), &*replica.authority);
+        let unmet = Judge::new(&view, authority).still_wanted(heard)?;
+        let awaited = unmet.iter().map(|(_, want)| want.span.dependency());
+        Ok(awaited.collect())
+    }
+
+    /// All sessions share one, since it has every transfer judged again.
+    fn survey(&self, replica: &Replica, now: Instant) -> Result<Arc<Survey>> {
+        let mut latest = self.survey.lock();
+        let moment = self.moment(replica);
+        if let Some(survey) = &*latest
+            && (survey.moment == moment || now < survey.taken_at + DELAY / 2)
+        {
+            return Ok(survey.clone());
+        }
+        let view = replica.view();
+        let judge = Judge::new(&view, &*replica.authority);
+        let mut wants = Vec::from_iter(judge.wants()?.into_iter().map(|want| (None, want)));
+        for (_, want) in &mut wants {
+            // A depot can release these itself, and has thousands of senders.
+            if *judge.held_scopes() == ScopeSet::Everything {
+                want.senders.clear();
+            }
+        }
+        for (peer, mut want) in self.all_heard() {
+            if want.hops < HOPS_MAX {
+                want.hops += 1;
+                wants.push((peer, want));
+            }
+        }
+        let survey = Arc::new(Survey {
+            moment,
+            taken_at: now,
+            wants: judge.still_wanted(wants)?,
+        });
+        *latest = Some(survey.clone());
+        Ok(survey)
+    }
+}
+
+/// One round's part in this, in both directions.
+pub(crate) struct Passer {
+    replica: Arc<Replica>,
+    peer: NodeId,
+    number: u64,
+    /// What the peer was last told, and of which moment.
+    told: Vec<Want>,
+    considered: Option<Moment>,
+    pub due: Option<Instant>,
+    /// The transfers that have been queued for the peer.
+    passed: BTreeSet<TransferId>,
+}
+
+impl Passer {
+    pub(crate) fn new(replica: Arc<Replica>, peer: NodeId) -> Self {
+        Self {
+            number: replica.wants.count_change(),
+            replica,
+            peer,
+            told: Vec::new(),
+            considered: None,
+            due: None,
+            passed: BTreeSet::new(),
+        }
+    }
+
+    /// Takes in all that the peer now waits for. The two nodes share `scopes`.
+    pub(crate) fn hear(&self, wants: Vec<Want>, scopes: &ScopeSet) -> Result<()> {
+        let senders: usize = wants.iter().map(|want| want.senders.len()).sum();
+        if wants.len() > WANTS_MAX || senders > SENDERS_MAX {
+            return Err(Error::Malformed("it lists too much"));
+        }
+        if !wants.iter().all(|want| scopes.contains(want.span.lane.0)) {
+            return Err(Error::Forbidden(
+                "it waits for a scope that the two nodes do not share".into(),
+            ));
+        }
+        let mut heard = self.replica.wants.heard.lock();
+        if wants.is_empty() {
+            heard.remove(&self.number);
+        } else {
+            heard.insert(self.number, (self.peer, wants));
+        }
+        drop(heard);
+        self.replica.wants.count_change();
+        (self.replica.wake)();
+        Ok(())
+    }
+
+    /// Whether it is time to call [`Passer::news`] and [`Passer::parcels`].
+    pub(crate) fn take_turn(&mut self, now: Instant) -> bool {
+        let wants = &self.replica.wants;
+        let is_quiet = self.told.is_empty() && wants.are_none();
+        if is_quiet || self.considered == Some(wants.moment(&self.replica)) {
+            self.due = None;
+            return false;
+        }
+        *self.due.get_or_insert(now + DELAY) <= now
+    }
+
+    /// All that is awaited in `scopes`, if the peer has been told something else.
+    pub(crate) fn news(&mut self, scopes: &ScopeSet, now: Instant) -> Result<Option<Vec<Want>>> {
+        let survey = self.replica.wants.survey(&self.replica, now)?;
+        self.considered = Some(survey.moment);
+        // The survey may be a little out of date, and is then looked at again.
+        self.due = Some(now + DELAY);
+
+        let mut by_lane = BTreeMap::<Lane, Want>::new();
+        for (teller, want) in &survey.wants {
+            if *teller == Some(self.peer) || !scopes.contains(want.span.lane.0) {
+                continue;
+            }
+            let known = by_lane.entry(want.span.lane).or_insert(want.clone());
+            // A further position has its own count of hops, or a near want would keep it alive.
+            if (want.span.to, known.hops) > (known.span.to, want.hops) {
+                (known.span.to, known.hops) = (want.span.to, want.hops);
+            }
+            known.senders.extend(&want.senders);
+        }
+        let mut wants = Vec::from_iter(by_lane.into_values());
+        wants.sort_by_key(|want| want.hops);
+        wants.truncate(WANTS_MAX);
+        let mut room = SENDERS_MAX;
+        for want in &mut wants {
+            want.senders = want.senders.iter().take(room).copied().collect();
+            room -= want.senders.len();
+        }
+        if wants == self.told {
+            return Ok(None);
+        }
+        self.told.clone_from(&wants);
+        Ok(Some(wants))
+    }
+
+    /// The transfers that the peer waits for and has not been sent. It may be sent `scopes`.
+    pub(crate) fn parcels(&mut self, scopes: &ScopeSet) -> Result<Vec<Parcel>> {
+        let heard = self.replica.wants.heard.lock().get(&self.number).cloned();
+        let Some((_, wants)) = heard else {
+            return Ok(Vec::new());
+        };
+        let view = self.replica.view();
+        let mut parcels = Vec::new();
+        for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
+            if transfer.peer != self.peer && self.passed.insert(transfer.id) {
+                parcels.push(Parcel::new(transfer, &view)?);
+            }
+        }
+        self.passed.retain(|id| view.transfers.get(*id).is_some());
+        Ok(parcels)
+    }
+}
+
+impl Drop for Passer {
+    fn drop(&mut self) {
+        let wants = &self.replica.wants;
+        if wants.heard.lock().remove(&self.number).is_some() {
+            wants.count_change();
+            (self.replica.wake)();
+        }
+    }
+}
+
+/// Whether a peer that is to hold `theirs` can do anything about the wants of a node that is to hold
+/// `ours`. A node holds one scope's rows back only for another's, and only a wider node leads to a depot.
+pub(crate) fn is_worth_telling(ours: &ScopeSet, theirs: &ScopeSet) -> bool {
+    match theirs {
+        ScopeSet::Everything => true,
+        ScopeSet::Only(scopes) => {
+            let named = scopes.iter().filter(|scope| **scope != ScopeId::GLOBAL);
+            named.count() > 1 || is_within(ours, theirs)
+        }
+    }
+}
+
+/// The stuck transfers that have some of `wants`, and those that they cannot be applied without.
+fn choose<'a>(
+    view: &'a InboxView,
+    authority: &'a dyn Authority,
+    wants: &[Want],
+    scopes: &ScopeSet,
+) -> Result<Vec<&'a Transfer>> {
+    let is_wanted = |transfer: &Transfer| {
+        let is_stuck = transfer.is_held_back() || transfer.is_interrupted();
+        let has_some = |want: &Want| brings(transfer, want.span.lane, want.span.from, want.span.to);
+        is_stuck && wants.iter().any(has_some)
+    };
+    let mut candidates = Vec::new();
+    for transfer in view.transfers.iter() {
+        let manifest = &transfer.manifest;
+        let is_snapshot = !manifest.is_repair() && !manifest.overtakes;
+        let is_shared = manifest.spans.iter().all(|it| scopes.contains(it.lane.0));
+        if is_snapshot && is_shared && !transfer.is_applying() {
+            candidates.push(transfer);
+        }
+    }
+    if !candidates.iter().any(|it| is_wanted(it)) {
+        return Ok(Vec::new());
+    }
+    // The peer judges them as this node's, so none may go that this node would refuse.
+    let membership = authority.review(&catalog_of(&candidates));
+    candidates.retain(|transfer| {
+        authority.rights(&transfer.peer).is_some()
+            && check_rights(authority, &*membership, transfer).is_ok()
+    });
+
+    let mut others = Judge::new(view, authority).whole_snapshots(candidates)?;
+    let mut found = Vec::from_iter(others.extract_if(.., |it| is_wanted(it)));
+    let mut chosen = Vec::new();
+    while !found.is_empty() {
+        let mut needed = BTreeMap::<Lane, (Seq, Seq)>::new();
+        for head in found.iter().flat_map(|it| it.basis()) {
+            let lane = (head.scope, head.writer);
+            let applied = view.applied(lane)?;
+            if applied < head.position {
+                let (_, to) = needed.entry(lane).or_insert((applied, 0));
+                *to = head.position.max(*to);
+            }
+        }
+        chosen.append(&mut found);
+        let is_needed = |transfer: &mut &Transfer| {
+            transfer.manifest.spans.iter().any(|span| {
+                let gap = needed.get(&span.lane);
+                gap.is_some_and(|(from, to)| brings(transfer, span.lane, *from, *to))
+            })
+        };
+        found.extend(others.extract_if(.., is_needed));
+    }
+    chosen.sort_unstable_by_key(|transfer| transfer.id);
+    Ok(chosen)
+}
+
+/// Whether `transfer` has any of the positions of `lane` after `from`, up to `to`.
+fn brings(transfer: &Transfer, lane: Lane, from: Seq, to: Seq) -> bool {
+    let part = transfer.received(lane);
+    part.is_some_and(|part| part.from.max(from) < part.to.min(to))
+}
+
+/// A transfer that is to be passed on.
+pub(crate) struct Parcel {
+    /// The peer must first be sent this node's own rows as of this sequence.
+    sequence: u64,
+    id: TransferId,
+    manifest: Manifest,
+}
+
+impl Parcel {
+    fn new(transfer: &Transfer, view: &InboxView) -> Result<Self> {
+        let mut conditions = Vec::new();
+        let earlier = view.transfers.heads_before(transfer);
+        for head in earlier.iter().chain(transfer.conditions.iter()) {
+            if view.applied((head.scope, head.writer))? < head.position {
+                conditions.push(*head);
+            }
+        }
+        let passed_on = PassedOn {
+            sender: transfer.first_sender(),
+            conditions,
+            reach: (!transfer.has_last_frame).then_some(transfer.cursor),
+        };
+        Ok(Self {
+            sequence: view.snapshot.sequence(),
+            id: transfer.id,
+            manifest: Manifest {
+                spans: transfer.manifest.spans.clone(),
+                is_relayed: true,
+                passed_on: Some(passed_on),
+                ..Manifest::default()
+            },
+        })
+    }
+}
+
+/// The parcels of one round.
+#[derive(Default)]
+pub(crate) struct Parcels {
+    pub queue: VecDeque<Parcel>,
+    /// They let the peer fetch the large values of those that were sent, while those are staged here.
+    loans: Vec<(TransferId, Loan)>,
+}
+
+impl Parcels {
+    /// Begins the next, if `may_follow` says that the peer has been sent the rows of its sequence.
+    pub(crate) fn begin_next(
+        &mut self,
+        replica: &Replica,
+        (peer, round): (NodeId, u64),
+        may_follow: impl Fn(u64) -> bool,
+    ) -> Option<Passing> {
+        while let Some(parcel) = self.queue.pop_front_if(|it| may_follow(it.sequence)) {
+            let inbox = replica.inbox.lock();
+            let transfers = inbox.transfers.clone();
+            drop(inbox);
+            self.loans.retain(|(id, _)| transfers.get(*id).is_some());
+            // If it is gone, it has been applied and goes as this node's own, or it will come again.
+            let Some(transfer) = transfers.get(parcel.id) else {
+                continue;
+            };
+            let frames = match &transfer.only_frame {
+                Some(frame) => Frames::Kept(frame.clone()),
+                None => match OpenFile::open(&replica.config().staging_directory, parcel.id) {
+                    Ok(file) => Frames::Staged(file.first_frame, file),
+                    Err(_) => continue,
+                },
+            };
+            let fetches = transfer.requirements.blobs.iter();
+            let blobs = Vec::from_iter(fetches.flat_map(|fetch| fetch.ids()));
+            if !blobs.is_empty() {
+                let loan = replica.blobs.lend(&blobs, peer);
+                self.loans.push((parcel.id, loan));
+            }
+            return Some(Passing {
+                heading: Some(Frame::heading(round, &parcel.manifest)),
+                manifest: parcel.manifest,
+                frames,
+            });
+        }
+        None
+    }
+}
+
+/// The frames of a parcel that are yet to be sent.
+pub(crate) struct Passing {
+    heading: Option<Bytes>,
+    manifest: Manifest,
+    frames: Frames,
+}
+
+enum Frames {
+    Kept(Bytes),
+    /// With the offset of the next.
+    Staged(u64, OpenFile),
+}
+
+impl Passing {
+    /// The next frame, and the rest if there are more.
+    pub(crate) fn next(mut self: Box<Self>) -> Result<(Bytes, Option<Box<Self>>)> {
+        if let Some(heading) = self.heading.take() {
+            return Ok((heading, Some(self)));
+        }
+        let bytes = match &mut self.frames {
+            Frames::Kept(frame) => frame.clone(),
+            Frames::Staged(offset, file) => file.read_frame(offset)?.into(),
+        };
+        let damaged = |_| StoreError::Damaged("a staging file has changed".into());
+        let frame = Frame::decode(&bytes).map_err(damaged)?;
+        let is_last = frame.reach.is_none() || self.manifest.stops_at(frame.reach);
+        let bytes = Frame::encode(
+            None,
+            &frame.live_sets,
+            frame.reach,
+            &frame.heads,
+            frame.chunk,
+        );
+        Ok((bytes, (!is_last).then_some(self)))
+    }
+}
