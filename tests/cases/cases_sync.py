@@ -205,7 +205,6 @@ def regional_depot_cannot_be_released(f):
     comes_to(f, "converges", depot, "SELECT note FROM defects WHERE id = 1", [("mended",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-6")
 def grant_is_held_back_with_its_batch(f):
     """The depot is restored to before it gave a tablet a second scope. It waits for that scope's rows, and does not let the tablet send them."""
@@ -259,7 +258,6 @@ def moved_crew_never_gets_its_new_region(f):
     comes_to(f, "converges", tablet, "SELECT id FROM defects WHERE region = 2", [("2",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-11")
 def new_scope_stops_downloads(f):
     """A tablet that has half of an absent mate's transaction is given the other half's scope. It then takes nothing at all from its depot."""

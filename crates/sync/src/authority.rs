@@ -1,6 +1,7 @@
 //! What sync asks of the membership. Sync checks signatures itself; the membership says whose
 //! count.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
@@ -50,8 +51,10 @@ pub trait Authority: Send + Sync {
 
     /// Is given all unapplied catalog items while a batch is held back. If they take a scope from
     /// this node, its [rights](Self::rights) must say so now: the peers no longer send that scope,
-    /// so the batch waits for it to be given up. Tells whether those rights have changed.
-    fn foresee(&self, _held_back: &[&Item]) -> bool {
+    /// so the batch waits for it to be given up. Likewise if they give a scope to one of the
+    /// `senders` of held batches, which must be allowed to send it. Tells whether any of those
+    /// rights have changed.
+    fn foresee(&self, _held_back: &[&Item], _senders: &BTreeSet<NodeId>) -> bool {
         false
     }
 

@@ -296,7 +296,7 @@ impl Replica {
     }
 
     /// Shows the membership the changes to it that wait while a batch is held back. Says whether
-    /// this node's rights have changed.
+    /// this node's rights, or a sender's, have changed.
     fn preview_pending_rights(&self) -> bool {
         let inbox = self.inbox.lock();
         // Dropping a scope empties the inbox, and the node must not take its rights back meanwhile.
@@ -308,8 +308,9 @@ impl Replica {
         let transfers = is_any_held.then(|| inbox.transfers.clone());
         drop(inbox);
 
-        let mut items = Vec::new();
+        let (mut items, mut senders) = (Vec::new(), BTreeSet::new());
         for transfer in transfers.iter().flat_map(|transfers| transfers.iter()) {
+            senders.insert(transfer.peer);
             for item in &transfer.requirements.catalog {
                 if !item.key.table.is_schema()
                     && self.authority.check_sender(&transfer.peer, item).is_ok()
@@ -318,7 +319,7 @@ impl Replica {
                 }
             }
         }
-        self.authority.foresee(&items)
+        self.authority.foresee(&items, &senders)
     }
 
     /// What this peer's held-back batches wait for, whether or not it is connected.

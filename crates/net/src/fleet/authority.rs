@@ -1,6 +1,6 @@
 //! Answers sync's questions about rights from the membership.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -17,6 +17,8 @@ pub(crate) struct Authority {
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
     foreseen: Mutex<Option<ScopeSet>>,
+    /// The scopes that peers may write in according to such a batch, where that is more than now.
+    foreseen_grants: Mutex<HashMap<NodeId, ScopeSet>>,
     cache: Mutex<Cache>,
 }
 
@@ -36,6 +38,7 @@ impl Authority {
             credentials: Mutex::default(),
             dialled: Mutex::default(),
             foreseen: Mutex::default(),
+            foreseen_grants: Mutex::default(),
             cache: Mutex::default(),
         }
     }
@@ -100,6 +103,19 @@ impl Authority {
         Some(member)
     }
 
+    /// Where `peer` may write by `roster`, if that is anywhere new.
+    fn wider_grant(&self, peer: NodeId, roster: &Roster) -> Option<ScopeSet> {
+        let present = self.member(peer)?;
+        let credential = self.credentials.lock().get(&peer).cloned();
+        let future = match credential {
+            Some(credential) => roster.bearer(&credential).ok()?,
+            None => roster.member(peer).ok()??,
+        };
+        let (present, granted) = (present.writable(self.now()), future.writable(self.now()));
+        let is_wider = future.shut_out.is_none() && present.union(granted) != *present;
+        is_wider.then(|| granted.clone())
+    }
+
     fn narrowed(&self, own: Member) -> Member {
         let holdings = self
             .foreseen
@@ -131,9 +147,13 @@ impl siding_sync::Authority for Authority {
         let member = self
             .member(*node)
             .filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
+        let mut write = member.writable(self.now()).clone();
+        if let Some(granted) = self.foreseen_grants.lock().get(node) {
+            write = write.union(granted);
+        }
         Some(Rights {
             read: member.holdings.clone(),
-            write: member.writable(self.now()).clone(),
+            write,
         })
     }
 
@@ -233,26 +253,31 @@ impl siding_sync::Authority for Authority {
             .collect()
     }
 
-    fn foresee(&self, held_back: &[&Item]) -> bool {
-        let own = || {
-            Review::new(
-                self.store.fleet(),
-                Roster::new(&self.store.snapshot()),
-                held_back,
-            )?
-            .roster()
-            .local()
-        };
-        let foreseen = if held_back.is_empty() {
-            None
-        } else {
-            own().ok().flatten().map(|own| own.holdings)
-        };
+    fn foresee(&self, held_back: &[&Item], senders: &BTreeSet<NodeId>) -> bool {
+        let mut review = None;
+        if !held_back.is_empty() {
+            let roster = Roster::new(&self.store.snapshot());
+            review = Review::new(self.store.fleet(), roster, held_back).ok();
+        }
+        let (mut foreseen, mut grants) = (None, HashMap::new());
+        if let Some(roster) = review.as_ref().map(Review::roster) {
+            foreseen = roster.local().ok().flatten().map(|own| own.holdings);
+            for &sender in senders {
+                if let Some(granted) = self.wider_grant(sender, roster) {
+                    grants.insert(sender, granted);
+                }
+            }
+        }
+        let mut known_grants = self.foreseen_grants.lock();
+        let have_grants_changed = *known_grants != grants;
+        *known_grants = grants;
+        drop(known_grants);
+
         let is_news = std::mem::replace(&mut *self.foreseen.lock(), foreseen.clone()) != foreseen;
         if is_news {
             self.forget(self.store.node());
         }
-        is_news
+        is_news || have_grants_changed
     }
 
     fn review(&self, arriving: &[&Item]) -> Arc<dyn siding_sync::Review> {

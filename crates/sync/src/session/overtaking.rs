@@ -114,7 +114,8 @@ impl Requester {
         receiver.expects_answer = true;
         Ok(Some(Request {
             holdings: snapshot.holdings().clone(),
-            takes_early: takes_heads_of(&*replica.authority, peer, receiver),
+            takes_early: !holds_everything(&*replica.authority, peer)
+                && takes_heads_of(&*replica.authority, peer, receiver),
             heads,
             early,
             awaited: self.awaited.clone(),
@@ -180,6 +181,12 @@ impl Requester {
         }
         untold
     }
+}
+
+/// Such a node keeps no footprints, and so has no early transactions.
+fn holds_everything(authority: &dyn Authority, peer: NodeId) -> bool {
+    let rights = authority.rights(&peer);
+    rights.is_some_and(|rights| rights.read == ScopeSet::Everything)
 }
 
 fn takes_heads_of(authority: &dyn Authority, peer: NodeId, receiver: &Receiver) -> bool {
@@ -261,7 +268,7 @@ impl Responder {
         for (lane, covered) in &mut behind {
             *covered = self.peer_head(*lane).max(*covered);
         }
-        let manifest = self.whole_scopes(snapshot, &scopes, &behind)?;
+        let manifest = self.whole_scopes(snapshot, &scopes, &request.holdings, &behind)?;
         let has_scopes = !manifest.spans.is_empty();
         self.has_sent_scopes_last = has_scopes && !self.has_sent_scopes_last;
         if self.has_sent_scopes_last || !request.takes_early {
@@ -285,6 +292,7 @@ impl Responder {
         &self,
         snapshot: &Snapshot,
         scopes: &ScopeSet,
+        peer_holdings: &ScopeSet,
         behind: &BTreeMap<Lane, Seq>,
     ) -> Result<Manifest> {
         let mut spans = Vec::new();
@@ -297,7 +305,9 @@ impl Responder {
             };
             for dependency in &head.needs {
                 let other = (dependency.scope, dependency.writer);
-                if dependency.position <= self.peer_head(other) {
+                if !peer_holdings.contains(dependency.scope)
+                    || dependency.position <= self.peer_head(other)
+                {
                     continue;
                 }
                 if !scopes.contains(dependency.scope)

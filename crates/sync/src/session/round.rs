@@ -466,7 +466,8 @@ impl Round {
         self.audit.start(snapshot, self.mutual_scopes(), now)
     }
 
-    /// Asks for what can pass the batches that are held back. A depot's are held only for a moment.
+    /// Asks for what can pass the batches that are held back. One depot holds another's only for a
+    /// moment. Any other node may hold a depot's for a week, for a scope that it cannot gain yet.
     pub(crate) fn next_request(&mut self, now: Instant) -> Result<Option<Body>> {
         let RoundSetting {
             replica,
@@ -475,7 +476,9 @@ impl Round {
             follows,
             ..
         } = &self.setting;
-        if permissions.peer_reads == ScopeSet::Everything || !follows {
+        let is_between_depots = permissions.peer_reads == ScopeSet::Everything
+            && *replica.store.snapshot().holdings() == ScopeSet::Everything;
+        if is_between_depots || !follows {
             return Ok(None);
         }
         let request = self
