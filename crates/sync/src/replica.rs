@@ -5,6 +5,7 @@
 
 pub(crate) mod reissue;
 pub(crate) mod task;
+pub(crate) mod wants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use crate::reconcile::hand_over::Bookmark;
 use crate::reconcile::sets::is_within;
 use crate::replica::reissue::Reissuers;
 use crate::replica::task::{ApplyTask, ScopeDrop, Work};
-use crate::session::passing::Wants;
+use crate::replica::wants::Wants;
 use crate::staging::inbox::SharedInbox;
 use crate::staging::recovery::recover_inbox;
 use crate::staging::refusal::Refusal;

@@ -1,0 +1,117 @@
+//! What this node's held batches wait for, and what its peers have said of theirs and of their own
+//! peers'. `session/passing.rs` tells it on and acts on it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use siding_store::{Dependency, NodeId, ScopeSet};
+
+use crate::apply::readiness::Judge;
+use crate::error::Result;
+use crate::proto::message::Want;
+use crate::replica::Replica;
+
+/// A want goes no further, so one that goes round in a circle dies out.
+const HOPS_MAX: u8 = 8;
+/// How long a survey is used although something has changed.
+const SURVEY_LIFE: Duration = Duration::from_secs(1);
+
+/// What a node and its peers wait for.
+#[derive(Default)]
+pub(crate) struct Wants {
+    is_any_held: AtomicBool,
+    /// Counts the changes to the transfers and to `heard`.
+    changes: AtomicU64,
+    /// By the number of the round's `Passer` that heard them.
+    pub heard: Mutex<BTreeMap<u64, (NodeId, Vec<Want>)>>,
+    survey: Mutex<Option<Arc<Survey>>>,
+}
+
+/// The number of changes, and the store's sequence.
+pub(crate) type Moment = (u64, u64);
+
+/// The wants that this node could not meet at one moment, each with the peer that told of it.
+pub(crate) struct Survey {
+    pub moment: Moment,
+    taken_at: Instant,
+    pub wants: Vec<(Option<NodeId>, Want)>,
+}
+
+impl Wants {
+    /// Takes in that the transfers have been judged again.
+    pub(crate) fn note_judgement(&self, is_any_held: bool) {
+        self.is_any_held.store(is_any_held, Ordering::Relaxed);
+        self.count_change();
+    }
+
+    pub(crate) fn count_change(&self) -> u64 {
+        self.changes.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(crate) fn are_none(&self) -> bool {
+        !self.is_any_held.load(Ordering::Relaxed) && self.heard.lock().is_empty()
+    }
+
+    pub(crate) fn moment(&self, replica: &Replica) -> Moment {
+        let changes = self.changes.load(Ordering::Relaxed);
+        (changes, replica.store.snapshot().sequence())
+    }
+
+    fn all_heard(&self) -> Vec<(Option<NodeId>, Want)> {
+        let mut all = Vec::new();
+        for (peer, wants) in self.heard.lock().values() {
+            all.extend(wants.iter().map(|want| (Some(*peer), want.clone())));
+        }
+        all
+    }
+
+    /// What other nodes have said that they hold batches of `sender` back for, and this node lacks.
+    pub(crate) fn awaited_elsewhere(
+        &self,
+        replica: &Replica,
+        sender: &NodeId,
+    ) -> Result<Vec<Dependency>> {
+        let mut heard = self.all_heard();
+        heard.retain(|(_, want)| want.senders.contains(sender));
+        let (view, authority) = (replica.view(), &*replica.authority);
+        let unmet = Judge::new(&view, authority).still_wanted(heard)?;
+        let awaited = unmet.iter().map(|(_, want)| want.span.dependency());
+        Ok(awaited.collect())
+    }
+
+    /// All sessions share one, since it has every transfer judged again.
+    pub(crate) fn survey(&self, replica: &Replica, now: Instant) -> Result<Arc<Survey>> {
+        let mut latest = self.survey.lock();
+        let moment = self.moment(replica);
+        if let Some(survey) = &*latest
+            && (survey.moment == moment || now < survey.taken_at + SURVEY_LIFE)
+        {
+            return Ok(survey.clone());
+        }
+        let view = replica.view();
+        let judge = Judge::new(&view, &*replica.authority);
+        let mut wants = Vec::from_iter(judge.wants()?.into_iter().map(|want| (None, want)));
+        for (_, want) in &mut wants {
+            // A depot can release these itself, and has thousands of senders.
+            if *judge.held_scopes() == ScopeSet::Everything {
+                want.senders.clear();
+            }
+        }
+        for (peer, mut want) in self.all_heard() {
+            if want.hops < HOPS_MAX {
+                want.hops += 1;
+                wants.push((peer, want));
+            }
+        }
+        let survey = Arc::new(Survey {
+            moment,
+            taken_at: now,
+            wants: judge.still_wanted(wants)?,
+        });
+        *latest = Some(survey.clone());
+        Ok(survey)
+    }
+}
