@@ -87,7 +87,6 @@ def bulk(region, count, first=100):
     return f"INSERT INTO defects SELECT i, {region}, md5(i::text) FROM generate_series({first}, {first + count - 1}) i"
 
 
-@expected_failure
 @case("stuck", "SYNC-1")
 def mates_at_two_depots_hold_each_other(f):
     """Tablets of two regions meet offline, and return to two depots. Each depot waits for ever for the half that the other holds back."""
@@ -109,7 +108,6 @@ def mates_at_two_depots_hold_each_other(f):
         f.sync()
 
 
-@expected_failure
 @case("stuck", "SYNC-1")
 def halves_at_two_depots_never_meet(f):
     """A depot dies after giving two tablets their halves of one transaction. They fall back to two other depots, which never join the halves."""
@@ -183,7 +181,6 @@ def new_invite_is_ignored_after_issuer_is_lost(f):
     f.expect(arrived, f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "SYNC-4")
 def regional_depot_cannot_be_released(f):
     """Half a transaction is lost with a tablet, and a regional depot holds its mate's batch back. siding.release works on no node."""
@@ -208,7 +205,6 @@ def regional_depot_cannot_be_released(f):
     comes_to(f, "converges", depot, "SELECT note FROM defects WHERE id = 1", [("mended",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-6")
 def grant_is_held_back_with_its_batch(f):
     """The depot is restored to before it gave a tablet a second scope. It waits for that scope's rows, and does not let the tablet send them."""
@@ -262,7 +258,6 @@ def moved_crew_never_gets_its_new_region(f):
     comes_to(f, "converges", tablet, "SELECT id FROM defects WHERE region = 2", [("2",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-11")
 def new_scope_stops_downloads(f):
     """A tablet that has half of an absent mate's transaction is given the other half's scope. It then takes nothing at all from its depot."""
