@@ -133,7 +133,6 @@ def failed_fsync_of_ingest_wrecks_database(f):
     f.expect(found == [("500",)], f"durable: the depot has {found} of 500 acknowledged rows")
 
 
-@expected_failure
 @case("loss", "STORE-4")
 def spoilt_last_manifest_record_drops_commit(f):
     """One bit flips in the length of the last record of RocksDB's list of files. The commit that it names must not vanish unnoticed."""
@@ -151,7 +150,6 @@ def spoilt_last_manifest_record_drops_commit(f):
         f.expect(found == [("5010",)], f"durable: {node.name} has {found} of 5010 acknowledged rows; damage was logged: {'damaged' in log(tablet)}")
 
 
-@expected_failure
 @case("loss", "STORE-9")
 def salvage_skips_packed_updates(f):
     """A tablet's list of files is damaged, and every row is readable. Its offline update of 60,000 rows must be salvaged."""
@@ -169,7 +167,6 @@ def salvage_skips_packed_updates(f):
         f.expect(found == [("2", "60000")], f"durable: {node.name} has (mm, rows) = {found}, and lists {listed(node)}")
 
 
-@expected_failure
 @case("wrong", "STORE-8")
 def salvage_revives_deleted_rows(f):
     """The only depot's list of files is damaged. `siding salvage` must not bring back rows that were deleted and collected."""
@@ -325,7 +322,6 @@ def mended(f, tablet):
     f.note([line.split("had ")[1].split(" hint")[0] for line in log(tablet).splitlines() if "salvaged the rows" in line])
 
 
-@expected_failure
 @case("loss", "STORE-10")
 def one_bit_in_a_footer_loses_the_whole_file(f):
     """One bit flips in the last bytes of a file, and every block of rows is sound. The offline work must be saved, or its loss be listed."""
@@ -337,7 +333,30 @@ def one_bit_in_a_footer_loses_the_whole_file(f):
              f"and reached_depot() is {tablet.one('SELECT siding.reached_depot()')}")
 
 
-@expected_failure
+@case("loss", "STORE-10")
+def sound_blocks_of_a_file_with_a_bad_footer_are_all_saved(f):
+    """The same bit flips. Listing is enough only for bytes that are gone, so every row must be saved and nothing be listed."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size - 3)
+    mended(f, tablet)
+    rows = depot.one("SELECT count(*) FROM readings")
+    f.expect(rows == 4000 and not listed(depot), f"durable: {rows} of 4000 acknowledged rows are left, and {listed(depot)} is listed")
+
+
+@case("loss", "STORE-11")
+def lost_rows_are_counted_on_the_depot_until_dismissed(f):
+    """One block of rows is gone. The depot must say whose, in which table and how many."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    mended(f, tablet)
+    lost = 4000 - depot.one("SELECT count(*) FROM readings")
+    entries = answer(depot, "SELECT kind, table_name, written_by, row_data->>'lost_writes', jsonb_array_length(row_data->'row_ids') FROM siding.conflicts")
+    f.expect(entries == [("incomplete", "readings", "tablet", str(lost), str(lost))], f"listed: {lost} rows are lost, and the depot lists {entries}")
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    f.expect(not listed(tablet), f"dismissed: the tablet still lists {listed(tablet)}")
+
+
 @case("promise", "STORE-11")
 def salvage_spreads_torn_transactions_unlisted(f):
     """One bit flips in a block of rows. A transaction that has lost some of its rows must not be shown in part, unless it is listed."""

@@ -150,6 +150,9 @@ pub fn salvage(options: &Options) -> Result<()> {
         "Kept {} rows. At least {} could not be read.",
         salvaged.rows, salvaged.unreadable
     );
+    if salvaged.has_losses {
+        println!("What was lost is listed in siding.conflicts as incomplete.");
+    }
     println!(
         "The damaged files are still in the folder, under salvaged-*. Delete them when you are content."
     );

@@ -1,4 +1,5 @@
 //! Finding and repairing damage.
 
 pub(crate) mod check;
+pub(crate) mod losses;
 pub(crate) mod salvage;

@@ -13,6 +13,7 @@ use crate::read::snapshot::Facts;
 use crate::rocks::data_directory::KEY_FILE;
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::keys::{self, Sink};
+use crate::rocks::own_heads::OwnHeads;
 use crate::{
     Direction, Error, Fingerprint, FleetId, NodeKey, Options, Result, Schema, ScopeSet, Snapshot,
     TableId,
@@ -82,8 +83,13 @@ pub(crate) fn load(
     facts.schema = facts.schema.evolve(&documents).unwrap_or(facts.schema);
 
     let (mut recent, mut heads) = (Recent::default(), stored.scan_prefix(&[keys::HEAD], 0));
+    let seed = key_seed(engine, &stored, fresh_seed)?;
+    let (node_key, mut own_heads) = (NodeKey::from_seed(seed)?, Vec::new());
     while let Some((key, value)) = heads.advance()? {
-        let (sequence, _) = decode_head(value)?;
+        let (sequence, head) = decode_head(value)?;
+        if head.origin.node == node_key.id() {
+            own_heads.push((head_key(key)?, head.position));
+        }
         recent.record(sequence, head_key(key)?);
         facts.sequence = facts.sequence.max(sequence);
     }
@@ -110,7 +116,6 @@ pub(crate) fn load(
         &postcard::to_stdvec(&epoch).expect("numbers serialise"),
     );
     writes.put(keys::FLEET, &facts.fleet.0);
-    let seed = key_seed(engine, &stored, fresh_seed)?;
     writes.put(keys::KEY, &seed);
     // Reads need none of this, so a store that has been opened before does without it on a bad disk.
     let saved = engine
@@ -123,8 +128,11 @@ pub(crate) fn load(
             Err(error)
         }
     })?;
+    if engine.read_only.is_none() {
+        *engine.own_heads.lock() = OwnHeads::create(&engine.folder.rows(), own_heads);
+    }
     Ok(Loaded {
-        key: NodeKey::from_seed(seed)?,
+        key: node_key,
         facts,
         recent,
         epoch,

@@ -24,7 +24,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
-use siding_store::{BlobId, Direction, RowId, RowKey, TableId};
+use siding_store::{BlobId, Direction, Loss, RowId, RowKey, TableId};
 use siding_values::{Error, Json, Result, Value, timestamp_from_unix_micros};
 
 use self::describe::Describer;
@@ -92,6 +92,10 @@ impl Snapshot {
             if !unsendable.contains(&loss) {
                 describer.add_lost_value(loss, None)?;
             }
+        }
+
+        for (row_id, loss) in salvage_losses(&self.stored)? {
+            describer.add_salvage_loss(row_id, &loss, &Roster::new(&self.stored))?;
         }
 
         let mut conflicts = describer.conflicts;
@@ -187,6 +191,18 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
         });
     }
     Ok(conflicts)
+}
+
+/// What salvages have lost, as far as it has not been dismissed.
+pub(crate) fn salvage_losses(stored: &siding_store::Snapshot) -> Result<Vec<(RowId, Loss)>> {
+    let mut listed = Vec::new();
+    for (row_id, loss) in stored.losses().map_err(from_store)? {
+        let dismissal = stored.document(RowKey::new(DISMISSED_RELEASES, row_id));
+        if dismissal.map_err(from_store)?.is_empty() {
+            listed.push((row_id, loss));
+        }
+    }
+    Ok(listed)
 }
 
 /// The lost large values that are listed as `incomplete`.

@@ -1,330 +1,346 @@
-//! Reading what can be read of a damaged RocksDB database.
+//! Reading what can be read of a damaged RocksDB database, and telling what cannot.
 //!
 //! RocksDB reads all of its files together, so a bad block hides the whole range of keys that it spans, in the sound files and
-//! the log too. One block of a small file can span nearly every key. So the files are also read one by one, each as a
-//! database of its own.
+//! the log too. Its repair leaves out ingested files, and forgets their order. So the files are read here without it: every
+//! sound block of every table (`table_file.rs`) and every sound write of the logs, with the newest change of each key winning.
+//!
+//! Whatever could not be read is a [`Gap`]. A key in a gap may have had a newer value than the one that is found, or have
+//! been deleted since. Outside the gaps, a scan gives exactly what the sound database would have.
 
-use std::cell::OnceCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashSet};
 use std::fs;
-use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use rocksdb::{DB, DBRawIterator};
-use tempfile::TempDir;
-
-use crate::packs::cursor::{unpack, unpack_each};
+use crate::bytes::Reader;
+use crate::packs::cursor::unpack_each;
 use crate::packs::{MARKER, Window};
+use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::keys;
-use crate::rocks::log_files::{is_list_damaged, is_log, mended};
-use crate::rocks::packed::{Shape, Unpacker};
-use crate::rocks::tuning::reading_options;
-use crate::{Error, Result};
-
-/// No key that is salvaged needs more bytes than this to tell it from its neighbours.
-const STEPPED_BYTES: usize = 32;
+use crate::rocks::log_files::{
+    is_list_damaged, logs, read_around_bad_sectors, sound_end, sound_writes,
+};
+use crate::rocks::packed::Shape;
+use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
+use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
+use crate::{Fingerprint, Result};
 
 pub(crate) struct DamagedDatabase {
-    /// All the files together.
-    whole: Option<DB>,
-    /// Whether the list of files had to be made anew. That leaves out the ingested files, and whatever else is damaged.
-    is_repaired: bool,
-    /// Each table and log by itself, oldest first.
-    parts: OnceCell<Vec<DB>>,
-    files: Vec<PathBuf>,
-    /// Last, since databases are open in it. The damaged database's own directory is never changed.
-    workshop: TempDir,
+    /// In the order of their numbers. With each, the sequence number of all of its changes if they have only one.
+    tables: Vec<(TableFile, Option<u64>)>,
+    /// What the logs have, in the order of the keys.
+    logged: Vec<Change>,
+    gaps: Vec<Gap>,
 }
 
 impl DamagedDatabase {
-    /// `scratch` is a folder on the same disk.
-    pub(crate) fn open(path: &Path, scratch: &Path) -> Result<Self> {
-        let workshop = TempDir::new_in(scratch)?;
-        let copy = workshop.path().join("copy");
-        let mut files = copy_with_mended_logs(path, &copy)?;
-        files.retain(|file| is_log(file) || file.extension() == Some("sst".as_ref()));
-        // Names are numbers that rise, and a log is newer than any table.
-        files.sort_by_key(|file| (is_log(file), file.as_os_str().len(), file.clone()));
-
-        let whole = (!is_list_damaged(&copy))
-            .then(|| DB::open_for_read_only(&reading_options(), &copy, false).ok())
-            .flatten();
-        let is_repaired = whole.is_none();
-        let whole = if is_repaired {
-            repair(&files, &workshop.path().join("whole"))?
-        } else {
-            whole
+    /// Reads the database in `rows` through. Nothing there is changed.
+    pub(crate) fn open(rows: &Path) -> Result<Self> {
+        let mut database = Self {
+            tables: Vec::new(),
+            logged: Vec::new(),
+            gaps: Vec::new(),
         };
-        Ok(Self {
-            whole,
-            is_repaired,
-            parts: OnceCell::new(),
-            files,
-            workshop,
+        database.read_tables(rows)?;
+        database.read_logs(rows)?;
+        Ok(database)
+    }
+
+    fn read_tables(&mut self, rows: &Path) -> Result<()> {
+        let list = FileList::read(rows)?;
+        let present = numbered_files(rows, "", ".sst")?;
+        let mut has_unlisted_successor = false;
+        let mut last_sequence = 0;
+        for &number in &present {
+            let listed = list.files.get(&number);
+            if listed.is_none() && (list.is_whole || list.removed.contains(&number)) {
+                continue;
+            }
+            let bounds = listed.map_or_else(Gap::everything, |file| file.bounds.clone());
+            let table = TableFile::open(&rows.join(table_name(number)), &bounds)?;
+            let sequence = match listed {
+                Some(file) => {
+                    (file.first_sequence == file.last_sequence).then_some(file.last_sequence)
+                }
+                // Its commit was cut short, and may lack some of its files.
+                None if table.is_ingested && list.has_every_commit => continue,
+                // The log is flushed before each ingestion, so files with lower numbers have all that came before it.
+                None => table.is_ingested.then_some(last_sequence),
+            };
+            has_unlisted_successor |= listed.is_none() && !table.is_ingested;
+            last_sequence = last_sequence.max(sequence.unwrap_or(table.last_sequence));
+            self.gaps.extend_from_slice(&table.gaps);
+            self.tables.push((table, sequence));
+        }
+        // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
+        if !has_unlisted_successor {
+            let missing = list
+                .files
+                .values()
+                .filter(|file| !present.contains(&file.number));
+            self.gaps.extend(missing.map(|file| file.bounds.clone()));
+        }
+        Ok(())
+    }
+
+    /// Every write to the log is counted and numbered (see `count_logged_writes`), which shows whether any is gone.
+    fn read_logs(&mut self, rows: &Path) -> Result<()> {
+        for log in logs(rows) {
+            for write in sound_writes(&read_around_bad_sectors(&log)?) {
+                self.logged.extend(changes_of(&write).unwrap_or_default());
+            }
+        }
+        self.logged.sort_by(|one, next| one.key.cmp(&next.key));
+
+        let count = |change: &Change| Fingerprint::decode(&change.value).map_or(0, |it| it.count);
+        let (mut added_up, mut stated) = (0, 0);
+        self.scan_changes(keys::WRITES_STATED[0], |changes| {
+            if changes[0].key == keys::WRITES_STATED {
+                stated = count(&changes[0]);
+            } else {
+                added_up = changes.iter().map(count).fold(0, u64::saturating_add);
+            }
+            Ok(())
+        })?;
+        let numbers = self
+            .logged
+            .iter()
+            .filter(|it| it.key == keys::WRITES_STATED);
+        let numbers = Vec::from_iter(numbers.map(count));
+        let has_hole = numbers.windows(2).any(|pair| pair[0] + 1 != pair[1]);
+        // If a table has lost the counts, then only the logs' own numbers can tell.
+        let has_counts =
+            !self.is_in_gap(keys::WRITES_ADDED_UP) && !self.is_in_gap(keys::WRITES_STATED);
+        let ends_early = stated < Level::read(rows).writes && (has_counts || !numbers.is_empty());
+        if has_hole || ends_early || (has_counts && added_up < stated) || stated == 0 {
+            self.gaps.push(Gap::everything());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
+    }
+
+    pub(crate) fn has_gap_in(&self, space: u8) -> bool {
+        self.has_gap_between(&[space], &[space, u8::MAX, u8::MAX])
+    }
+
+    /// Whether a change of `key` may have been lost, be it a key of its own, in a bucket or in a pack.
+    pub(crate) fn is_in_gap(&self, key: &[u8]) -> bool {
+        let stored = Shape::of(key).map_or(key, |shape| shape.bucket_of(key));
+        let is_in_gap = |key: &[u8]| self.has_gap_between(key, key);
+        is_in_gap(stored) || Window::of_row(key).is_some_and(|window| is_in_gap(window.key()))
+    }
+
+    fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
+        let overlaps = |gap: &Gap| &gap.first[..] <= last && first <= &gap.last[..];
+        self.gaps.iter().any(overlaps)
+    }
+
+    /// Calls `visit` with each key in `space` and its newest readable value. The space's keys must each be stored by themselves.
+    pub(crate) fn scan(
+        &self,
+        space: u8,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        self.scan_changes(space, |changes| match &changes[0] {
+            newest if newest.kind == Kind::Put => visit(&newest.key, &newest.value),
+            _ => Ok(()),
         })
     }
 
-    pub(crate) fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.whole.as_ref()?.get(key).ok().flatten()
-    }
-
-    /// The record of the row with this key. If its loose key cannot be read, then neither can the row.
-    pub(crate) fn get_row(&self, key: &[u8]) -> Option<Vec<u8>> {
-        match self.whole.as_ref()?.get(key).ok()? {
-            Some(loose) => (loose != MARKER).then_some(loose),
-            None => {
-                let window = Window::of_row(key)?;
-                unpack(window, &self.get(window.key())?, key).ok()?
-            }
-        }
-    }
-
-    /// [`Self::scan_for`] for the records of rows, loose or packed.
-    pub(crate) fn scan_rows(
+    /// The same for a packed space. An entry that is known to have been removed is visited with no value.
+    pub(crate) fn scan_buckets(
         &self,
         space: u8,
-        is_wanted: impl Fn(&[u8]) -> Result<bool>,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Result<()>,
     ) -> Result<()> {
-        let may_be_wanted = |key: &[u8], value: &[u8]| {
-            let Some(window) = Window::of_pack(key) else {
-                return is_wanted(value);
-            };
-            for (_, record) in unpack_each(window, value).unwrap_or_default() {
-                if is_wanted(&record)? {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        };
-        self.scan_for(space, may_be_wanted, |key, value| {
-            let Some(window) = Window::of_pack(key) else {
-                return if value == MARKER {
-                    Ok(())
-                } else {
-                    visit(key, value)
-                };
-            };
-            for (key, record) in unpack_each(window, value).unwrap_or_default() {
-                // The row may have been deleted and collected since, and must not come back.
-                if is_wanted(&record)? && self.get(&key).is_none() {
-                    visit(&key, &record)?;
-                }
+        let shape = Shape::of(&[space]).expect("the space is packed");
+        self.scan_changes(space, |changes| {
+            let operands = changes.iter().rev().map(|change| &change.value[..]);
+            let entries = shape.merge(operands, true).unwrap_or_default();
+            for (suffix, value) in shape.entries(&entries) {
+                visit(&[&changes[0].key, suffix].concat(), value)?;
             }
             Ok(())
         })
     }
 
-    /// Calls `visit` with each readable key in `space` and its value, not always in order. Where damage hides which value
-    /// of a key is the latest, it gets all that can be read, oldest first.
-    pub(crate) fn scan(
+    /// The same for the records of rows, loose or packed. A row in a gap can be visited in both forms.
+    pub(crate) fn scan_rows(
         &self,
         space: u8,
-        visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        self.scan_for(space, |_, _| Ok(true), visit)
-    }
-
-    /// The same, but it may leave out what `is_wanted` rejects. Each key that damage hides takes a
-    /// look-up, which is slow if it runs into a file that cannot be opened.
-    pub(crate) fn scan_for(
-        &self,
-        space: u8,
-        is_wanted: impl Fn(&[u8], &[u8]) -> Result<bool>,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let Some(shape) = Shape::of(&[space]) else {
-            return self.scan_stored(space, is_wanted, visit);
-        };
-        let mut unpacker = Unpacker::new(shape);
-        self.scan_stored(
-            space,
-            |_, _| Ok(true),
-            |bucket, entries| {
-                if unpacker.load(bucket, entries).is_ok() {
-                    while unpacker.step() {
-                        let (key, value) = unpacker.entry();
-                        visit(key, value)?;
-                    }
+        // The rows of the last pack that no loose key has beaten so far.
+        let (mut packed, mut pack_sequence) = (BTreeMap::<Vec<u8>, Vec<u8>>::new(), 0);
+        self.scan_changes(space, |changes| {
+            let newest = &changes[0];
+            if newest.kind != Kind::Put {
+                return Ok(());
+            }
+            if let Some(window) = Window::of_pack(&newest.key) {
+                for (key, record) in std::mem::take(&mut packed) {
+                    visit(&key, &record)?;
                 }
-                Ok(())
-            },
-        )
+                let rows = unpack_each(window, &newest.value).unwrap_or_default();
+                packed.extend(rows.into_iter().map(|(key, record)| (key.to_vec(), record)));
+                pack_sequence = newest.sequence;
+                return Ok(());
+            }
+            // A newer pack may have folded the key in, and the key's deletion be lost.
+            let may_be_folded_in = pack_sequence > newest.sequence && self.is_in_gap(&newest.key);
+            if !may_be_folded_in {
+                packed.remove(&newest.key);
+            }
+            if newest.value != MARKER {
+                visit(&newest.key, &newest.value)?;
+            }
+            Ok(())
+        })?;
+        packed
+            .iter()
+            .try_for_each(|(key, record)| visit(key, record))
     }
 
-    /// The same for the keys and values as RocksDB has them.
-    fn scan_stored(
+    /// Calls `visit` for each key in `space`, in order, with the changes that make up its value: the newest first, and
+    /// back to the last that was no merge.
+    fn scan_changes(
         &self,
         space: u8,
-        is_wanted: impl Fn(&[u8], &[u8]) -> Result<bool>,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+        mut visit: impl FnMut(&[Change]) -> Result<()>,
     ) -> Result<()> {
-        let gaps = self
-            .whole
-            .as_ref()
-            .map_or(Ok(Vec::new()), |whole| scan(whole, space, &mut visit))?;
-        if gaps.is_empty() && !self.is_repaired {
-            return Ok(());
+        let mut sources = Vec::<Box<dyn Iterator<Item = Result<Change>> + '_>>::new();
+        for (table, sequence) in &self.tables {
+            sources.push(Box::new(table.scan(space).map(|change| {
+                let change = change?;
+                let sequence = sequence.unwrap_or(change.sequence);
+                Ok(Change { sequence, ..change })
+            })));
         }
-        let is_hidden = |key: &[u8]| {
-            self.is_repaired
-                || gaps
-                    .iter()
-                    .any(|gap| &gap.start[..] <= key && key < &gap.end[..])
-        };
-        for part in self.parts()? {
-            scan(part, space, &mut |key, value| {
-                if !is_hidden(key) || !is_wanted(key, value)? {
-                    return Ok(());
+        let logged = self.logged.iter().filter(|change| change.key[0] == space);
+        sources.push(Box::new(logged.cloned().map(Ok)));
+
+        let (mut fronts, mut next_keys) = (vec![None; sources.len()], BinaryHeap::new());
+        let mut advance =
+            |source: usize, next_keys: &mut BinaryHeap<_>| -> Result<Option<Change>> {
+                let next = sources[source].next().transpose()?;
+                if let Some(next) = &next {
+                    next_keys.push(Reverse((next.key.clone(), source)));
                 }
-                match self.whole.as_ref().map(|whole| whole.get(key)) {
-                    // One file has only some of a bucket's entries.
-                    Some(Ok(Some(whole))) if !self.is_repaired && Shape::of(key).is_some() => {
-                        visit(key, &whole)
-                    }
-                    Some(Ok(latest)) if !self.is_repaired && latest.as_deref() != Some(value) => {
-                        Ok(())
-                    }
-                    // An old form of a row loses when it is merged, but a login that was dropped must not come back.
-                    Some(Ok(None)) if space == keys::LOCAL => Ok(()),
-                    _ => visit(key, value),
-                }
-            })?;
+                Ok(std::mem::replace(&mut fronts[source], next))
+            };
+        for source in 0..=self.tables.len() {
+            advance(source, &mut next_keys)?;
+        }
+        let mut changes = Vec::new();
+        while let Some(Reverse((key, source))) = next_keys.pop() {
+            changes.extend(advance(source, &mut next_keys)?);
+            if next_keys
+                .peek()
+                .is_some_and(|Reverse((next, _))| *next == key)
+            {
+                continue;
+            }
+            // The sort is stable, so of two with one number the later file's wins.
+            changes.sort_by_key(|change| change.sequence);
+            changes.reverse();
+            let base = changes.iter().position(|change| change.kind != Kind::Merge);
+            changes.truncate(base.map_or(usize::MAX, |base| base + 1));
+            visit(&changes)?;
+            changes.clear();
         }
         Ok(())
     }
-
-    fn parts(&self) -> Result<&[DB]> {
-        if let Some(parts) = self.parts.get() {
-            return Ok(parts);
-        }
-        let mut parts = Vec::new();
-        for (number, file) in self.files.iter().enumerate() {
-            let folder = |kind| self.workshop.path().join(format!("{kind}-{number}"));
-            // A repair takes only the files that RocksDB wrote by itself, and ingestion only the others.
-            let ingested = if is_log(file) {
-                None
-            } else {
-                ingest(file, &folder("ingested"))?
-            };
-            parts.extend(if ingested.is_some() {
-                ingested
-            } else {
-                repair([file], &folder("repaired"))?
-            });
-        }
-        Ok(self.parts.get_or_init(|| parts))
-    }
 }
 
-/// Returns the files of the copy.
-fn copy_with_mended_logs(from: &Path, to: &Path) -> Result<Vec<PathBuf>> {
-    fs::create_dir(to)?;
-    let mut copies = Vec::new();
-    for entry in fs::read_dir(from)? {
-        let file = entry?.path();
-        let copy = to.join(file.file_name().unwrap_or_default());
-        if is_log(&file) {
-            fs::write(&copy, mended(&fs::read(&file)?))?;
-        } else if file.is_file() {
-            link(&file, &copy)?;
+/// What the list of files says, with what its spare copy can add if it is damaged.
+#[derive(Default)]
+struct FileList {
+    files: BTreeMap<u64, ListedFile>,
+    removed: BTreeSet<u64>,
+    /// Whether the list is sound, so that any other file is a stray.
+    is_whole: bool,
+    /// Whether it names at least the files of every commit that was acknowledged.
+    has_every_commit: bool,
+}
+
+impl FileList {
+    fn read(rows: &Path) -> Result<Self> {
+        let current = current_list(rows).ok().filter(|(_, path)| path.exists());
+        let mut list = Self {
+            is_whole: current.is_some() && !is_list_damaged(rows).unwrap_or(true),
+            ..Self::default()
+        };
+        let mut paths = Vec::from_iter(current.map(|(_, path)| path));
+        if paths.is_empty() {
+            let newest = numbered_files(rows, LIST_PREFIX, "")?.pop_last();
+            paths.extend(newest.map(|number| rows.join(format!("{LIST_PREFIX}{number:06}"))));
         }
-        copies.push(copy);
-    }
-    Ok(copies)
-}
-
-fn link(file: &Path, link: &Path) -> Result<()> {
-    Ok(fs::hard_link(file, link).or_else(|_| fs::copy(file, link).map(drop))?)
-}
-
-/// A new database in `folder` with those of `files` that are sound.
-fn repair<'a>(files: impl IntoIterator<Item = &'a PathBuf>, folder: &Path) -> Result<Option<DB>> {
-    fs::create_dir_all(folder)?;
-    for file in files {
-        link(file, &folder.join(file.file_name().unwrap_or_default()))?;
-    }
-    unless_damaged(
-        DB::repair(&reading_options(), folder)
-            .and_then(|()| DB::open_for_read_only(&reading_options(), folder, false)),
-    )
-}
-
-/// A new database in `folder` with a copy of this table.
-fn ingest(file: &Path, folder: &Path) -> Result<Option<DB>> {
-    let mut options = reading_options();
-    options.create_if_missing(true);
-    options.set_disable_auto_compactions(true);
-    let db = DB::open(&options, folder)?;
-    unless_damaged(db.ingest_external_file(vec![file]).map(|()| db))
-}
-
-/// A full disk must not be taken for damage, since the salvage would then go ahead without the file.
-fn unless_damaged(opened: Result<DB, rocksdb::Error>) -> Result<Option<DB>> {
-    match opened {
-        Err(error)
-            if error.kind() == rocksdb::ErrorKind::IOError
-                && Error::at_opening(error.clone()).is_bad_disk() =>
-        {
-            Err(error.into())
+        let mut edits = Vec::new();
+        if !list.is_whole && rows.join(SPARE_LIST).exists() {
+            let spare = read_around_bad_sectors(&rows.join(SPARE_LIST))?;
+            list.has_every_commit = Level::read(rows).is_reached_by(sound_end(&spare));
+            edits.extend(sound_writes(&spare));
         }
-        opened => Ok(opened.ok()),
-    }
-}
-
-/// Visits the keys in `space` that a scan can reach. Returns the gaps, by the keys on either side of each.
-fn scan(
-    db: &DB,
-    space: u8,
-    visit: &mut impl FnMut(&[u8], &[u8]) -> Result<()>,
-) -> Result<Vec<Range<Vec<u8>>>> {
-    let (mut last, mut forward, mut gaps) = (vec![space], seek(db, &[space]), Vec::new());
-    loop {
-        while let Some((key, value)) = forward.item().filter(|(key, _)| key[0] == space) {
-            visit(key, value)?;
-            key.clone_into(&mut last);
-            forward.next();
+        // The copy may lag, so the list's other edits are the newer.
+        let copied = HashSet::<Vec<u8>>::from_iter(edits.iter().cloned());
+        for path in paths {
+            let bytes = read_around_bad_sectors(&path)?;
+            edits.extend(sound_writes(&bytes).filter(|edit| !copied.contains(edit)));
         }
-        if forward.status().is_ok() {
-            return Ok(gaps);
-        }
-        // Leap ever further until a key can be read, then walk back to the far edge of the damage.
-        let landing = leaps(&last)
-            .into_iter()
-            .find(|start| seek(db, start).status().is_ok());
-        let landing = landing.unwrap_or_else(|| vec![space + 1]);
-        let (mut backward, mut edge) = (db.raw_iterator(), landing.clone());
-        backward.seek_for_prev(&landing);
-        while let Some((key, value)) = backward.item().filter(|(key, _)| *key > &last[..]) {
-            if key < &landing[..] {
-                visit(key, value)?;
-                key.clone_into(&mut edge);
+        for edit in &edits {
+            match Edit::decode(edit) {
+                Some(edit) => list.apply(edit),
+                None => (list.is_whole, list.has_every_commit) = (false, false),
             }
-            backward.prev();
         }
-        gaps.push(last..edge);
-        if landing[0] != space {
-            return Ok(gaps);
+        list.is_whole &= !list.files.is_empty();
+        Ok(list)
+    }
+
+    fn apply(&mut self, edit: Edit) {
+        for number in edit.removed {
+            self.files.remove(&number);
+            self.removed.insert(number);
         }
-        (forward, last) = (seek(db, &landing), landing);
+        self.files
+            .extend(edit.added.into_iter().map(|file| (file.number, file)));
     }
 }
 
-fn seek<'a>(db: &'a DB, start: &[u8]) -> DBRawIterator<'a> {
-    let mut iterator = db.raw_iterator();
-    iterator.seek(start);
-    iterator
+/// The numbers of the files in `rows` whose names are `prefix`, a number and `suffix`.
+fn numbered_files(rows: &Path, prefix: &str, suffix: &str) -> Result<BTreeSet<u64>> {
+    let mut numbers = BTreeSet::new();
+    for entry in fs::read_dir(rows)? {
+        let name = entry?.file_name();
+        let digits = name
+            .to_str()
+            .and_then(|name| name.strip_prefix(prefix)?.strip_suffix(suffix));
+        numbers.extend(digits.and_then(|digits| digits.parse::<u64>().ok()));
+    }
+    Ok(numbers)
 }
 
-/// Keys after `key` in its space, each about twice as far from it as the one before.
-fn leaps(key: &[u8]) -> Vec<Vec<u8>> {
-    let mut padded = key.to_vec();
-    padded.resize(STEPPED_BYTES, 0);
-    let steps = (1..STEPPED_BYTES)
-        .rev()
-        .flat_map(|byte| (0..8).map(move |bit| (byte, 1u8 << bit)));
-    // Setting a clear bit and clearing all below it rounds up to the next such boundary.
-    let clear = steps.filter(|(byte, bit)| padded[*byte] & bit == 0);
-    clear
-        .map(|(byte, bit)| [&padded[..byte], &[(padded[byte] | bit) & !(bit - 1)]].concat())
-        .collect()
+/// The changes of one write to the log, each of which is `| kind: 1 | key | value, unless it deletes |`.
+fn changes_of(write: &[u8]) -> Option<Vec<Change>> {
+    let mut reader = Reader(write);
+    let (first, _count) = (u64::from_le_bytes(reader.array()?), reader.take(4)?);
+    let mut changes = Vec::new();
+    while let Some([kind]) = reader.array() {
+        let kind = Kind::from_byte(kind)?;
+        let key = reader.sized().filter(|key| !key.is_empty())?.to_vec();
+        let value = match kind {
+            Kind::Delete => Vec::new(),
+            Kind::Put | Kind::Merge => reader.sized()?.to_vec(),
+        };
+        changes.push(Change {
+            key,
+            sequence: first.checked_add(changes.len() as u64)?,
+            kind,
+            value,
+        });
+    }
+    Some(changes)
 }

@@ -1,4 +1,4 @@
-//! RocksDB. Only this file, `read/snapshot.rs` and `rocks/damaged_database.rs` call it, and `rocks/tuning.rs` sets it up.
+//! RocksDB. Only this file and `read/snapshot.rs` call it, and `rocks/tuning.rs` sets it up.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -21,6 +21,7 @@ use crate::repair::salvage::LIMPING;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room};
 use crate::rocks::keys::{self, Sink};
+use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::tuning::{Metadata, Pace, caches, engine_options, table_options};
 use crate::rocks::wal_padding::WalPadding;
@@ -60,6 +61,7 @@ pub(crate) struct Engine {
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
     pub(crate) blobs: Arc<Blobs>,
+    pub(crate) own_heads: Mutex<OwnHeads>,
     watermark: Mutex<Watermark>,
     wal_padding: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
@@ -134,6 +136,7 @@ impl Engine {
             backlog: Backlog::default(),
             health,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
+            own_heads: Mutex::default(),
             watermark,
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
@@ -186,6 +189,8 @@ impl Engine {
     /// Applies `files` atomically and durably. Where they overlap, later files win.
     pub(crate) fn ingest(&self, files: &[WrittenFile], size: Size) -> Result<()> {
         check_room(self.db.path(), 0)?;
+        // RocksDB would flush too, but only after it has numbered the files. This way their numbers give a salvage their order.
+        self.flush()?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
@@ -196,7 +201,7 @@ impl Engine {
         for file in files {
             self.backlog.add(&file.loose, size);
         }
-        self.raise_watermark(0);
+        self.watermark.lock().note_ingestion();
         Ok(())
     }
 

@@ -9,22 +9,26 @@
 //! ```
 //!
 //! If a spoilt length points past the end of the file, RocksDB concludes that the last write was cut short. It opens without a
-//! word, as it was some time ago, and deletes the newer tables as strays. But a write that was cut short has nothing after it.
+//! word, as it was some time ago, and deletes the newer tables as strays. But a write that was cut short has nothing after it,
+//! and lies beyond the watermark.
 
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use rustix::io::Errno;
 
 use crate::rocks::watermark::{Level, current_list};
 use crate::{Error, Result};
 
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
 pub(crate) const HEADER_BYTES: usize = 7;
+pub(crate) const SECTOR_BYTES: usize = 4096;
 const KIND_AT: usize = 6;
-/// With our options there are only these four kinds of record.
+/// With our options there are only four kinds of record: these, and 3 for the middle of a write.
 const WHOLE: u8 = 1;
 const FIRST: u8 = 2;
-const MIDDLE: u8 = 3;
 const LAST: u8 = 4;
 
 /// Fails if the list of files or a log in the database's folder is damaged before its end.
@@ -33,7 +37,7 @@ pub(crate) fn check(rows: &Path) -> Result<()> {
     for log in logs(rows) {
         is_log_damaged |= check_log(&log)?;
     }
-    match is_log_damaged || is_list_damaged(rows) {
+    match is_log_damaged || is_list_damaged(rows)? {
         true => Err(Error::damaged("the log or the list of files")),
         false => Ok(()),
     }
@@ -59,7 +63,7 @@ pub(crate) fn logs(rows: &Path) -> Vec<PathBuf> {
     logs
 }
 
-pub(crate) fn is_log(file: &Path) -> bool {
+fn is_log(file: &Path) -> bool {
     file.extension() == Some("log".as_ref())
 }
 
@@ -82,12 +86,67 @@ fn check_log(path: &Path) -> Result<bool> {
     Ok(false)
 }
 
-pub(crate) fn is_list_damaged(rows: &Path) -> bool {
-    let Ok(list) = current_list(rows).and_then(|(_, list)| fs::read(list)) else {
-        return rows.join("CURRENT").exists();
+/// A failure that says nothing of the files, such as a lack of descriptors, is an error and not damage.
+pub(crate) fn is_list_damaged(rows: &Path) -> Result<bool> {
+    let (number, list) = match current_list(rows) {
+        Ok(current) => current,
+        Err(error) if is_about_the_file(&error) => return Ok(rows.join("CURRENT").exists()),
+        Err(error) => return Err(error.into()),
+    };
+    let list = match fs::read(list) {
+        Err(error) if is_about_the_file(&error) => return Ok(true),
+        read => read?,
     };
     let is_spoilt = |flaw| has_strange_kind(&list, flaw) || next_write(&list, flaw).is_some();
-    next_flaw(&list, 0).is_some_and(is_spoilt) || Level::read(rows).is_list_cut_short(rows)
+    let is_cut_short = (sound_end(&list) as u64) < Level::read(rows).length_of_list(number);
+    Ok(next_flaw(&list, 0).is_some_and(is_spoilt) || is_cut_short)
+}
+
+/// Whether a file is missing, makes no sense or is on a sector that the disk cannot read.
+fn is_about_the_file(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData)
+        || Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// The bytes of a file, with zeros for any sector that the disk cannot read.
+pub(crate) fn read_around_bad_sectors(path: &Path) -> Result<Vec<u8>> {
+    let file = fs::File::open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    read_sectors(&file, &mut bytes, 0);
+    Ok(bytes)
+}
+
+/// Fills `bytes` from `file`, starting at `start`, in the same way.
+pub(crate) fn read_sectors(file: &fs::File, bytes: &mut [u8], start: u64) {
+    if file.read_exact_at(bytes, start).is_ok() {
+        return;
+    }
+    for (sector, at) in bytes
+        .chunks_mut(SECTOR_BYTES)
+        .zip((start..).step_by(SECTOR_BYTES))
+    {
+        if file.read_exact_at(sector, at).is_err() {
+            sector.fill(0);
+        }
+    }
+}
+
+/// Where each write ends, up to the first record that is not sound.
+pub(crate) fn ends_of_writes(file: &[u8]) -> Vec<usize> {
+    let (mut at, mut ends) = (0, Vec::new());
+    while let Some((kind, payload)) = sound_record(file, at) {
+        at += HEADER_BYTES + payload.len();
+        if matches!(kind, WHOLE | LAST) {
+            ends.push(at);
+        }
+        at = past_padding(at);
+    }
+    ends
+}
+
+/// Where the last of those ends.
+pub(crate) fn sound_end(file: &[u8]) -> usize {
+    ends_of_writes(file).pop().unwrap_or(0)
 }
 
 /// Whether the logs in `rows` are flawless, and have the change numbered `sequence` if there is one.
@@ -111,32 +170,8 @@ fn end_of_write(write: &[u8]) -> Option<u64> {
     u64::from_le_bytes(*first).checked_add(u32::from_le_bytes(*rest.first_chunk()?).into())
 }
 
-/// A log with every sound write of `log`. RocksDB itself would give up the rest of the block at each flaw.
-pub(crate) fn mended(log: &[u8]) -> Vec<u8> {
-    let mut mended = Vec::new();
-    for write in sound_writes(log) {
-        let (mut rest, mut kinds) = (&write[..], [FIRST, WHOLE]);
-        while !rest.is_empty() {
-            mended.resize(past_padding(mended.len()), 0);
-            let room = BLOCK_BYTES - mended.len() % BLOCK_BYTES - HEADER_BYTES;
-            let (payload, later) = rest.split_at(room.min(rest.len()));
-            let checked = [&[kinds[usize::from(later.is_empty())]], payload].concat();
-            mended.extend(
-                [
-                    &checksum(&checked)[..],
-                    &(payload.len() as u16).to_le_bytes(),
-                    &checked,
-                ]
-                .concat(),
-            );
-            (rest, kinds) = (later, [MIDDLE, LAST]);
-        }
-    }
-    mended
-}
-
 /// The writes of which every record is sound.
-fn sound_writes(log: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+pub(crate) fn sound_writes(log: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     let mut at = 0;
     std::iter::from_fn(move || {
         let mut write = None;

@@ -92,6 +92,14 @@ impl Shape {
         Some(merged)
     }
 
+    /// The suffix of each entry of a whole operand, and its value unless it removes one.
+    pub(crate) fn entries(self, operand: &[u8]) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        operand.chunks_exact(self.entry_len()).map(move |entry| {
+            let (suffix, rest) = entry.split_at(self.suffix_len);
+            (suffix, (rest[0] == PRESENT).then_some(&rest[1..]))
+        })
+    }
+
     fn entry_len(self) -> usize {
         self.suffix_len + 1 + self.value_len
     }

@@ -9,6 +9,9 @@
 //!
 //! The file is never synced, which makes it cheap. It only ever names what is on disk already, so an older form of it is
 //! just as true, and one that cannot be read proves nothing.
+//!
+//! The list is also copied, as far as the watermark, to `rows/SPARE-LIST`. Only the list says in which order ingested files
+//! apply, and a salvage needs that order to tell a deleted row from a live one.
 
 use std::fs::{self, File};
 use std::io;
@@ -16,9 +19,11 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use crate::bytes::Reader;
+use crate::rocks::log_files::sound_end;
 
 pub(crate) const WATERMARK: &str = "WATERMARK";
-const LIST_PREFIX: &str = "MANIFEST-";
+pub(crate) const SPARE_LIST: &str = "SPARE-LIST";
+pub(crate) const LIST_PREFIX: &str = "MANIFEST-";
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Level {
@@ -32,12 +37,18 @@ impl Level {
         Self::decode(&fs::read(rows.join(WATERMARK)).unwrap_or_default()).unwrap_or_default()
     }
 
-    /// Whether the list of files is shorter than it has been.
-    pub(crate) fn is_list_cut_short(self, rows: &Path) -> bool {
-        let length = |list: PathBuf| fs::metadata(list).map_or(0, |metadata| metadata.len());
-        current_list(rows).is_ok_and(|(number, list)| {
-            number == self.list_number && length(list) < self.list_length
-        })
+    /// How long the list of files with this number is known to have been.
+    pub(crate) fn length_of_list(self, number: u64) -> u64 {
+        if number == self.list_number {
+            self.list_length
+        } else {
+            0
+        }
+    }
+
+    /// Whether a copy of the list that is this long has all that the watermark covers.
+    pub(crate) fn is_reached_by(self, length: usize) -> bool {
+        self.list_length > 0 && length as u64 >= self.list_length
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -63,8 +74,13 @@ impl Level {
 pub(crate) struct Watermark {
     rows: PathBuf,
     level: Level,
-    /// The watermark's own file, and the list.
-    files: Option<(File, File)>,
+    files: Option<Files>,
+}
+
+struct Files {
+    own: File,
+    list: File,
+    spare_list: File,
 }
 
 impl Watermark {
@@ -79,35 +95,65 @@ impl Watermark {
     /// The first `writes` to the log are on disk. A failure here costs only a later check, so it fails no write.
     pub(crate) fn raise(&mut self, writes: u64) {
         self.level.writes = self.level.writes.max(writes);
-        self.files = self.record().ok().flatten();
+        self.files = self.record().ok();
     }
 
-    /// Returns the files, unless RocksDB has gone on to another list.
-    fn record(&mut self) -> io::Result<Option<(File, File)>> {
-        let (own, list) = self.files.take().map_or_else(|| self.open(), Ok)?;
-        let metadata = list.metadata()?;
-        if metadata.len() > self.level.list_length {
-            // A compaction may have written to it and not yet synced.
-            list.sync_data()?;
-            self.level.list_length = metadata.len();
+    /// Files have been ingested. Their record may be the first in a new list.
+    pub(crate) fn note_ingestion(&mut self) {
+        self.files = None;
+        self.raise(0);
+    }
+
+    fn record(&mut self) -> io::Result<Files> {
+        let mut files = self.files.take().map_or_else(|| self.open(), Ok)?;
+        let mut metadata = files.list.metadata()?;
+        if metadata.nlink() == 0 {
+            // RocksDB has gone on to another list.
+            files = self.open()?;
+            metadata = files.list.metadata()?;
         }
-        own.write_all_at(&self.level.encode(), 0)?;
-        Ok((metadata.nlink() > 0).then_some((own, list)))
+        // The watermark matters more than the copy, and needs no room.
+        _ = self.follow_list(&files, metadata.len());
+        files.own.write_all_at(&self.level.encode(), 0)?;
+        Ok(files)
     }
 
-    fn open(&mut self) -> io::Result<(File, File)> {
+    /// Takes in the whole writes that have been added to the list, which is `length` bytes long now.
+    fn follow_list(&mut self, files: &Files, length: u64) -> io::Result<()> {
+        if length <= self.level.list_length {
+            return Ok(());
+        }
+        let mut list = vec![0; length as usize];
+        files.list.read_exact_at(&mut list, 0)?;
+        // A compaction may have written to it and not yet synced, or not even finished its write.
+        files.list.sync_data()?;
+        let (known, end) = (self.level.list_length, sound_end(&list));
+        self.level.list_length = known.max(end as u64);
+        let copied = known.min(files.spare_list.metadata()?.len());
+        files.spare_list.set_len(copied)?;
+        let news = list.get(copied as usize..end).unwrap_or_default();
+        files.spare_list.write_all_at(news, copied)
+    }
+
+    fn open(&mut self) -> io::Result<Files> {
         let (list_number, list) = current_list(&self.rows)?;
         self.level = Level {
             list_number,
-            list_length: 0,
+            list_length: self.level.length_of_list(list_number),
             ..self.level
         };
-        let own = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(self.rows.join(WATERMARK))?;
-        Ok((own, File::open(list)?))
+        let create = |name| {
+            File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(self.rows.join(name))
+        };
+        Ok(Files {
+            own: create(WATERMARK)?,
+            list: File::open(list)?,
+            spare_list: create(SPARE_LIST)?,
+        })
     }
 }
 

@@ -432,6 +432,38 @@ impl<'a> Describer<'a> {
     }
 
     /// With its schema, unless that is `public`.
+    /// An entry for writes that a node's salvage could not read.
+    pub(super) fn add_salvage_loss(
+        &mut self,
+        row_id: RowId,
+        loss: &siding_store::Loss,
+        roster: &Roster,
+    ) -> Result<()> {
+        let node = roster.name(loss.node).map_err(from_members)?;
+        let as_json = |row: &RowId| to_json(&Value::Uuid(row.0.to_be_bytes()), &Type::UUID);
+        let count = loss
+            .table
+            .map_or(Json::Null, |_| Json::Number((loss.count as i64).into()));
+        self.conflicts.push(Conflict {
+            kind: "incomplete",
+            table_name: loss.table.and_then(|table| self.table_name(table.0)),
+            constraint_name: None,
+            row_id,
+            row_data: Json::object([
+                ("damaged_node", Json::String(node.as_str().into())),
+                ("lost_writes", count),
+                (
+                    "row_ids",
+                    Json::Array(loss.rows.iter().map(as_json).collect()),
+                ),
+            ])
+            .into(),
+            written_by: Some(node),
+            written_at: Value::TimestampTz(timestamp(loss.found_at)),
+        });
+        Ok(())
+    }
+
     fn table_name(&self, oid: Oid) -> Option<String> {
         let Definition::Table(stored) = self.catalog.objects.any(oid)? else {
             return None;

@@ -51,7 +51,9 @@ impl Transaction {
             _ if key.table == DISMISSED_RELEASES => {
                 let released = conflicts::incomplete(&latest.stored)?;
                 let lost = conflicts::lost_values(&latest.stored)?;
+                let unsalvaged = conflicts::salvage_losses(&latest.stored)?;
                 let is_listed = released.iter().any(|entry| entry.row_id == row)
+                    || unsalvaged.iter().any(|(id, _)| *id == row)
                     || lost.iter().any(|blob| blob.row.row == row);
                 is_listed.then_some(Remedy::Record)
             }
