@@ -110,7 +110,6 @@ def small_disk(f, node, mb):
         subprocess.run(["umount", "-l", disk])
 
 
-@expected_failure
 @case("stuck", "STORE-3")
 def failed_fsync_of_ingest_wrecks_database(f):
     """One fsync fails while an offline tablet commits 5,000 rows. The disk is sound afterwards, so the node must come back by itself."""

@@ -77,6 +77,7 @@ impl Engine {
         let (blocks, pages) = caches(settings.cache_bytes);
         let (mut options, path) = (engine_options(settings, &blocks)?, folder.rows());
         crate::rocks::log_files::check(&path)?;
+        crate::rocks::file_list::drop_failed_ingestion(&path)?;
         options.set_disable_auto_compactions(folder.has(LIMPING));
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);

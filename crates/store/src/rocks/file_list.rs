@@ -4,8 +4,14 @@
 //! edit    | tag | fields | tag | fields ...      all numbers are varints
 //! ```
 
+use std::fs;
+use std::path::Path;
+
+use crate::Result;
 use crate::bytes::Reader;
+use crate::rocks::log_files::{ends_of_writes, sound_writes};
 use crate::rocks::table_file::Gap;
+use crate::rocks::watermark::{Level, current_list};
 
 const COMPARATOR: u64 = 1;
 const COMPACTION_CURSOR: u64 = 5;
@@ -70,6 +76,60 @@ impl ListedFile {
             last_sequence,
         })
     }
+}
+
+/// Takes the edit of an ingestion that failed off the list in `rows`.
+///
+/// If the list cannot be synced, RocksDB fails the ingestion and deletes its files, although the edit may have been written.
+/// The next start would miss them, and take that for damage. The watermark tells the two apart: it passes an ingestion's edit
+/// before the commit is acknowledged, and never passes one that failed.
+pub(crate) fn drop_failed_ingestion(rows: &Path) -> Result<()> {
+    // Whatever is wrong with the list itself is for the next check to find.
+    let Ok((number, path)) = current_list(rows) else {
+        return Ok(());
+    };
+    let (Ok(list), Some(watermark)) = (fs::read(&path), Level::read(rows).end_in_list(number))
+    else {
+        return Ok(());
+    };
+    let ends = ends_of_writes(&list);
+    let edits = Vec::from_iter(sound_writes(&list).map(|edit| Edit::decode(&edit)));
+    if edits.len() != ends.len() {
+        return Ok(());
+    }
+    let exists = |number: &u64| rows.join(table_name(*number)).try_exists();
+    for (index, edit) in edits.iter().enumerate().skip(1).rev() {
+        let start = ends[index - 1] as u64;
+        let Some(edit) = edit.as_ref().filter(|_| start >= watermark) else {
+            break;
+        };
+        if !edit.removed.is_empty() {
+            // A compaction may have shared the write that failed. It can be undone while its inputs are there.
+            if edit
+                .removed
+                .iter()
+                .all(|file| exists(file).unwrap_or(false))
+            {
+                continue;
+            }
+            break;
+        }
+        let is_ingestion = edit
+            .added
+            .iter()
+            .all(|file| file.first_sequence == file.last_sequence);
+        let lacks_a_file = edit
+            .added
+            .iter()
+            .any(|file| !exists(&file.number).unwrap_or(true));
+        if is_ingestion && lacks_a_file {
+            let list = fs::File::options().write(true).open(&path)?;
+            list.set_len(start)?;
+            list.sync_all()?;
+        }
+        break;
+    }
+    Ok(())
 }
 
 pub(crate) fn table_name(number: u64) -> String {

@@ -165,7 +165,10 @@ impl Store {
         if !log_files::reach(&engine.folder.rows(), engine.logged_sequence()) {
             _ = engine.flush().inspect_err(|error| tracing::error!(%error, hint = "check the disk before the next start", "could not replace a damaged log"));
         }
-        engine.raise_watermark(0);
+        // The list may end with an ingestion that failed (see `drop_failed_ingestion`).
+        if !engine.health.has_write_failed() {
+            engine.raise_watermark(0);
+        }
     }
 }
 

@@ -46,6 +46,12 @@ impl Level {
         }
     }
 
+    /// Where the watermark lies in the list with this number, if it could be read. That is 0 for a later list.
+    pub(crate) fn end_in_list(self, number: u64) -> Option<u64> {
+        let is_known = self.list_length > 0 && self.list_number <= number;
+        is_known.then(|| self.length_of_list(number))
+    }
+
     /// Whether a copy of the list that is this long has all that the watermark covers.
     pub(crate) fn is_reached_by(self, length: usize) -> bool {
         self.list_length > 0 && length as u64 >= self.list_length
