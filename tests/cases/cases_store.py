@@ -239,7 +239,6 @@ def brief_contact_locks_damaged_tablet_out(f):
     tablet.kill()
 
 
-@expected_failure
 @case("stuck", "STORE-7")
 def compaction_at_start_condemns_offline_tablet(f):
     """An offline tablet starts with one bad block of a user's rows, and with a compaction due. It must serve all else."""

@@ -99,6 +99,10 @@ pub fn after_failed_start(store: &Store, error: anyhow::Error) -> anyhow::Error 
         return error;
     }
     tracing::error!("{error:#}");
+    if store.is_newly_damaged() {
+        // The start may not need the damaged part at all. The next one has compaction off, and will show that.
+        return restart();
+    }
     store.condemn().map_or(error, |()| restart())
 }
 

@@ -60,6 +60,8 @@ pub(crate) struct Engine {
     pub(crate) pages: Pages,
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
+    /// Whether compaction has been off since the start, for damage that was found earlier.
+    pub(crate) started_limping: bool,
     pub(crate) blobs: Arc<Blobs>,
     pub(crate) own_heads: Mutex<OwnHeads>,
     watermark: Mutex<Watermark>,
@@ -121,7 +123,8 @@ impl Engine {
             logged_writes,
         } = database;
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
-        if folder.has(LIMPING) {
+        let started_limping = folder.has(LIMPING);
+        if started_limping {
             health.note_damage();
         }
         if let Some(error) = &read_only {
@@ -136,6 +139,7 @@ impl Engine {
             pages,
             backlog: Backlog::default(),
             health,
+            started_limping,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
             own_heads: Mutex::default(),
             watermark,

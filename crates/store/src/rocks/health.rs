@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
+use crate::repair::salvage::LIMPING;
 use crate::rocks::engine::Writes;
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::log_files::{self, logs};
@@ -84,6 +85,13 @@ impl Store {
     /// Whether a read or a write has found the database damaged, in this run or an earlier one.
     pub fn is_damaged(&self) -> bool {
         self.shared.engine.health.is_damaged()
+    }
+
+    /// Whether damage was first found in this run. A compaction may have run into it, which stops all writes until the store is
+    /// opened again.
+    pub fn is_newly_damaged(&self) -> bool {
+        let engine = &self.shared.engine;
+        !engine.started_limping && engine.folder.has(LIMPING)
     }
 
     /// Whether the store was opened on a disk that was full or failing. It then takes no write until it is opened again.
