@@ -365,7 +365,6 @@ def salvage_spreads_torn_transactions_unlisted(f):
     f.expect(not torn or listed(depot), f"whole: the depot shows (transaction, rows of its 50) = {torn}, and lists nothing")
 
 
-@expected_failure
 @case("stuck", "STORE-12")
 def passing_read_error_stops_compaction_for_ever(f):
     """The only depot reads one block wrongly, once. After `siding salvage` has found every file sound, the node must be sound too."""
@@ -385,6 +384,25 @@ def passing_read_error_stops_compaction_for_ever(f):
     time.sleep(5)
     f.expect(len(tables(depot)) < 60, f"compacts: {len(tables(depot))} files and {folder_mb(depot):.0f} MB for 100,000 rows")
     f.expect("is damaged" not in log(depot), "sound: the node still says that a file is damaged")
+
+
+@case("stuck", "STORE-12")
+def running_node_gets_over_a_passing_read_error(f):
+    """The same, with no operator and no restart."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 100000)])
+    time.sleep(2)
+    depot.stop()
+    depot.start().stop()  # No compaction is then due at the next start.
+    file = tables(depot)[-1]
+    flip(file, file.stat().st_size // 5)
+    depot.start()
+    f.require(until(lambda: "is damaged" in log(depot), 30), "set-up: the damage was not found")
+    flip(file, file.stat().st_size // 5)
+    f.require(until(lambda: not (depot.dir / "LIMPING").exists(), 90), "sound: the node still limps")
+    comes_back(depot, 30)
+    depot.run([f"UPDATE readings SET note = md5('{n}' || id) WHERE id <= 5000" for n in range(60)])
+    f.expect(until(lambda: len(list((depot.dir / "rows").glob("*.sst"))) < 60, 30), "compacts: files pile up")
 
 
 @contextmanager

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -30,6 +31,8 @@ const TROUBLE_INTERVAL: Duration = Duration::from_millis(100);
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(12);
 /// Keeps a failure that a restart does not cure from making the node useless for reading too.
 const SHORTEST_RUN: Duration = Duration::from_secs(3);
+const FIRST_RECHECK_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_RECHECK_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -52,13 +55,45 @@ pub fn watch(store: &Arc<Store>, network: &Arc<Network>, stop: Handle) -> Result
     Ok(should_restart)
 }
 
-fn wait_until_a_restart_helps(store: &Store, network: &Network) {
+/// Looks now and then whether damage was only a read that failed once. The pauses double, since each look may read everything.
+struct Rechecks {
+    pause: Duration,
+    due_at: Option<Instant>,
+    running: Option<JoinHandle<()>>,
+}
+
+impl Rechecks {
+    fn new() -> Self {
+        Self {
+            pause: FIRST_RECHECK_PAUSE,
+            due_at: None,
+            running: None,
+        }
+    }
+
+    fn start_if_due(&mut self, store: &Arc<Store>) {
+        if !store.is_damaged() || self.running.as_ref().is_some_and(|it| !it.is_finished()) {
+            return;
+        }
+        if Instant::now() < *self.due_at.get_or_insert(Instant::now() + self.pause) {
+            return;
+        }
+        (self.due_at, self.pause) = (None, LONGEST_RECHECK_PAUSE.min(2 * self.pause));
+        let store = store.clone();
+        let thread = std::thread::Builder::new().name("recheck".into());
+        self.running = thread.spawn(move || _ = store.recheck_damage()).ok();
+    }
+}
+
+fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
     let (started, (alarm, alarms)) = (Instant::now(), mpsc::channel());
     store.on_trouble(move || _ = alarm.send(()));
     if store.bytes_on_disk() <= READ_AT_START_BYTES {
-        // The store itself takes notice of what this finds.
+        // The store itself takes notice of what these find.
+        _ = store.recheck_damage();
         _ = store.read_through();
     }
+    let mut rechecks = Rechecks::new();
     let (mut has_told, mut stuck_since) = (false, None);
     loop {
         if store.is_damaged() && !std::mem::replace(&mut has_told, true) {
@@ -70,6 +105,7 @@ fn wait_until_a_restart_helps(store: &Store, network: &Network) {
         if network.can_be_mended() && store.condemn().is_ok() {
             return;
         }
+        rechecks.start_if_due(store);
         match store.try_writing() {
             Writing::IsStuck(error) => {
                 let may_pass = matches!(error, Error::DiskFull) && !store.is_read_only();
@@ -83,6 +119,7 @@ fn wait_until_a_restart_helps(store: &Store, network: &Network) {
             Writing::Works => {
                 stuck_since = None;
                 if !store.is_damaged() {
+                    has_told = false;
                     _ = alarms.recv();
                 }
             }
@@ -133,6 +170,7 @@ pub fn salvage(options: &Options) -> Result<()> {
         let checked = store.check(&store.snapshot(), |_| ());
         if !matches!(checked, Err(Error::Damaged(_))) {
             checked?;
+            store.recheck_damage()?;
             match store.scrub_blobs()? {
                 0 => println!("No file is damaged, and nothing was changed."),
                 count => println!(

@@ -119,6 +119,13 @@ impl Folder {
         }
     }
 
+    pub(crate) fn unmark(&self, name: &str) -> Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.map_err(Error::from).and_then(|()| self.sync()),
+        }
+    }
+
     pub(crate) fn has(&self, name: &str) -> bool {
         self.path.join(name).exists()
     }

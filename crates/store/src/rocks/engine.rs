@@ -23,6 +23,7 @@ use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratc
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
+use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{Metadata, Pace, caches, engine_options, table_options};
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
@@ -60,6 +61,8 @@ pub(crate) struct Engine {
     pub(crate) pages: Pages,
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
+    /// How often damage has been met in this run. It is locked while the database begins or ceases to limp.
+    findings: Mutex<u64>,
     /// Whether compaction has been off since the start, for damage that was found earlier.
     pub(crate) started_limping: bool,
     pub(crate) blobs: Arc<Blobs>,
@@ -139,6 +142,7 @@ impl Engine {
             pages,
             backlog: Backlog::default(),
             health,
+            findings: Mutex::new(0),
             started_limping,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
             own_heads: Mutex::default(),
@@ -153,13 +157,43 @@ impl Engine {
     /// Converts an error of the database, and takes notice if it means damage.
     pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
         let error = Error::from(error);
-        if matches!(error, Error::Damaged(_)) && !self.health.is_damaged() {
+        if !matches!(error, Error::Damaged(_)) {
+            return error;
+        }
+        let mut findings = self.findings.lock();
+        *findings += 1;
+        if !self.health.is_damaged() {
             // Either can fail on a disk that is failing, and the caller's error is the one to report.
             _ = self.folder.mark(LIMPING);
             _ = self.db.set_options(&[("disable_auto_compactions", "true")]);
             self.health.note_damage();
         }
         error
+    }
+
+    /// Takes back a finding of damage if every table is sound now, and `read_through` succeeds. Tells whether it did.
+    pub(crate) fn recheck(&self, read_through: impl FnOnce() -> Result<()>) -> Result<bool> {
+        let findings_before = *self.findings.lock();
+        match read_through() {
+            Err(Error::Damaged(_)) => return Ok(false),
+            read => read?,
+        }
+        // That may have read from the cache, and has passed over old values, which a compaction would not.
+        for file in self.db.live_files()? {
+            let path = self.folder.rows().join(file.name.trim_start_matches('/'));
+            if !TableFile::open(&path, &Gap::everything())?.gaps.is_empty() {
+                return Ok(false);
+            }
+        }
+        let findings = self.findings.lock();
+        if *findings != findings_before {
+            return Ok(false);
+        }
+        self.db
+            .set_options(&[("disable_auto_compactions", "false")])?;
+        self.folder.unmark(LIMPING)?;
+        self.health.forget_damage();
+        Ok(true)
     }
 
     /// Makes a call that changes the database's files.

@@ -43,6 +43,10 @@ impl Health {
         self.note(|state| &mut state.is_damaged);
     }
 
+    pub(crate) fn forget_damage(&self) {
+        self.0.lock().is_damaged = false;
+    }
+
     pub(crate) fn note_failed_write(&self) {
         self.note(|state| &mut state.has_write_failed);
     }
@@ -161,6 +165,15 @@ impl Store {
             .snapshot()
             .scan(Vec::new(), Bound::Unbounded, Direction::Forward, 0);
         while cursor.advance()?.is_some() {}
+        Ok(())
+    }
+
+    /// A read can fail once and never again. This reads a damaged database through, and if all of it is sound then it no longer
+    /// counts as damaged, and compaction goes on.
+    pub fn recheck_damage(&self) -> Result<()> {
+        if self.is_damaged() && self.shared.engine.recheck(|| self.read_through())? {
+            tracing::warn!(hint = "test the disk", "every file can be read again");
+        }
         Ok(())
     }
 
