@@ -56,7 +56,8 @@ so small commits pass it in turn. Three things had to follow:
 
 - *Catching up* had been written for a few hundred rows: it read them one by one and held them all. It now goes in waves, with bounded memory.
 - *A stream of commits could outrun it*, since a row that both have written costs more to merge again than to commit. The last round would then
-  have been long, with every medium commit waiting. So while a merge catches up, they may write one row for each two that it takes in.
+  have been long, with every medium commit waiting. So while a merge catches up, they may write one row for each two that it takes in. (Small commits
+  could outrun it too. [STORE-1](bugs/store-1-small-commits-outrun-a-merge.md) has the brake that replaced this one.)
 - *A few rows can be a lot of work*: a 16 MB value, or a parent whose children are in the merge. So there is always one round outside the commit lock.
 
 **Measured** with `siding-lab commit-sizes` on an otherwise idle virtual machine: a tablet on 2 cores with a 256 MB cache receives and merges

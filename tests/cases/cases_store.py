@@ -447,7 +447,6 @@ def merge_beside(f, clients, width=500, rows=100000):
         f.expect(slowest(times) < 4 * before + 2, f"no-stall: {size} rows in another table took {slowest(times)} s, and at most {before} s before the merge")
 
 
-@expected_failure
 @by_hand("it measures time, and needs three cores to itself")
 @case("promise", "STORE-1")
 def small_commits_outrun_merge_and_stall_others(f):

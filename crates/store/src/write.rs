@@ -1,6 +1,7 @@
 //! The write path, which local commits and merges of peers' changes share.
 
 pub(crate) mod batch;
+pub(crate) mod brake;
 pub(crate) mod changes;
 pub(crate) mod commit_hook;
 pub(crate) mod evolution;

@@ -339,6 +339,37 @@ fn small_commits_pass_a_medium_one() {
     node.assert_sound();
 }
 
+/// The merge is stopped again and again while it catches up with many rows. Its own table's writers may be slowed then.
+#[test]
+fn medium_commits_to_another_table_pass_a_merge_that_is_catching_up() {
+    let (node, peer) = (Node::depot(), Node::depot());
+    let keys = peer.insert(Location::GLOBAL, 10_000);
+    node.pull(&peer);
+    peer.set(&keys, LEFT, 1);
+    let (publication, hits) = (node.fetch(&peer), node.breakpoint.set(keys[0]));
+    std::thread::scope(|threads| {
+        threads.spawn(|| node.store.publish(publication).unwrap());
+        let mut stopped = hits.recv().unwrap();
+        keys[5_000..]
+            .chunks(500)
+            .for_each(|some| node.set(some, RIGHT, 2));
+        for row in [keys[5_000], keys[7_000], keys[9_999]] {
+            let hits = node.breakpoint.set(row);
+            drop(stopped);
+            stopped = hits.recv().unwrap();
+            let (node, (done, is_done)) = (&node, mpsc::channel());
+            threads.spawn(move || {
+                node.insert_into(TableId(TABLE.0 + 1), Location::GLOBAL, 5_000);
+                done.send(())
+            });
+            is_done
+                .recv_timeout(PATIENCE)
+                .expect("the commit ends while the merge is stopped");
+        }
+    });
+    node.assert_sound();
+}
+
 #[test]
 fn a_merge_ends_under_endless_medium_and_small_commits_to_its_rows() {
     let (node, peer) = (Node::depot(), Node::depot());
