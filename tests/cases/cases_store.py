@@ -110,7 +110,6 @@ def small_disk(f, node, mb):
         subprocess.run(["umount", "-l", disk])
 
 
-@expected_failure
 @case("stuck", "STORE-3")
 def failed_fsync_of_ingest_wrecks_database(f):
     """One fsync fails while an offline tablet commits 5,000 rows. The disk is sound afterwards, so the node must come back by itself."""
@@ -133,7 +132,6 @@ def failed_fsync_of_ingest_wrecks_database(f):
     f.expect(found == [("500",)], f"durable: the depot has {found} of 500 acknowledged rows")
 
 
-@expected_failure
 @case("loss", "STORE-4")
 def spoilt_last_manifest_record_drops_commit(f):
     """One bit flips in the length of the last record of RocksDB's list of files. The commit that it names must not vanish unnoticed."""
@@ -151,7 +149,6 @@ def spoilt_last_manifest_record_drops_commit(f):
         f.expect(found == [("5010",)], f"durable: {node.name} has {found} of 5010 acknowledged rows; damage was logged: {'damaged' in log(tablet)}")
 
 
-@expected_failure
 @case("loss", "STORE-9")
 def salvage_skips_packed_updates(f):
     """A tablet's list of files is damaged, and every row is readable. Its offline update of 60,000 rows must be salvaged."""
@@ -169,7 +166,6 @@ def salvage_skips_packed_updates(f):
         f.expect(found == [("2", "60000")], f"durable: {node.name} has (mm, rows) = {found}, and lists {listed(node)}")
 
 
-@expected_failure
 @case("wrong", "STORE-8")
 def salvage_revives_deleted_rows(f):
     """The only depot's list of files is damaged. `siding salvage` must not bring back rows that were deleted and collected."""
@@ -243,7 +239,6 @@ def brief_contact_locks_damaged_tablet_out(f):
     tablet.kill()
 
 
-@expected_failure
 @case("stuck", "STORE-7")
 def compaction_at_start_condemns_offline_tablet(f):
     """An offline tablet starts with one bad block of a user's rows, and with a compaction due. It must serve all else."""
@@ -325,7 +320,6 @@ def mended(f, tablet):
     f.note([line.split("had ")[1].split(" hint")[0] for line in log(tablet).splitlines() if "salvaged the rows" in line])
 
 
-@expected_failure
 @case("loss", "STORE-10")
 def one_bit_in_a_footer_loses_the_whole_file(f):
     """One bit flips in the last bytes of a file, and every block of rows is sound. The offline work must be saved, or its loss be listed."""
@@ -337,7 +331,30 @@ def one_bit_in_a_footer_loses_the_whole_file(f):
              f"and reached_depot() is {tablet.one('SELECT siding.reached_depot()')}")
 
 
-@expected_failure
+@case("loss", "STORE-10")
+def sound_blocks_of_a_file_with_a_bad_footer_are_all_saved(f):
+    """The same bit flips. Listing is enough only for bytes that are gone, so every row must be saved and nothing be listed."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size - 3)
+    mended(f, tablet)
+    rows = depot.one("SELECT count(*) FROM readings")
+    f.expect(rows == 4000 and not listed(depot), f"durable: {rows} of 4000 acknowledged rows are left, and {listed(depot)} is listed")
+
+
+@case("loss", "STORE-11")
+def lost_rows_are_counted_on_the_depot_until_dismissed(f):
+    """One block of rows is gone. The depot must say whose, in which table and how many."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    mended(f, tablet)
+    lost = 4000 - depot.one("SELECT count(*) FROM readings")
+    entries = answer(depot, "SELECT kind, table_name, written_by, row_data->>'lost_writes', jsonb_array_length(row_data->'row_ids') FROM siding.conflicts")
+    f.expect(entries == [("incomplete", "readings", "tablet", str(lost), str(lost))], f"listed: {lost} rows are lost, and the depot lists {entries}")
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    f.expect(not listed(tablet), f"dismissed: the tablet still lists {listed(tablet)}")
+
+
 @case("promise", "STORE-11")
 def salvage_spreads_torn_transactions_unlisted(f):
     """One bit flips in a block of rows. A transaction that has lost some of its rows must not be shown in part, unless it is listed."""
@@ -348,7 +365,6 @@ def salvage_spreads_torn_transactions_unlisted(f):
     f.expect(not torn or listed(depot), f"whole: the depot shows (transaction, rows of its 50) = {torn}, and lists nothing")
 
 
-@expected_failure
 @case("stuck", "STORE-12")
 def passing_read_error_stops_compaction_for_ever(f):
     """The only depot reads one block wrongly, once. After `siding salvage` has found every file sound, the node must be sound too."""
@@ -368,6 +384,25 @@ def passing_read_error_stops_compaction_for_ever(f):
     time.sleep(5)
     f.expect(len(tables(depot)) < 60, f"compacts: {len(tables(depot))} files and {folder_mb(depot):.0f} MB for 100,000 rows")
     f.expect("is damaged" not in log(depot), "sound: the node still says that a file is damaged")
+
+
+@case("stuck", "STORE-12")
+def running_node_gets_over_a_passing_read_error(f):
+    """The same, with no operator and no restart."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 100000)])
+    time.sleep(2)
+    depot.stop()
+    depot.start().stop()  # No compaction is then due at the next start.
+    file = tables(depot)[-1]
+    flip(file, file.stat().st_size // 5)
+    depot.start()
+    f.require(until(lambda: "is damaged" in log(depot), 30), "set-up: the damage was not found")
+    flip(file, file.stat().st_size // 5)
+    f.require(until(lambda: not (depot.dir / "LIMPING").exists(), 90), "sound: the node still limps")
+    comes_back(depot, 30)
+    depot.run([f"UPDATE readings SET note = md5('{n}' || id) WHERE id <= 5000" for n in range(60)])
+    f.expect(until(lambda: len(list((depot.dir / "rows").glob("*.sst"))) < 60, 30), "compacts: files pile up")
 
 
 @contextmanager
@@ -412,7 +447,6 @@ def merge_beside(f, clients, width=500, rows=100000):
         f.expect(slowest(times) < 4 * before + 2, f"no-stall: {size} rows in another table took {slowest(times)} s, and at most {before} s before the merge")
 
 
-@expected_failure
 @by_hand("it measures time, and needs three cores to itself")
 @case("promise", "STORE-1")
 def small_commits_outrun_merge_and_stall_others(f):
