@@ -536,7 +536,6 @@ impl<'a> Describer<'a> {
         }))
     }
 
-    /// With its schema, unless that is `public`.
     /// An entry for writes that a node's salvage could not read.
     pub(super) fn add_salvage_loss(
         &mut self,
@@ -569,6 +568,7 @@ impl<'a> Describer<'a> {
         Ok(())
     }
 
+    /// With its schema, unless that is `public`.
     fn table_name(&self, oid: Oid) -> Option<String> {
         let Definition::Table(stored) = self.catalog.objects.any(oid)? else {
             return None;
