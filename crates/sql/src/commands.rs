@@ -168,6 +168,10 @@ impl Runner {
         types: &[ast::TypeName],
         statement: &ast::DataStatement,
     ) -> Result<()> {
+        // It could take the name of one that the client is going to execute.
+        if self.may_become_superuser() {
+            self.check_own_code("prepare a statement for a superuser")?;
+        }
         let types = types
             .iter()
             .map(|ty| self.resolve_type(ty))
@@ -191,7 +195,8 @@ impl Runner {
     }
 
     fn arguments(&self, name: &str, given: &[ast::Expr], inputs: Inputs) -> Result<Vec<Value>> {
-        let types = &self.session.prepared_statement(name)?.parameter_types;
+        let statement = self.session.prepared_statement(name)?;
+        let types = &*statement.current_types(self);
         if given.len() != types.len() && !types.is_empty() {
             bail!(
                 SYNTAX_ERROR,
@@ -228,7 +233,10 @@ impl Runner {
         };
         let results = self.execute(
             tree,
-            statement.inputs(&self.arguments(name, arguments, inputs)?),
+            statement.inputs(
+                &statement.current_types(self),
+                &self.arguments(name, arguments, inputs)?,
+            ),
         )?;
         statement.check_columns(&results)?;
         Ok(results)
@@ -253,7 +261,11 @@ impl Runner {
                     .tree
                     .as_ref()
                     .ok_or_else(|| Error::unsupported("EXPLAIN of an empty statement"))?;
-                return self.explain(tree, options, prepared.inputs(&arguments));
+                return self.explain(
+                    tree,
+                    options,
+                    prepared.inputs(&prepared.current_types(self), &arguments),
+                );
             }
             _ => return Err(Error::unsupported("EXPLAIN of this statement")),
         };

@@ -52,8 +52,9 @@ pub use custody::Undelivered;
 pub use fetch::{Failure, Fetch, Patience, Stalled};
 pub use message::MAX_BLOB_FRAME_BYTES;
 pub(crate) use message::check_frame;
-pub use records::note_backed_up;
+pub use records::{forget_backups, note_backed_up};
 pub(crate) use records::{hold, release_holds};
+pub(crate) use reference::may_withdraw;
 
 use crate::authority::Authority;
 use crate::quota::Quotas;
@@ -100,7 +101,7 @@ struct State {
     role: Role,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
-    /// The blobs of strict commits that no row refers to yet, and who may read each.
+    /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
     lent: BTreeSet<(BlobId, NodeId, u64)>,
     custody: Custody,
     /// What [`Exchange::tend`] has yet to look into.
@@ -123,6 +124,8 @@ enum Event {
         from: NodeId,
         had_row: bool,
     },
+    /// A merge may have taken rows' values out of the global scope.
+    Withdrawn,
     /// The blob has failed a check.
     Damaged(BlobId),
     /// A client used the blob at this time, in microseconds since 1970.
@@ -202,7 +205,7 @@ impl Exchange {
         }
     }
 
-    /// Lets `peer` read the blobs of a strict commit for as long as the result lives.
+    /// Lets `peer` read blobs that no row here refers to yet, for as long as the result lives.
     pub(crate) fn lend(self: &Arc<Self>, ids: &[BlobId], peer: NodeId) -> Loan {
         let mut state = self.state.lock();
         let number = state.next_number();

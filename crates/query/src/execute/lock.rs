@@ -37,8 +37,9 @@ impl<'p> LockRows<'p> {
                 *mode,
                 *wait,
             )? {
-                Locked::Same(_) => {}
+                Locked::Same(row) => run.session().transaction().keep_as_seen(&row),
                 Locked::Changed(row) => {
+                    run.session().transaction().keep_as_seen(&row);
                     self.overwritten.set_row(frame, slots.first, row.values);
                     has_changed = true;
                 }

@@ -24,6 +24,7 @@ use crate::reconcile::sets::{HeadSet, SharedSnapshot, head_point, is_within};
 use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
 use crate::session::overtaking::Requester;
+use crate::session::passing::{self, Passer};
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
 use crate::session::resume::{self, Resumption};
@@ -106,6 +107,7 @@ pub(crate) struct Round {
     pub questions: Questions,
     pub audit: Audit,
     pub requester: Requester,
+    pub passer: Passer,
     announcer: EpochAnnouncer,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
@@ -152,8 +154,12 @@ impl Round {
         receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
+            if transfer.manifest.is_passed_on() {
+                continue;
+            }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
-            let may_count = transfer.peer == *peer || !transfer.lacks_blobs();
+            let may_count =
+                transfer.peer == *peer || !inbox_view.transfers.waits_for_blobs(transfer);
             if resumed
                 .as_ref()
                 .is_some_and(|it| resume::stands_for(it, transfer))
@@ -190,6 +196,7 @@ impl Round {
             questions: Questions::default(),
             audit: Audit::default(),
             requester: Requester::default(),
+            passer: Passer::new(replica.clone(), *peer),
             announcer: EpochAnnouncer::default(),
             acknowledged: (0, false),
             has_settled: false,
@@ -289,6 +296,7 @@ impl Round {
             ) => sender.acknowledge(batches, holds_back)?,
             (Body::Take { lengths }, Some(sender)) => sender.receive_take(&lengths)?,
             (Body::Overtake(request), Some(sender)) => sender.responder.receive(request)?,
+            (Body::Awaits { wants }, _) => self.passer.hear(wants, &self.scopes)?,
             (Body::GcEpochs { news }, _) => {
                 self.setting
                     .replica
@@ -458,7 +466,8 @@ impl Round {
         self.audit.start(snapshot, self.mutual_scopes(), now)
     }
 
-    /// Asks for what can pass the batches that are held back. A depot's are held only for a moment.
+    /// Asks for what can pass the batches that are held back. One depot holds another's only for a
+    /// moment. Any other node may hold a depot's for a week, for a scope that it cannot gain yet.
     pub(crate) fn next_request(&mut self, now: Instant) -> Result<Option<Body>> {
         let RoundSetting {
             replica,
@@ -467,13 +476,41 @@ impl Round {
             follows,
             ..
         } = &self.setting;
-        if permissions.peer_reads == ScopeSet::Everything || !follows {
+        let is_between_depots = permissions.peer_reads == ScopeSet::Everything
+            && *replica.store.snapshot().holdings() == ScopeSet::Everything;
+        if is_between_depots || !follows {
             return Ok(None);
         }
         let request = self
             .requester
             .next_request(replica, *peer, &mut self.receiver, now)?;
         Ok(request.map(Body::Overtake))
+    }
+
+    /// Queues the held batches that the peer waits for, and tells it what is awaited here.
+    pub(crate) fn next_wants(&mut self, now: Instant) -> Result<Option<Body>> {
+        let Some(sender) = &mut self.sender else {
+            return Ok(None);
+        };
+        if !self.passer.take_turn(now) {
+            return Ok(None);
+        }
+        if sender.is_live() {
+            let parcels = self.passer.parcels(&sender.scopes)?;
+            if !parcels.is_empty() {
+                sender.parcels.queue.extend(parcels);
+                (self.setting.replica.wake)();
+            }
+        }
+        let Permissions {
+            reads, peer_reads, ..
+        } = &self.setting.permissions;
+        let mut scopes = ScopeSet::only([]);
+        if self.setting.follows && passing::is_worth_telling(reads, peer_reads) {
+            scopes = self.mutual_scopes();
+        }
+        let wants = self.passer.news(&scopes, now)?;
+        Ok(wants.map(|wants| Body::Awaits { wants }))
     }
 
     pub(crate) fn next_epochs(&mut self) -> Option<Body> {
