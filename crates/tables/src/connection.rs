@@ -126,6 +126,11 @@ impl Connection {
         self.0.catalog()
     }
 
+    /// For a new sequence, which has the OID of any of that name whose creation was rolled back.
+    pub fn forget_sequence(&self, sequence: Oid) {
+        self.0.state.lock().current_values.remove(&sequence);
+    }
+
     /// `DISCARD SEQUENCES`.
     pub fn forget_sequences(&self) {
         self.0.state.lock().current_values.clear();

@@ -105,6 +105,7 @@ impl Runner {
         let oid = self
             .transaction
             .new_oid(ObjectKind::Sequence, schema, &name)?;
+        self.session.connection.forget_sequence(oid);
         let (start, increment, minimum, maximum, cache) = (1, 1, 1, 1, 1);
         let mut sequence = Sequence {
             oid,
