@@ -12,7 +12,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use siding_values::{DomainType, EnumType, Field, TypeName};
+use siding_values::{Constant, DomainType, EnumType, Expr, ExprKind, Field, TypeName, cell};
 
 use super::stored::Cells;
 use super::*;
@@ -205,11 +205,38 @@ impl Catalog {
                 checks: domain
                     .checks
                     .iter()
-                    .map(|check| (check.name.clone(), check.condition.bound.clone()))
+                    .map(|check| {
+                        (
+                            check.name.clone(),
+                            self.with_current_enums(&check.condition.bound),
+                        )
+                    })
                     .collect(),
-                default: domain.default.as_ref().map(|default| default.bound.clone()),
+                default: domain
+                    .default
+                    .as_ref()
+                    .map(|default| self.with_current_enums(&default.bound)),
             }),
         }
+    }
+
+    /// A domain's check or default, with the labels that its enums have now.
+    fn with_current_enums(&self, stored: &Expr) -> Expr {
+        let mut expression = stored.clone();
+        expression.walk_mut(&mut |node| {
+            let element = node.ty.element().filter(|_| node.ty.is_array());
+            if element.as_ref().unwrap_or(&node.ty).as_enum().is_none() {
+                return;
+            }
+            node.ty = self.current(&node.ty);
+            // A constant holds its labels' texts too.
+            if let ExprKind::Constant(Constant(value)) = &mut node.kind
+                && let Ok(current) = cell::decode(&cell::to_vec(value), &node.ty)
+            {
+                *value = current;
+            }
+        });
+        expression
     }
 
     /// A type carries its definition, so a stored one must be brought up to date.
