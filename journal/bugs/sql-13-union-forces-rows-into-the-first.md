@@ -8,6 +8,9 @@
 allows only implicit casts and applies no modifier. A recursive term whose rows do not fit its seed's without loss fails with 42804, where PostgreSQL
 answers.
 
+UNION, INTERSECT and EXCEPT refuse to compare rows with unlike fields. DISTINCT and ORDER BY over such a mixture tell them apart by type,
+where PostgreSQL fails.
+
 **Tests.** The case of SQL-13, and the script `queries/anonymous_rows`.
 
 **Cost.** None.
