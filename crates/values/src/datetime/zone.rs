@@ -25,11 +25,34 @@ const ABBREVIATIONS: &str = "\
     FKST=Atlantic/Stanley FKT=Atlantic/Stanley GEST=Asia/Tbilisi GET=Asia/Tbilisi GYT=America/Guyana \
     IOT=Indian/Chagos IRKST=Asia/Irkutsk IRKT=Asia/Irkutsk KGT=Asia/Bishkek KOST=Pacific/Kosrae \
     KRAST=Asia/Krasnoyarsk KRAT=Asia/Krasnoyarsk LHDT=Australia/Lord_Howe LINT=Pacific/Kiritimati LKT=Asia/Colombo \
-    MAGST=Asia/Magadan MAGT=Asia/Magadan MAWT=Antarctica/Mawson MSK=Europe/Moscow NOVST=Asia/Novosibirsk \
+    MAGST=Asia/Magadan MAGT=Asia/Magadan MAWT=Antarctica/Mawson  NOVST=Asia/Novosibirsk \
     NOVT=Asia/Novosibirsk NUT=Pacific/Niue OMSST=Asia/Omsk OMST=Asia/Omsk PETST=Asia/Kamchatka PETT=Asia/Kamchatka \
     PYT=America/Asuncion SGT=Asia/Singapore TKT=Pacific/Fakaofo TMT=Asia/Ashgabat ULAT=Asia/Ulaanbaatar \
     VET=America/Caracas VLAST=Asia/Vladivostok VLAT=Asia/Vladivostok VOLT=Europe/Volgograd YAKST=Asia/Yakutsk \
     YAKT=Asia/Yakutsk YEKT=Asia/Yekaterinburg";
+
+/// `MSK` is not Moscow's zone, which had summers of `MSD` until 2010. It is three hours east of Greenwich, but was four
+/// from March 2011 to October 2014.
+static MOSCOW_STANDARD: LazyLock<TimeZone> = LazyLock::new(|| {
+    const CHANGES: [i32; 2] = [1_301_180_400, 1_414_274_400];
+
+    // A TZif file of version 1 (RFC 8536): the header, the changes, the offset after each, the offsets, and the name.
+    let mut file = b"TZif".to_vec();
+    file.resize(20, 0);
+    for count in [0u32, 0, 0, 2, 2, 4] {
+        file.extend(count.to_be_bytes());
+    }
+    for change in CHANGES {
+        file.extend(change.to_be_bytes());
+    }
+    file.extend([1, 0]);
+    for hours in [3i32, 4] {
+        file.extend((hours * 3600).to_be_bytes());
+        file.extend([0, 0]);
+    }
+    file.extend(b"MSK\0");
+    TimeZone::tzif("MSK", &file).expect("the file is well formed")
+});
 
 /// What a POSIX rule with no name, such as `-03:30`, is called within. Its abbreviation is empty.
 const UNNAMED: &str = "UNNAMED";
@@ -48,6 +71,9 @@ pub(crate) fn find_zone(name: &str) -> Result<TimeZone> {
             .flat_map(|(names, meaning)| names.split(',').map(move |name| (name, meaning)))
             .collect()
     });
+    if name.eq_ignore_ascii_case("MSK") {
+        return Ok(MOSCOW_STANDARD.clone());
+    }
     let meaning = MEANINGS.get(name.to_ascii_uppercase().as_str());
     (meaning.and_then(|minutes| fixed(minutes.parse::<i32>().ok()? * 60)))
         .or_else(|| named_zone(meaning.unwrap_or(&name)))
