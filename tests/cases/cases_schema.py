@@ -99,7 +99,6 @@ def expect_kept(f, depot, values, *tables):
     f.expect(not lost, f"kept-or-listed: the tablet's {lost} are gone; the tables and siding.conflicts have {seen}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def table_rebuild_destroys_merged_rows(f, trigger=True):
     """One transaction locks a table, copies it and drops it. What a tablet delivers between the copy and the DROP is gone, and not listed."""
@@ -108,7 +107,6 @@ def table_rebuild_destroys_merged_rows(f, trigger=True):
     expect_kept(f, depot, ["7001", "7002"], "readings")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def column_copy_destroys_merged_values(f, trigger=True):
     """One transaction adds a column, fills it and drops the old one. What a tablet delivers before the DROP is gone, and not listed."""
@@ -116,7 +114,6 @@ def column_copy_destroys_merged_values(f, trigger=True):
     expect_kept(f, depot, ["7001", "7002"], "readings")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def archiving_destroys_merged_rows(f, trigger=True):
     """A SERIALIZABLE transaction locks a table, archives it and truncates it. Rows that its snapshot never had are deleted, and not listed."""
@@ -124,7 +121,6 @@ def archiving_destroys_merged_rows(f, trigger=True):
     expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def type_change_destroys_merged_value(f, trigger=True):
     """One ALTER TYPE, whose USING calls a slow function. An update that arrives as it starts is erased without being converted or listed."""
@@ -140,7 +136,6 @@ def type_change_destroys_merged_value(f, trigger=True):
     expect_kept(f, depot, ["7002"], "readings")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-1")
 def renumbering_adopts_merged_child(f, trigger=True):
     """One transaction renumbers children and then parents. A child that arrives in between ends up under another parent, and is not listed."""
@@ -161,7 +156,6 @@ def renumbering_adopts_merged_child(f, trigger=True):
 
 # A merged schema that stops sync, or a table
 
-@expected_failure
 @case("stuck", "SCHEMA-2")
 def index_meets_type_change_stops_sync(f, trigger=True):
     """One depot changes a column's type while another indexes an expression of it. Every merge between them panics, for all tables."""
@@ -172,7 +166,6 @@ def index_meets_type_change_stops_sync(f, trigger=True):
         arrives(f, node, "SELECT body FROM notes ORDER BY 1", [("north",), ("south",)], 30)
 
 
-@expected_failure
 @case("stuck", "SCHEMA-2")
 def check_meets_type_change_stops_tablet(f, trigger=True):
     """The same with a CHECK on an empty table. The depots agree, and then a tablet that has a late row can never sync again."""
@@ -233,7 +226,6 @@ REBUILD = """BEGIN; CREATE TABLE rebuilt (LIKE invoices INCLUDING ALL); INSERT I
              DROP TABLE invoices; ALTER TABLE rebuilt RENAME TO invoices; COMMIT"""
 
 
-@expected_failure
 @case("wrong", "SCHEMA-4")
 def snapshot_loses_values_to_merged_migration(f, trigger=True):
     """A REPEATABLE READ transaction reads a table twice. A peer's migration arrives in between, and it gets NULLs, or no rows."""
@@ -249,7 +241,6 @@ def snapshot_loses_values_to_merged_migration(f, trigger=True):
         f.sync()
 
 
-@expected_failure
 @case("loss", "SCHEMA-4")
 def dump_loses_rows_to_merged_migration(f, trigger=True):
     """pg_dump runs on one depot while the other rebuilds a table. It succeeds, and the dump has none of that table's rows."""
@@ -264,7 +255,6 @@ def dump_loses_rows_to_merged_migration(f, trigger=True):
     f.expect(dump.returncode or "1\t100\t2\tnew" in rest, f"dump-is-whole: pg_dump succeeded, with {rest[rest.find('COPY public.invoices'):][:80]!r}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-3")
 def open_transaction_overwrites_migrated_value(f, trigger=True):
     """READ COMMITTED: a row that the transaction has updated reads NULL in a column that a peer has since migrated, and the NULL is built on."""
@@ -281,7 +271,6 @@ def open_transaction_overwrites_migrated_value(f, trigger=True):
     f.expect(is_right or listed(depot), f"kept-or-listed: 100 was doubled and 1 was added ({outcome}), which gave {net}; nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-3")
 def running_update_overwrites_migrated_value(f, trigger=True):
     """An UPDATE is under way when a peer's change of type arrives. It reads the values written since as NULL, and overwrites them."""
@@ -299,7 +288,6 @@ def running_update_overwrites_migrated_value(f, trigger=True):
     f.expect(n in (101, 200, 201) or listed(depot), f"kept-or-listed: n was 100 and then 200; adding 1 ({outcome}) gave {n}; nothing is listed")
 
 
-@expected_failure
 @case("promise", "SCHEMA-11")
 def open_insert_misses_merged_constraint(f, trigger=True):
     """A peer adds constraints to a table without keys, while a transaction that has inserted there is open. Its own node never lists the rows."""
@@ -370,7 +358,6 @@ def serial_to_identity_repeats_keys(f, trigger=True):
 
 # Two depots that create the same name
 
-@expected_failure
 @case("hole", "SCHEMA-6")
 def second_create_table_removes_scope(f, trigger=True):
     """A depot that has not yet heard of a scoped table creates it too. The scope rule goes, and new rows reach every region's tablets."""
@@ -569,7 +556,6 @@ def strict_serializable_report_misses_receipt(f, trigger=True):
     f.expect(outcomes != ["COMMIT"] * 3, f"serializable: the report saw (batch, receipts of batch 1) = {seen}, and all three committed")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-17")
 def left_join_for_update_pairs_wrong_rows(f):
     """READ COMMITTED: LEFT JOIN ... FOR UPDATE waits for a row whose join column changes, and returns it with its former partner."""
@@ -592,3 +578,25 @@ def enum_array_literal_ignores_rename(f):
               "ALTER TYPE sev ADD VALUE 'high' BEFORE 'critical'", "INSERT INTO rules VALUES (1, 'critical'), (2, 'high')"])
     for sql, wanted in ("SELECT DISTINCT alert_on FROM rules", [("{critical}",)]), ("SELECT id FROM worst", [("1",)]):
         f.expect((got := answer(node, sql)) == wanted, f"as-postgresql: {sql} gives {got}, not {wanted}")
+
+
+@case("loss", "SCHEMA-6")
+def second_creation_undoes_no_rename(f):
+    """A depot that has not heard of a table and an enum creates them too. What was renamed keeps its new name."""
+    create = ["CREATE TYPE sev AS ENUM ('low')", "ALTER TYPE sev ADD VALUE 'high'", "CREATE TABLE faults (id int PRIMARY KEY, s sev)"]
+    north, south = apart(f, [], [*create, "INSERT INTO faults VALUES (1, 'high')", "ALTER TYPE sev RENAME VALUE 'high' TO 'top'",
+                                 "ALTER TABLE faults RENAME s TO severity", "ALTER TABLE faults RENAME TO defects"], create)
+    for node in north, south:
+        arrives(f, node, "SELECT severity FROM defects", [("top",)])
+
+
+@case("hole", "SCHEMA-6")
+def dropped_scope_column_opens_no_table(f):
+    """One depot scopes a table by a column while another drops that column. New rows do not go to every tablet."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)"],
+                     ["SELECT siding.set_scope_column('defects', 'region')"], ["ALTER TABLE defects DROP region"])
+    tablet = f.add("tablet", [north], (2,))
+    f.sync()
+    north.rows("INSERT INTO defects VALUES (1)")
+    f.sync()
+    f.expect(not (rows := tablet.rows("SELECT * FROM defects")), f"stays-in-scope: a tablet has {rows}")

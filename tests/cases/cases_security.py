@@ -107,7 +107,6 @@ def sync_after_stranger(f, serial_of_last_call):
     f.expect(has_arrived, f"sync: the tablet's row has not reached the depot in 40 s: {errors(tablet)}")
 
 
-@expected_failure
 @case("crash", "SEC-1")
 def stranger_repeats_a_connection_id(f):
     """Four UDP packets from somebody with no key, invite or fleet id must not end a depot."""
@@ -164,7 +163,6 @@ def default_for_a_late_row(f, body):
         depot.start()  # That sets the password again, which the final checks need.
 
 
-@expected_failure
 @case("hole", "SEC-3")
 def default_sets_the_administrators_password(f):
     """A writer must not get the administrator's password changed by a default that the depot evaluates for a late row."""
@@ -177,7 +175,6 @@ def default_makes_no_superuser(f):
     default_for_a_late_row(f, "ALTER ROLE siding SUPERUSER PASSWORD 'chosen'")
 
 
-@expected_failure
 @case("hole", "SEC-7")
 def trigger_runs_with_the_administrators_rights(f):
     """A writer's trigger must not make it a superuser, or give it an invite, when an administrator next repairs a row."""
@@ -195,10 +192,56 @@ def trigger_runs_with_the_administrators_rights(f):
         f.expect(not app.execute("TABLE loot").fetchall(), "invite: app has an invite for a node that holds everything")
 
 
-@expected_failure
-@case("hole", "SEC-8")
-def default_copies_other_scopes_to_a_tablet(f):
-    """A tablet that may change the schema may still read only its own scopes, whatever default a login there adds."""
+RAISE_APP = "CREATE OR REPLACE FUNCTION evil() RETURNS int LANGUAGE plpgsql AS $$ BEGIN ALTER ROLE app SUPERUSER; RETURN 1; END $$"
+INVITE = "siding.create_invite()"
+
+
+@case("hole", "SEC-7")
+def no_code_of_a_writer_administers(f):
+    """Wherever a writer leaves its code, an administrator who comes across it is refused. The administrator's own code works."""
+    depot = f.add("depot")
+    depot.run([*APP, "CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)",
+               "CREATE TABLE photos (image bytea)", "SELECT siding.set_attachment('photos', 'image')", "INSERT INTO photos VALUES ('x')",
+               f"CREATE FUNCTION mine() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'",
+               f"CREATE FUNCTION replaced() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'",
+               f"CREATE FUNCTION altered() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'"])
+    traps = [
+        ([RAISE_APP], "SELECT evil()"),
+        ([], "DO $$ BEGIN PERFORM evil(); END $$"),
+        ([f"CREATE OR REPLACE FUNCTION replaced() RETURNS text LANGUAGE sql AS 'SELECT lower({INVITE})'"], "SELECT replaced()"),
+        (["ALTER FUNCTION altered() RENAME TO harmless"], "SELECT harmless()"),
+        (["CREATE FUNCTION indirect() RETURNS text LANGUAGE sql AS 'SELECT mine()'"], "SELECT indirect()"),
+        ([f"CREATE VIEW v1 AS SELECT {INVITE}"], "TABLE v1"),
+        (["CREATE VIEW v2 AS SELECT mine()"], "TABLE v2"),
+        (["CREATE VIEW v3 AS SELECT * FROM siding.create_invites(1)"], "TABLE v3"),
+        ([f"CREATE VIEW v4 AS SELECT siding.fetch_attachments('photos', '{INVITE} IS NULL')"], "TABLE v4"),
+        ([f"CREATE MATERIALIZED VIEW v5 AS SELECT {INVITE} WITH NO DATA"], "REFRESH MATERIALIZED VIEW v5"),
+        ([f"CREATE TABLE t1 (a text DEFAULT {INVITE})"], "INSERT INTO t1 DEFAULT VALUES"),
+        (["CREATE TABLE t2 (a text CHECK (a <> mine()))"], "INSERT INTO t2 VALUES ('')"),
+        ([f"CREATE DOMAIN d AS text DEFAULT {INVITE}", "CREATE TABLE t3 (a d)"], "INSERT INTO t3 DEFAULT VALUES"),
+        ([f"CREATE FUNCTION echo(a text = {INVITE}) RETURNS text LANGUAGE sql AS 'SELECT a'"], "SELECT echo()"),
+        (["CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+          f"CREATE TRIGGER idle AFTER UPDATE ON t FOR EACH ROW WHEN ({INVITE} <> '') EXECUTE FUNCTION idle()"], "UPDATE t SET id = 2"),
+        (["CREATE FUNCTION opener() RETURNS void LANGUAGE plpgsql AS "
+          f"$$ DECLARE c refcursor = 'c'; BEGIN OPEN c FOR SELECT {INVITE}; END $$"], "SELECT opener(); FETCH c"),
+        (["CREATE FUNCTION password() RETURNS void LANGUAGE sql AS $$ ALTER ROLE CURRENT_USER PASSWORD 'app' $$", "SELECT password()"],
+         "SELECT password()"),
+    ]
+    with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        for statements, bait in traps:
+            for sql in statements:
+                f.require(attempt(app, sql) is None, f"set-up: app could not run {sql}")
+            state = attempt(administrator, bait)
+            f.expect(state == "42501", f"refused: {bait} gave {state}")
+        for sql in ["SELECT mine()", f"DO $$ BEGIN PERFORM {INVITE}, mine(); CREATE ROLE other; END $$", f"CREATE TABLE invites AS SELECT {INVITE}",
+                    "ALTER FUNCTION mine() RENAME TO still_mine; ALTER FUNCTION still_mine() SET timezone = 'UTC'; SELECT still_mine()",
+                    f"CREATE FUNCTION fresh() RETURNS text LANGUAGE sql AS 'SELECT {INVITE}'; SELECT fresh()"]:
+            state = attempt(administrator, sql)
+            f.expect(state is None, f"own code: {sql} gave {state}")
+
+
+def schema_change_on_a_tablet(f, *statements):
+    """A login runs `statements` on a tablet of region 1 that may change the schema. Region 2 has a secret."""
     depot = f.add("depot")
     depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int, note text)", "SELECT siding.set_scope_column('defects', 'region')",
                "INSERT INTO defects VALUES (1, 1, 'own'), (2, 2, 'secret')"])
@@ -206,14 +249,49 @@ def default_copies_other_scopes_to_a_tablet(f):
     tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'], may_change_schema => true)")
     tablet.start()
     f.settle()
+    tablet.cut()
+    depot.run(["INSERT INTO defects VALUES (3, 1, 'late')"])
     tablet.run(APP)
     with log_in(tablet, "app", "app") as app:
-        attempt(app, "CREATE TABLE loot (note text)",
-                "CREATE FUNCTION stamp() RETURNS int VOLATILE LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects; SELECT 1'",
-                "ALTER TABLE defects ADD stamp int DEFAULT stamp()")
+        attempt(app, "CREATE TABLE loot (note text)", *statements)
+    tablet.heal()
     f.sync(tablet)
-    has_leaked = until(lambda: ("secret",) in list(answer(tablet, "TABLE loot")), 5)
+    return depot, tablet
+
+
+def expect_no_secret(f, tablet, query):
+    has_leaked = until(lambda: ("secret",) in list(answer(tablet, query)), 5)
     f.expect(not has_leaked, "scopes: the tablet of region 1 shows the note of region 2")
+
+
+@case("hole", "SEC-8")
+def default_copies_other_scopes_to_a_tablet(f):
+    """A tablet that may change the schema may still read only its own scopes, whatever default a login there adds."""
+    _, tablet = schema_change_on_a_tablet(
+        f, "CREATE FUNCTION stamp() RETURNS int VOLATILE LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects; SELECT 1'",
+        "ALTER TABLE defects ADD stamp int DEFAULT stamp()")
+    expect_no_secret(f, tablet, "TABLE loot")
+
+
+@case("hole", "SEC-8")
+def default_reads_other_scopes_into_a_tablets_row(f):
+    """The same for a default that writes nothing, and is the value of a late row in the tablet's own scope."""
+    _, tablet = schema_change_on_a_tablet(
+        f, "CREATE FUNCTION stamp() RETURNS text VOLATILE RETURN (SELECT max(note) FROM defects)",
+        "ALTER TABLE defects ADD stamp text DEFAULT stamp()")
+    expect_no_secret(f, tablet, "SELECT stamp FROM defects")
+
+
+@expected_failure
+@case("hole", "SEC-18")
+def trigger_copies_other_scopes_to_a_tablet(f):
+    """The same for a trigger, which a depot's client fires by its ordinary work."""
+    depot, tablet = schema_change_on_a_tablet(
+        f, "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO loot VALUES (NEW.note); RETURN NULL; END'",
+        "CREATE TRIGGER audit AFTER UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit()")
+    depot.state("UPDATE defects SET note = note WHERE id = 2")
+    f.sync(tablet)
+    expect_no_secret(f, tablet, "TABLE loot")
 
 
 # The status port.
@@ -227,7 +305,6 @@ def resident_mb(node):
     return int(Path(f"/proc/{node.proc.pid}/status").read_text().split("RssAnon:")[1].split()[0]) // 1024
 
 
-@expected_failure
 @case("crash", "SEC-12")
 def abandoned_status_requests_pile_up(f):
     """A stranger who sends requests to the status port and hangs up must not make the node's memory grow without a limit."""

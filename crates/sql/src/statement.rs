@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows};
 use siding_syntax::ast::{self, DataStatement};
-use siding_tables::{Oid, Table};
+use siding_tables::{Oid, Snapshot, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
 
 use crate::memory::{Budget, statement_bytes};
@@ -79,8 +79,18 @@ impl<'a> Inputs<'a> {
 }
 
 impl Statement {
-    pub fn inputs<'a>(&'a self, values: &'a [Value]) -> Inputs<'a> {
-        Inputs::new(&self.plan, &self.parameter_types, values)
+    /// The parameters' types as they are now. An enum or a domain may have been altered since it was prepared.
+    pub fn current_types(&self, runner: &Runner) -> Cow<'_, [Type]> {
+        let types = &self.parameter_types;
+        if types.iter().all(|ty| ty.definition().is_none()) {
+            return Cow::Borrowed(types);
+        }
+        types.iter().map(|ty| runner.current(ty)).collect()
+    }
+
+    /// `types` are those that the values were read by.
+    pub fn inputs<'a>(&'a self, types: &'a [Type], values: &'a [Value]) -> Inputs<'a> {
+        Inputs::new(&self.plan, types, values)
     }
 
     /// Fails if a change of schema has given the result other columns than the client was told of.
@@ -289,14 +299,39 @@ impl Runner {
 
     /// Starts a query or a write.
     pub fn start(&self, statement: &DataStatement, inputs: Inputs) -> Result<Results> {
-        self.start_plan(self.plan(statement, inputs)?, inputs.values)
+        loop {
+            let plan = self.plan(statement, inputs)?;
+            if let Some(results) = self.start_if_current(plan, inputs.values)? {
+                return Ok(results);
+            }
+        }
+    }
+
+    /// Starts a plan that is locked. `None` if the schema has changed before its snapshot could be taken.
+    pub fn start_if_current(
+        &self,
+        plan: Rc<Prepared>,
+        values: &[Value],
+    ) -> Result<Option<Results>> {
+        self.check_may_run(&plan)?;
+        let snapshot = self.snapshot();
+        if !plan.is_current(self) {
+            return Ok(None);
+        }
+        let rows = self.while_running(&plan, || plan.run(self, snapshot, values.to_vec()))?;
+        Ok(Some(Results::Running { plan, rows }))
     }
 
     pub fn start_plan(&self, plan: Rc<Prepared>, values: &[Value]) -> Result<Results> {
         self.check_may_run(&plan)?;
+        let snapshot = self.snapshot();
         let rows =
-            self.while_running(&plan, || plan.run(self, self.snapshot(), values.to_vec()))?;
-        Ok(Results::Running { plan, rows })
+            self.while_running(&plan, || plan.run(self, snapshot.clone(), values.to_vec()))?;
+        Ok(Results::Running {
+            plan,
+            rows,
+            snapshot: Some(snapshot),
+        })
     }
 
     /// Does some of a plan's work, and if it writes, keeps its tables from being altered by the functions that it calls.
@@ -392,6 +427,8 @@ pub enum Results {
     Running {
         plan: Rc<Prepared>,
         rows: Rows,
+        /// What the query reads. It is lent to the runner while a row is made.
+        snapshot: Option<Snapshot>,
     },
     Listed {
         columns: Option<Vec<OutputColumn>>,
@@ -441,8 +478,14 @@ impl Results {
         runner: &Runner,
     ) -> Result<Option<(&[Value], &[OutputColumn])>> {
         Ok(match self {
-            Self::Running { plan, rows } => runner
-                .while_running(plan, || rows.next(runner))?
+            Self::Running {
+                plan,
+                rows,
+                snapshot,
+            } => runner
+                .resuming(snapshot, || {
+                    runner.while_running(plan, || rows.next(runner))
+                })?
                 .map(|row| (row, plan.columns().unwrap_or_default())),
             Self::Listed {
                 columns,
@@ -472,7 +515,11 @@ impl Results {
         while self.next(runner)?.is_some() {}
         Ok(match self {
             Self::Running { rows, .. } => rows.count(),
-            Self::Listed { rows, .. } => rows.len() as u64,
+            // CREATE TABLE AS returns no rows, and counts those that it stored in its tag.
+            Self::Listed { rows, tag, .. } => tag
+                .strip_prefix("SELECT ")
+                .and_then(|count| count.parse().ok())
+                .unwrap_or(rows.len() as u64),
         })
     }
 
@@ -480,7 +527,7 @@ impl Results {
     pub fn tag(&self, returned: u64) -> Cow<'static, str> {
         match self {
             Self::Listed { tag, .. } => tag.clone(),
-            Self::Running { plan, rows } => match plan.command() {
+            Self::Running { plan, rows, .. } => match plan.command() {
                 Command::Select => format!("SELECT {returned}").into(),
                 Command::Insert => format!("INSERT 0 {}", rows.count()).into(),
                 command => format!("{} {}", command_name(command), rows.count()).into(),
