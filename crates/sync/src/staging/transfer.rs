@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet};
 
 use crate::blobs::{Exchange, Failure, Fetch};
@@ -113,6 +114,8 @@ pub(crate) struct Addition {
     pub memory: usize,
     /// The size of the large values that do not count towards `bytes`.
     pub uncounted_bytes: u64,
+    /// The frame itself, if it has all the rows of a transfer that has no file.
+    pub only_frame: Option<Bytes>,
 }
 
 impl Addition {
@@ -243,6 +246,8 @@ pub(crate) struct Transfer {
     pub is_large: bool,
     pub is_from_depot: bool,
     pub is_on_disk: bool,
+    /// What there is to pass on if it is not on disk.
+    pub only_frame: Option<Bytes>,
     /// Whether a session has its payload, to add a frame.
     pub is_lent: bool,
 
@@ -287,6 +292,7 @@ impl Transfer {
             sources: Vec::new(),
             is_large: false,
             is_on_disk: false,
+            only_frame: None,
             is_from_depot: false,
             is_lent: false,
             attempt: 0,
@@ -316,6 +322,12 @@ impl Transfer {
             attempt: self.attempt,
             ending: self.ending.clone(),
         }
+    }
+
+    /// The node that made its batch, by the word of any that have passed it on.
+    pub(crate) fn first_sender(&self) -> NodeId {
+        let passed_on = self.manifest.passed_on.as_ref();
+        passed_on.map_or(self.peer, |it| it.sender)
     }
 
     pub(crate) fn state(&self) -> &TransferState {
@@ -363,8 +375,7 @@ impl Transfer {
         }
     }
 
-    /// Whether it refers to ordinary large values that are not here. No other peer's batch counts
-    /// on it then, since its sender may never supply them.
+    /// Whether it refers to ordinary large values that are not here.
     pub(crate) fn lacks_blobs(&self) -> bool {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
     }
@@ -399,6 +410,7 @@ impl Transfer {
         if self.manifest.is_repair() {
             self.positions += addition.items;
         }
+        self.only_frame = addition.only_frame;
         self.items += addition.items;
         self.bytes += addition.bytes;
         self.uncounted_bytes += addition.uncounted_bytes;
@@ -493,6 +505,21 @@ impl Transfers {
         selected.map(|transfer| transfer.id).collect()
     }
 
+    /// The heads of the batches that `transfer` comes [after](Transfer::after).
+    pub(crate) fn heads_before(&self, transfer: &Transfer) -> Vec<Dependency> {
+        let mut heads = Vec::new();
+        let mut after = transfer.after;
+        while let Some(earlier) = after.and_then(|id| self.get(id)) {
+            heads.extend(earlier.basis());
+            after = earlier.after;
+        }
+        // The furthest of each lane stands for the rest. Each transfer has the conditions of those
+        // before it, so they would otherwise double with each that is held back.
+        heads.sort_unstable_by(|one, other| other.cmp(one));
+        heads.dedup_by_key(|head| (head.scope, head.writer));
+        heads
+    }
+
     /// Whether a transfer will not be applied as things stand.
     pub(crate) fn is_stuck(&self, handle: &TransferHandle) -> bool {
         match self.get(handle.id) {
@@ -510,6 +537,20 @@ impl Transfers {
         sources.filter(|source| self.is_stuck(source))
     }
 
+    /// Whether `transfer` lacks large values, or may have to follow one that does. No other peer's
+    /// batch counts on it then, since its sender may never supply them.
+    ///
+    /// A transfer on disk does not name the batches before it, so all earlier ones of its peer count.
+    pub(crate) fn waits_for_blobs(&self, transfer: &Transfer) -> bool {
+        if matches!(transfer.state, TransferState::Blocked(Blocker::Blobs)) {
+            return true;
+        }
+        let is_ready = matches!(transfer.state, TransferState::Applying);
+        let mut so_far = self.0.range(..=transfer.id).map(|(_, it)| it);
+        let may_lead = |it: &Transfer| it.manifest.is_numbered() || it.id == transfer.id;
+        !is_ready && so_far.any(|it| it.peer == transfer.peer && may_lead(it) && it.lacks_blobs())
+    }
+
     /// The sources of `transfer` that wait for large values.
     pub(crate) fn sources_lacking_blobs<'a>(
         &'a self,
@@ -517,7 +558,7 @@ impl Transfers {
     ) -> impl Iterator<Item = &'a Transfer> {
         let sources = transfer.sources.iter();
         let present = sources.filter_map(|source| self.get(source.id));
-        present.filter(|source| source.lacks_blobs())
+        present.filter(|source| self.waits_for_blobs(source))
     }
 
     /// The sources of `transfer` that are still receiving.
