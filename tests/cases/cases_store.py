@@ -294,11 +294,30 @@ def updates_on_a_disk_of(f, folders):
         f.expect(not any(states[-20:]), f"recovers: the table has not grown, and the last updates got {set(states[-20:])}")
 
 
-@expected_failure
 @case("stuck", "STORE-2")
 def compaction_stops_on_a_disk_of_twice_the_folder(f):
     """A disk has the documented room, twice the folder. A table that does not grow is updated, 3,000 rows at a time."""
     updates_on_a_disk_of(f, 2)
+
+
+@case("stuck", "STORE-2")
+def compaction_goes_on_when_a_running_node_outgrows_its_disk(f):
+    """The disk is roomy at the start, and then something else takes most of it. The node must say so, and go on compacting."""
+    depot = f.add("depot", flags=["--cache-mb", "64"])
+    depot.run(READINGS + ["CREATE INDEX ON readings (note)"])
+    depot.stop()
+    with small_disk(f, depot, 300) as disk:
+        depot.start().run([insert(i, i + 49999) for i in range(1, 300000, 50000)])
+        time.sleep(5)
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder_mb(depot) * 2**20)))
+        r, states = random.Random(f.opts.seed), []
+        for _ in range(300):
+            first = r.randrange(290000)
+            states.append(depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 2999}"))
+            time.sleep(0.5 if states[-1] else 0.05)
+        f.note(f"{sum(map(bool, states))} updates failed; {folder_mb(depot):.0f} MB, and {shutil.disk_usage(disk).free >> 20} MB free")
+        f.expect(not any(states[-20:]), f"recovers: the last updates got {set(states[-20:])}")
+        f.expect("short of room" in log(depot), "says so: the log has no warning")
 
 
 def offline_week(f):

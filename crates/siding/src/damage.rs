@@ -5,7 +5,7 @@
 //! unsynced writes. Without such a peer only an operator can choose between a backup and `siding salvage`.
 //!
 //! While writes fail, reads go on. If they still fail once the disk is good, the node restarts too, as PostgreSQL does after a
-//! failed fsync: only the files can then tell what was written.
+//! failed fsync: only the files can then tell what was written. So it does, once, if compaction is about to fill the disk.
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -104,6 +104,11 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
         }
         if network.can_be_mended() && store.condemn().is_ok() {
             return;
+        }
+        if store.has_outgrown_disk() {
+            return tracing::warn!(
+                "compaction is running out of room, and will go on in smaller steps"
+            );
         }
         rechecks.start_if_due(store);
         match store.try_writing() {

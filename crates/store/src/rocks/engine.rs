@@ -19,12 +19,12 @@ use crate::packs::repack::{Backlog, LooseWrites};
 use crate::packs::{MARKER, Window};
 use crate::repair::salvage::LIMPING;
 use crate::rocks::data_directory::Folder;
-use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room};
+use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room, room_for};
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Gap, TableFile};
-use crate::rocks::tuning::{Metadata, Pace, caches, engine_options, table_options};
+use crate::rocks::tuning::{Metadata, Pace, Room, caches, engine_options, table_options};
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
 use crate::store::Size;
@@ -35,6 +35,12 @@ const LEVEL_0_FILES_MAX: u64 = 40;
 /// A medium commit allows this many more, so that the files of a merge do not make it wait.
 const MEDIUM_EXTRA_FILES: u64 = 32;
 const THROTTLE_MAX: Duration = Duration::from_secs(30);
+/// A medium commit is only slowed, since the files may be a merge's and their compaction take minutes.
+const MEDIUM_THROTTLE_MAX: Duration = Duration::from_millis(200);
+/// If no compaction has run for this long although files are piling up, none can.
+const IDLE_COMPACTION_MAX: Duration = Duration::from_millis(100);
+/// The disk's room is looked at once in this many writes to the log.
+const ROOM_LOOK_INTERVAL: u64 = 64;
 
 /// An open database.
 pub(crate) struct Database {
@@ -45,6 +51,7 @@ pub(crate) struct Database {
     pages: Pages,
     /// How many writes its WAL has ever had.
     logged_writes: u64,
+    room: Room,
 }
 
 /// What sorted files are written by, for each kind of [`Metadata`].
@@ -71,6 +78,10 @@ pub(crate) struct Engine {
     wal_padding: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
     logged_writes: AtomicU64,
+    /// Whether the disk was tight at the start (see `Room::fit`).
+    is_levelled: bool,
+    /// How large compaction has been told to make its files.
+    file_bytes: AtomicU64,
     /// How many files compaction is waiting for, while it is deferred.
     files_put_off: AtomicU64,
     /// Last, so that the folder stays locked until RocksDB has closed.
@@ -83,6 +94,8 @@ impl Engine {
         let (mut options, path) = (engine_options(settings, &blocks)?, folder.rows());
         crate::rocks::log_files::check(&path)?;
         crate::rocks::file_list::drop_failed_ingestion(&path)?;
+        let room = room_for(&path);
+        room.fit(&mut options);
         options.set_disable_auto_compactions(folder.has(LIMPING));
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
@@ -114,6 +127,7 @@ impl Engine {
             read_only,
             pages,
             logged_writes,
+            room,
         })
     }
 
@@ -124,6 +138,7 @@ impl Engine {
             read_only,
             pages,
             logged_writes,
+            room,
         } = database;
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
         let started_limping = folder.has(LIMPING);
@@ -149,6 +164,8 @@ impl Engine {
             watermark,
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
+            is_levelled: room.is_tight(),
+            file_bytes: AtomicU64::new(room.file_bytes()),
             files_put_off,
             folder,
         }
@@ -222,6 +239,9 @@ impl Engine {
         self.backlog.add(&writes.loose, Size::Small);
         self.logged_writes.store(number, Ordering::Relaxed);
         self.raise_watermark(number);
+        if number.is_multiple_of(ROOM_LOOK_INTERVAL) {
+            self.look_at_room();
+        }
         Ok(())
     }
 
@@ -241,6 +261,7 @@ impl Engine {
             self.backlog.add(&file.loose, size);
         }
         self.watermark.lock().note_ingestion();
+        self.look_at_room();
         Ok(())
     }
 
@@ -266,7 +287,50 @@ impl Engine {
         (changes > Some(0)).then(|| self.db.latest_sequence_number())
     }
 
+    /// Says so if the disk has become too small, and takes notice if tiers have ceased to fit on it.
+    pub(crate) fn look_at_room(&self) {
+        let room = room_for(self.db.path());
+        if self.health.note_room(room) {
+            tracing::warn!(
+                database_mb = room.used >> 20,
+                free_mb = room.free >> 20,
+                hint = "give the disk room for four times the folder",
+                "the disk is short of room, so compaction may be slow or stop, and a damaged file may not be mended"
+            );
+        }
+        if self.is_levelled || self.health.is_damaged() {
+            return;
+        }
+        if self
+            .file_bytes
+            .fetch_max(room.file_bytes(), Ordering::Relaxed)
+            < room.file_bytes()
+        {
+            // This fails only on a bad disk.
+            _ = self
+                .db
+                .set_options(&[("target_file_size_base", &room.file_bytes().to_string())]);
+        }
+        // Once a compaction has filled the disk, RocksDB waits for enough room to try that very one again.
+        let is_stuck = || {
+            let failures = self.db.property_int_value("rocksdb.background-errors");
+            failures.ok().flatten() > Some(0) && check_room_to_flush(self.db.path()).is_ok()
+        };
+        // A compaction's output counts as used, and goes on to replace its inputs.
+        let is_compacting = || {
+            let running = self
+                .db
+                .property_int_value("rocksdb.num-running-compactions");
+            running.ok().flatten() > Some(0)
+        };
+        if (room.calls_for_levels() && !is_compacting()) || (room.is_tight() && is_stuck()) {
+            self.health.note_outgrown_disk();
+        }
+    }
+
     pub(crate) fn set_pace(&self, pace: Pace) {
+        // A tight disk has no room for files to pile up.
+        let pace = if self.is_levelled { Pace::Usual } else { pace };
         self.files_put_off
             .store(pace.files_put_off(), Ordering::Relaxed);
         // This fails only on a bad disk, where compaction cannot run anyway.
@@ -290,11 +354,22 @@ impl Engine {
     pub(crate) fn throttle(&self, size: Size) -> Result<()> {
         let start = Instant::now();
         let mut files_max = LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed);
+        let (mut longest, mut compacting_at) = (THROTTLE_MAX, start);
         if size == Size::Medium {
             files_max += MEDIUM_EXTRA_FILES;
+            longest = MEDIUM_THROTTLE_MAX;
         }
         while self.db.property_int_value("rocksdb.num-files-at-level0")? > Some(files_max) {
-            if start.elapsed() > THROTTLE_MAX || self.health.is_damaged() {
+            if self
+                .db
+                .property_int_value("rocksdb.num-running-compactions")?
+                > Some(0)
+            {
+                compacting_at = Instant::now();
+            }
+            let is_hopeless =
+                compacting_at.elapsed() > IDLE_COMPACTION_MAX || self.health.is_damaged();
+            if start.elapsed() > longest || is_hopeless {
                 break;
             }
             std::thread::sleep(Duration::from_millis(20));

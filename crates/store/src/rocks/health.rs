@@ -16,6 +16,7 @@ use crate::repair::salvage::LIMPING;
 use crate::rocks::engine::Writes;
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::log_files::{self, logs};
+use crate::rocks::tuning::Room;
 use crate::{Direction, Error, Result, Store};
 
 /// Left free, for the list of files and the other small things that RocksDB writes by itself.
@@ -35,6 +36,8 @@ pub(crate) struct Health(Mutex<State>);
 struct State {
     is_damaged: bool,
     has_write_failed: bool,
+    is_short_of_room: bool,
+    has_outgrown_disk: bool,
     listener: Option<Listener>,
 }
 
@@ -49,6 +52,20 @@ impl Health {
 
     pub(crate) fn note_failed_write(&self) {
         self.note(|state| &mut state.has_write_failed);
+    }
+
+    pub(crate) fn note_outgrown_disk(&self) {
+        self.note(|state| &mut state.has_outgrown_disk);
+    }
+
+    /// Tells whether the disk is short of room, and was not before.
+    pub(crate) fn note_room(&self, room: Room) -> bool {
+        let mut state = self.0.lock();
+        let is_news = room.is_short() && !state.is_short_of_room;
+        // A database grows and shrinks all the time, so only plenty of room ends a shortage.
+        let has_plenty = room.free / 8 > room.used;
+        state.is_short_of_room = (state.is_short_of_room || is_news) && !has_plenty;
+        is_news
     }
 
     pub(crate) fn is_damaged(&self) -> bool {
@@ -81,7 +98,7 @@ pub enum Writing {
 }
 
 impl Store {
-    /// Calls `listener` when damage is first found, and when a write fails. It should only wake someone.
+    /// Calls `listener` when damage is first found, when a write fails and when compaction runs out of room. It should only wake someone.
     pub fn on_trouble(&self, listener: impl Fn() + Send + 'static) {
         self.shared.engine.health.0.lock().listener = Some(Box::new(listener));
     }
@@ -101,6 +118,11 @@ impl Store {
     /// Whether the store was opened on a disk that was full or failing. It then takes no write until it is opened again.
     pub fn is_read_only(&self) -> bool {
         self.shared.engine.read_only.is_some()
+    }
+
+    /// Whether compaction is running out of room, and would go on, in a way that needs less, if the store were opened again.
+    pub fn has_outgrown_disk(&self) -> bool {
+        self.shared.engine.health.0.lock().has_outgrown_disk
     }
 
     /// Finds out whether writes work again. It does nothing unless one has failed.
@@ -145,13 +167,7 @@ impl Store {
 
     /// The size of the database's files.
     pub fn bytes_on_disk(&self) -> u64 {
-        bytes_in(
-            fs::read_dir(self.shared.engine.folder.rows())
-                .into_iter()
-                .flatten()
-                .flatten()
-                .map(|file| file.path()),
-        )
+        room_for(&self.shared.engine.folder.rows()).used
     }
 
     /// Whether a new copy would fit beside the database.
@@ -237,6 +253,15 @@ impl Store {
             let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
             disk.f_bavail < disk.f_blocks / 20 && free_bytes < 1 << 30
         })
+    }
+}
+
+/// The room of the database in `rows`, which need not exist yet.
+pub(crate) fn room_for(rows: &Path) -> Room {
+    let files = fs::read_dir(rows).into_iter().flatten().flatten();
+    Room {
+        used: bytes_in(files.map(|file| file.path())),
+        free: rows.parent().and_then(free_bytes).unwrap_or(u64::MAX),
     }
 }
 

@@ -1,0 +1,19 @@
+# STORE-2: compaction stopped on a disk of the documented size, and commits took 30 s each
+
+**How it showed.** On a disk of twice the folder, a compaction filled the disk. None ran again, the node logged nothing, and every commit of over 512 rows waited 30 s.
+
+**Cause.** Tiers grow to twice the live data, and everything is then rewritten at once, so the document asked for too little. After one failure RocksDB waits for room for that same compaction.
+Commits waited for compaction whether or not one could run.
+
+**Fix.**
+
+- A node that starts with less than three times its database compacts by levels, a few files at a time. One that gets down to two and a half times while it runs restarts itself to do that.
+  Compaction makes files of about a thirty-second of the database, from 4 to 64 MB, so that each can be rewritten in little room.
+- Nothing waits for a compaction that is not running, and a commit of up to 51,200 rows waits 200 ms at most.
+- docs/deploying.md asks for four times the folder, which mending needs too (STORE-5). A node with less logs a warning.
+
+**Tests.** `compaction_stops_on_a_disk_of_twice_the_folder`, `compaction_goes_on_when_a_running_node_outgrows_its_disk`.
+
+**Cost.** Levels rewrite more than tiers, and compaction is not put off during a burst of merges, so merging is slower on a tight disk. That was not measured. The restart cuts clients off once.
+
+**What is left.** If even a compaction by levels fills the disk, RocksDB goes on only with those that fit twice over, until the node is restarted or has more room.
