@@ -289,7 +289,7 @@ def updates_on_a_disk_of(f, folders):
             states.append(depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 2999}"))
             usage = shutil.disk_usage(disk)
             f.require(now() - began < 10, f"no-stall: an update of 3,000 rows took {now() - began:.0f} s, with {usage.free >> 20} of "
-                      f"{usage.total >> 20} MB free and {len(tables(depot))} files; {states.count('53100')} earlier ones got 53100")
+                      f"{usage.total >> 20} MB free and {len(list((depot.dir / 'rows').glob('*.sst')))} files; {states.count('53100')} earlier ones got 53100")
             time.sleep(0.05)
         f.expect(not any(states[-20:]), f"recovers: the table has not grown, and the last updates got {set(states[-20:])}")
 
