@@ -29,6 +29,12 @@ pub trait Authority: Send + Sync {
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
+    /// Whether this peer's right to write in some of `scopes` has lapsed. It may have had it when it
+    /// sent a batch that is still waiting.
+    fn has_lapsed(&self, _peer: &NodeId, _scopes: &ScopeSet) -> bool {
+        false
+    }
+
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this
     /// one may change.
     fn check_sender(&self, _peer: &NodeId, _item: &Item) -> Result<(), String> {

@@ -271,6 +271,8 @@ impl Replica {
             let transfers = &view.transfers;
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
         }
+        let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
+        unwanted.extend(view.transfers.select(has_lapsed));
         for transfer in view.transfers.iter() {
             if !transfer.is_overtaken
                 && view.is_overtaken(transfer)?

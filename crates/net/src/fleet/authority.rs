@@ -167,6 +167,14 @@ impl siding_sync::Authority for Authority {
         is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
     }
 
+    fn has_lapsed(&self, peer: &NodeId, scopes: &ScopeSet) -> bool {
+        self.member(*peer).is_some_and(|member| {
+            let keeps_them =
+                member.shut_out.is_none() && member.holdings.union(scopes) == member.holdings;
+            member.has_lapsed(self.now()) && !keeps_them
+        })
+    }
+
     fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
         let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
             return Ok(());

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet};
 
+use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
@@ -429,6 +430,12 @@ impl Transfer {
             self.has_last_frame = true;
             self.state = TransferState::Complete;
         }
+    }
+
+    /// Whether its sender may no longer write what it brings.
+    pub(crate) fn has_lapsed(&self, authority: &dyn Authority) -> bool {
+        let scopes = self.manifest.repairs.as_ref().unwrap_or(&self.scopes);
+        authority.has_lapsed(&self.peer, scopes)
     }
 
     /// Whether the session that has `handle` may add to it.
