@@ -103,6 +103,9 @@ impl Network {
         let discovering_at = local_address.filter(|_| config.discover);
         let node = Arc::new(Node::open(store, config)?);
         node.pause_routers();
+        if let Err(error) = node.clerk.remove_unfinished() {
+            tracing::warn!(%error, hint = "it is tried again at the next start", "could not remove unfinished strict copies");
+        }
         node.review()?;
         if let Some(strict) = node.strict {
             node.store

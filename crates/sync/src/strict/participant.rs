@@ -40,6 +40,7 @@ enum Wait {
 
 #[derive(Default)]
 struct Open {
+    /// With its large values.
     bytes: u64,
     wait: Wait,
     /// Whether the disk refused some of the prepared transaction. The rest is then not stored
@@ -50,6 +51,10 @@ struct Open {
 }
 
 impl Open {
+    fn count(&mut self, bytes: u64) {
+        self.bytes = self.bytes.saturating_add(bytes);
+    }
+
     fn has_blobs(&self) -> bool {
         self.blobs.iter().all(|fetch| fetch.is_done())
     }
@@ -206,7 +211,11 @@ impl Participant {
         let (id, bytes, wait) = match request {
             Message::Part { id, number, rows } => {
                 let blobs = prepared::check_rows(self.replica(), writer, &rows)?;
+                let blob_bytes = prepared::blob_bytes(&rows);
+                self.open.entry(id).or_default().count(blob_bytes);
                 if !blobs.is_empty() {
+                    // Before any of them is fetched.
+                    self.check_limits()?;
                     for blob in &blobs {
                         hold(write_set, *blob, &PreparedKey { writer, id }.header());
                     }
@@ -251,7 +260,8 @@ impl Participant {
             }
         };
         let open = self.open.entry(id).or_default();
-        (open.bytes, open.wait) = (open.bytes + bytes as u64, wait);
+        open.count(bytes as u64);
+        open.wait = wait;
         Ok(())
     }
 
@@ -260,7 +270,8 @@ impl Participant {
             Wait::Before(needs) | Wait::Reach(needs) | Wait::Sync(_, needs) => needs.len(),
             Wait::Writer | Wait::Room => 0,
         });
-        let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
+        let sizes = self.open.values().map(|open| open.bytes);
+        let bytes = sizes.fold(0, u64::saturating_add);
         if self.open.len() > MOST_OPEN
             || conditions.sum::<usize>() > MOST_CONDITIONS
             || bytes > self.replica().config().staging_bytes_per_peer

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use siding_store::{
-    BlobId, ColumnId, Dependency, Document, Dot, Item, Location, NodeId, ScopeId, ScopeSet,
-    Snapshot,
+    BlobId, BlobRef, ColumnId, Dependency, Document, Dot, Item, Location, NodeId, ScopeId,
+    ScopeSet, Snapshot,
 };
 use siding_store::{HybridTimestamp, Version, WriterId};
 
@@ -121,9 +121,28 @@ pub(super) fn sizes(snapshot: &Snapshot, writer: NodeId) -> Result<BTreeMap<Vers
         snapshot.locals(&[DOUBT, &writer.0].concat()),
     );
     while let Some((key, value)) = cursor.advance()? {
-        *sizes.entry(PreparedKey::parse(key)?.0.id).or_default() += value.len() as u64;
+        let (name, is_header) = PreparedKey::parse(key)?;
+        let size: &mut u64 = sizes.entry(name.id).or_default();
+        *size = size.saturating_add(value.len() as u64);
+        if !is_header {
+            *size = size.saturating_add(blob_bytes(&decode(value)?));
+        }
     }
     Ok(sizes)
+}
+
+/// The size that `rows` give for the large values that they refer to.
+pub(super) fn blob_bytes(rows: &Rows) -> u64 {
+    let mut bytes = 0u64;
+    for (key, encoded) in rows {
+        // A row that cannot be read is refused by `check_rows`.
+        let change = Document::decode(encoded).unwrap_or_default();
+        for cell in change.all_cells().filter(|cell| cell.blob(*key).is_some()) {
+            let length = BlobRef::decode(&cell.value).map_or(0, |it| it.length);
+            bytes = bytes.saturating_add(u64::from(length));
+        }
+    }
+    bytes
 }
 
 pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Result<()> {
@@ -322,6 +341,25 @@ impl Coordinator {
         write_set.depend_on_everything();
         store.commit(write_set)?;
         Ok(Ok(()))
+    }
+
+    /// Removes the parts of transactions that never became whole. Nothing lists them, and their writer
+    /// may never be back. It must be called before there is any connection, which could bring the rest.
+    pub fn remove_unfinished(&self) -> Result<()> {
+        let mut unfinished = BTreeMap::<NodeId, Vec<Version>>::new();
+        let mut cursor = self.replica.store.snapshot().locals(DOUBT);
+        let mut last = None;
+        while let Some((key, _)) = cursor.advance()? {
+            let (PreparedKey { writer, id }, is_header) = PreparedKey::parse(key)?;
+            // A header comes before its parts.
+            if last.replace((writer, id)) != Some((writer, id)) && !is_header {
+                unfinished.entry(writer).or_default().push(id);
+            }
+        }
+        for (writer, ids) in unfinished {
+            remove(&self.replica, writer, &ids)?;
+        }
+        Ok(())
     }
 
     /// Forgets a prepared transaction without committing it.
