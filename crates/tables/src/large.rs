@@ -469,7 +469,8 @@ impl Column {
         loads: bool,
     ) -> Result<Option<Value>> {
         let is_contested = self.is_contested_attachment(bytes);
-        if is_contested && !owner.may_fetch {
+        // No honest node writes an attachment to a column that is not one, so there are no bytes to wait for.
+        if is_contested && !(owner.may_fetch && self.is_attachment) {
             return Ok(None);
         }
         let value = owner.lazy_value(reference, bytes, &self.data_type);
