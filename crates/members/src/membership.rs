@@ -57,6 +57,8 @@ pub struct Membership {
     namesake_search: Mutex<Option<NamesakeSearch>>,
     /// How many invites and nodes there were when the slots were last reviewed.
     records_seen: AtomicU64,
+    /// The sequence of the snapshot in which revoked invites were last counted, and how many there were.
+    revocations_seen: Mutex<(u64, usize)>,
 }
 
 impl Membership {
@@ -67,6 +69,7 @@ impl Membership {
             unsaved_invite: Mutex::default(),
             namesake_search: Mutex::default(),
             records_seen: AtomicU64::new(0),
+            revocations_seen: Mutex::default(),
         }
     }
 
@@ -422,7 +425,27 @@ impl Membership {
             ));
         }
         self.commit(change)?;
+        self.review_revocations()?;
         Ok(revoked)
+    }
+
+    /// Gives up the row ids that a node could foretell which has been revoked since the last call. What it
+    /// has written for them may still be on its way through other nodes.
+    pub fn review_revocations(&self) -> Result<()> {
+        let mut seen = self.revocations_seen.lock();
+        let roster = self.roster();
+        if !roster.has_changed_since(seen.0) {
+            return Ok(());
+        }
+        let mut count = 0;
+        for row in roster.snapshot.rows(layout::INVITES).documents() {
+            count += usize::from(row?.1.cell(layout::REVOKED).is_some());
+        }
+        if count > seen.1 {
+            self.store.renew_row_ids();
+        }
+        *seen = (roster.snapshot.sequence(), count);
+        Ok(())
     }
 
     /// Changes the scopes of the node that has this name. The node gains and drops them when it hears of it.

@@ -1,9 +1,12 @@
 //! Handing out row ids so that those of one table and scope are dense, which makes them cheap to send.
+//!
+//! So whoever has seen one id can foretell the next, and a stolen tablet could delete a row before it is inserted. The
+//! ids therefore [start afresh](RowIds::renew) when a peer names one that has not been given out, and after a revocation.
 
 use std::collections::HashMap;
 
 use crate::crdt::ids::digest;
-use crate::{RowId, ScopeId, TableId};
+use crate::{RowId, RowKey, ScopeId, TableId};
 
 /// Tables take a scope's counters in blocks of this many.
 const BLOCK: u64 = 1024;
@@ -12,6 +15,8 @@ pub(crate) struct RowIds {
     epoch: u32,
     secret: [u8; 16],
     scopes: HashMap<ScopeId, Series>,
+    /// By [`RowId::series`].
+    scope_of_series: HashMap<u128, ScopeId>,
 }
 
 struct Series {
@@ -27,15 +32,41 @@ impl RowIds {
             epoch,
             secret,
             scopes: HashMap::new(),
+            scope_of_series: HashMap::new(),
         }
+    }
+
+    /// Has the ids from now on be unlike any that could have been foretold. They sort after the earlier ones.
+    pub(crate) fn renew(&mut self) {
+        if !self.scopes.is_empty() {
+            *self = Self::new(
+                self.epoch.saturating_add(1),
+                digest("renewal", &[&self.secret]),
+            );
+        }
+    }
+
+    /// Takes in that a peer has sent cells of the row `key`, and tells whether its series is one of these.
+    pub(crate) fn note_arrival(&mut self, key: RowKey) -> bool {
+        let Some(scope) = self.scope_of_series.get(&key.row.series()) else {
+            return false;
+        };
+        let next = self.scopes[scope].next.get(&key.table);
+        if next.is_none_or(|next| u64::from(key.row.counter()) >= *next) {
+            self.renew();
+        }
+        true
     }
 
     pub(crate) fn next(&mut self, table: TableId, scope: ScopeId) -> RowId {
         let series = self.scopes.entry(scope).or_insert_with(|| {
             let random =
                 u64::from_be_bytes(digest("series", &[&self.secret, &scope.0.to_be_bytes()]));
+            let nonce = random >> (u64::BITS - RowId::NONCE_BITS);
+            let first = RowId::new(self.epoch, nonce, 0, scope);
+            self.scope_of_series.insert(first.series(), scope);
             Series {
-                nonce: random >> (u64::BITS - RowId::NONCE_BITS),
+                nonce,
                 taken: 0,
                 next: HashMap::new(),
             }
