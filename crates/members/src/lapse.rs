@@ -172,6 +172,7 @@ fn guarantor(item: &Item, cell: &Cell) -> Option<NodeId> {
             Some(decode::<Certificate>(&cell.value)?.offer().issuer)
         }
         column if Kind::is_own_word(column) && item.key == node_row(signer) => None,
+        column if Kind::Admission.has(column) => None,
         column if Kind::Claim.has(column) || !column.is_user() => None,
         _ => Some(signer),
     }

@@ -18,6 +18,7 @@
 //!                            holder(node)         NodeId        a node with the `members` right
 //!                            distrusted(terms)    -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
+//!                            admission(hash)      Admission     any node, about itself and the invite's node
 //! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
 //! ```
 
@@ -66,6 +67,7 @@ pub(crate) enum Kind {
     Distrusted,
     Namesake,
     Holder,
+    Admission,
 }
 
 impl Kind {

@@ -16,6 +16,7 @@ mod certificate;
 mod error;
 mod invite;
 mod lapse;
+mod latecomers;
 mod layout;
 mod lineage;
 mod membership;

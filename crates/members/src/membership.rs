@@ -15,6 +15,7 @@ use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Sto
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::lapse::Standing;
+use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::NAMESAKES_MAX;
 use crate::slots::Slot;
@@ -250,19 +251,22 @@ impl Membership {
         }
         let is_new = is_new_to(&roster)?;
         let own = roster.member(self.store.node())?;
-        // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
-        if let Some(own) = own.as_ref().filter(|_| is_new)
-            && roster.member(certificate.offer().issuer)?.is_some()
-        {
+        if let Some(own) = own.as_ref().filter(|_| is_new) {
             let mut change = Change::default();
-            change.enrol(
-                certificate,
-                if own.rights.members {
+            // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
+            if roster.member(certificate.offer().issuer)?.is_some() {
+                let kind = if own.rights.members {
                     Kind::Vouched
                 } else {
                     Kind::Witnessed
-                },
-            );
+                };
+                change.enrol(certificate, kind);
+            }
+            if certificate.offer().scopes != Scopes::Everything {
+                let admission = roster.admission()?;
+                let column = admission_column(own.node, &admission);
+                change.state(invite_row(certificate.claim.invite), column, &admission);
+            }
             self.commit(change)?;
         }
         let witness = own

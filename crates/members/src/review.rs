@@ -12,7 +12,8 @@ use siding_store::{Cell, ColumnId, Document, FleetId, Item, Location, NodeId, Ro
 
 use crate::certificate::{Certificate, Claim, fleet_of};
 use crate::lapse::Standing;
-use crate::layout::{Kind, decode, invite_row, node_row, takes_schema_right};
+use crate::latecomers::{Admission, admission_column};
+use crate::layout::{INVITES, Kind, decode, invite_row, node_row, takes_schema_right};
 use crate::{Error, Result, Rights, Roster};
 
 /// The membership as it will be once a batch is merged. A first copy brings the signers along with what they signed.
@@ -120,6 +121,13 @@ impl Review {
         }
         if rights.members {
             return Ok(true);
+        }
+        if Kind::Admission.has(cell.column) {
+            let is_in_place = |it: Admission| admission_column(seal.signer, &it) == cell.column;
+            let is_member = !self.standings(seal.signer)?.is_empty();
+            return Ok(key.table == INVITES
+                && is_member
+                && decode(&cell.value).is_some_and(is_in_place));
         }
         if Kind::is_own_word(cell.column) {
             return Ok(key == node_row(seal.signer) && self.may_say(seal.signer, cell)?);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::bytes::put_sized;
 use crate::rocks::keys::{self, Sink};
-use crate::{Blobs, ColumnId, Document, RowKey, TableId};
+use crate::{Blobs, ColumnId, Document, Result, RowKey, Snapshot, TableId, Version};
 
 /// The stack for any thread that may call a [`Schema`]. Values and expressions nest a thousand deep, a peer can send
 /// either, and an overflow ends the process. Only the pages that are touched take memory.
@@ -36,6 +36,16 @@ pub trait Schema: Any + Send + Sync {
     /// The columns whose values a deleted row of `table` keeps.
     fn key_columns(&self, _table: TableId) -> Vec<ColumnId> {
         Vec::new()
+    }
+
+    /// Whether the rows of `table` belong in scopes.
+    fn is_scoped(&self, _table: TableId) -> bool {
+        false
+    }
+
+    /// The transactions that gave the scoped tables of `snapshot`, whose schema this is, their rules.
+    fn scopings(&self, _snapshot: &Snapshot) -> Result<Vec<Version>> {
+        Ok(Vec::new())
     }
 
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
+use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Version};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,6 +77,16 @@ pub trait Review: Send + Sync {
 
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
+
+    /// Whether `node` has never had the rows that `transaction` took out of the global scope.
+    fn has_joined_after(&self, _node: NodeId, _transaction: Version) -> bool {
+        false
+    }
+
+    /// Whether whoever has one of these keys can have made the other.
+    fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
+        one == other
+    }
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or
     /// beyond.

@@ -7,6 +7,7 @@
 
 pub(crate) mod files;
 pub(crate) mod inbox;
+pub(crate) mod late_edits;
 pub(crate) mod moves;
 pub(crate) mod payload;
 pub(crate) mod recovery;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Credential, Member, Review, Roster};
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store};
+use siding_store::{
+    Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store, Version,
+};
 use siding_sync::Rights;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -319,6 +321,16 @@ impl siding_sync::Review for Verdicts {
 
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
         self.ask(|review| review.check_writer(node, scope))
+    }
+
+    fn has_joined_after(&self, node: NodeId, transaction: Version) -> bool {
+        self.ask(|review| review.roster().has_joined_after(node, transaction))
+            .unwrap_or(true)
+    }
+
+    fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
+        self.ask(|review| review.roster().share_an_invite(one, other))
+            .unwrap_or(true)
     }
 
     fn is_released(&self, need: &Dependency) -> bool {

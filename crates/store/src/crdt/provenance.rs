@@ -159,7 +159,8 @@ pub(crate) fn is_forged(key: RowKey, cell: &Cell) -> bool {
 
 /// Whether the row's id alone proves a fragment in `scope`.
 ///
-/// A row that was born in the global scope has been on every node, so there is nobody to keep out.
+/// A row that was born in the global scope has been on every node of that time. Sync keeps later
+/// ones out (`sync/src/staging/late_edits.rs`).
 /// The node's own tables have ids that say nothing, and their rows are never forwarded.
 pub(crate) fn needs_no_link(key: RowKey, scope: ScopeId) -> bool {
     key.table < TableId::FIRST_USER
@@ -171,6 +172,24 @@ impl Document {
     /// A signed link to `scope` from any fragment, which proves that the row was moved there.
     pub fn proof_of(&self, scope: ScopeId) -> Option<Link<'_>> {
         self.signed_links().find(|link| link.target() == scope)
+    }
+
+    /// The transaction that took this row out of the global scope, if it has since lived in none of
+    /// `scopes`, as far as is known here.
+    pub fn departure_from(&self, scopes: &ScopeSet) -> Option<Version> {
+        let departure = self.cell_in(ScopeId::GLOBAL, ColumnId::RELOCATION)?;
+        let is_theirs = |scope: ScopeId| scope != ScopeId::GLOBAL && scopes.contains(scope);
+        let has_been_theirs = self.cells().iter().any(|cell| {
+            is_theirs(cell.scope) || Link::of(cell).is_some_and(|link| is_theirs(link.target()))
+        });
+        (!has_been_theirs && self.scope() != Some(ScopeId::GLOBAL))
+            .then(|| departure.version.transaction())
+    }
+
+    /// Whether `cell` is a write that this row's fragment lacks.
+    pub fn lacks(&self, cell: &Cell) -> bool {
+        let known = self.cell_in(cell.scope, cell.column);
+        known.is_none_or(|known| cell.compare_writes(known).is_gt())
     }
 
     fn signed_links(&self) -> impl Iterator<Item = Link<'_>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use siding_store::{
-    Batch, Dot, Head, Item, LiveSet, NodeId, RowKey, ScopeId, Store, VersionVector,
+    Batch, Dot, Head, Item, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store, VersionVector,
 };
 
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
@@ -15,6 +15,7 @@ use crate::proto::frame::Frame;
 use crate::proto::manifest::{Cursor, Manifest, Span};
 use crate::reconcile::sets::position;
 use crate::staging::files::{Finding, FramePart, StagingFile, UnflushedFile, assert_unlocked};
+use crate::staging::late_edits::Tablet;
 use crate::staging::moves;
 use crate::staging::transfer::{Addition, TransferHandle};
 
@@ -38,11 +39,13 @@ enum Trust<'a> {
 }
 
 /// What the frames of one transfer are checked against.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Checker<'a> {
     store: &'a Store,
     manifest: &'a Manifest,
     trust: Trust<'a>,
+    /// The sender, unless it holds everything.
+    tablet: Option<Arc<Tablet>>,
 }
 
 impl<'a> Checker<'a> {
@@ -56,10 +59,15 @@ impl<'a> Checker<'a> {
         } else {
             Trust::None(authority, transfer.peer)
         };
+        let scopes = authority
+            .rights(&transfer.peer)
+            .map_or(ScopeSet::only([]), |it| it.write);
+        let node = transfer.peer;
         Self {
             store,
             manifest: &transfer.manifest,
             trust,
+            tablet: (scopes != ScopeSet::Everything).then(|| Arc::new(Tablet { node, scopes })),
         }
     }
 
@@ -125,7 +133,9 @@ impl Payload {
         addition.bytes += bytes.len() as u64;
         if let Some(file) = self.file.as_mut().filter(|_| is_written) {
             let added = &addition.requirements;
-            let has_signers = !added.signers.is_empty() || !added.catalog.is_empty();
+            let has_signers = !added.signers.is_empty()
+                || !added.catalog.is_empty()
+                || !added.late_edits.is_empty();
             let finding = if !has_signers && addition.blob_ids.is_empty() {
                 Finding::Plain
             } else {
@@ -171,7 +181,7 @@ impl Payload {
         finding: Finding,
     ) -> Result<Addition> {
         assert!(self.items.is_none());
-        let mut checker = *checker;
+        let mut checker = checker.clone();
         if finding != Finding::Unchecked {
             checker.trust = Trust::Staged;
         }
@@ -213,6 +223,7 @@ impl Payload {
             store,
             manifest,
             trust: Trust::Staged,
+            tablet: None,
         };
         let file = self.file.as_ref().expect("its items were shelved there");
         let (_, mut records) = file.read().ok_or_else(cut_short)?;
@@ -370,6 +381,14 @@ impl Payload {
         }
         if !matches!(trust, Trust::Depot) {
             addition.requirements.signers.add(&item);
+        }
+        if let Some(sender) = &checker.tablet {
+            let head = self.heads.get(&(item.scope, item.place.writer));
+            let author = head.map(|head| head.origin.node);
+            addition
+                .requirements
+                .late_edits
+                .add(store, sender, author, &item)?;
         }
         if let Some(items) = &mut self.items {
             items.add(item)?;

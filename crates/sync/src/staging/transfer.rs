@@ -23,6 +23,7 @@ use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::staging::late_edits::LateEdits;
 use crate::staging::moves::Signers;
 
 /// A live set has the whole scope searched, so its transfer counts as at least this many rows.
@@ -90,6 +91,8 @@ pub(crate) struct Requirements {
     pub writers: BTreeSet<(NodeId, ScopeId)>,
     /// The same for the moves that have to be checked.
     pub signers: Signers,
+    /// Its writes to rows that the sender can have had only before they had scopes.
+    pub late_edits: LateEdits,
     /// The ordinary large values that its rows refer to. They are kept for as long as these live.
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
@@ -425,6 +428,7 @@ impl Transfer {
         known.blobs.extend(added.blobs);
         known.may_withdraw |= added.may_withdraw;
         self.memory += known.signers.merge(added.signers);
+        self.memory += known.late_edits.merge(added.late_edits);
 
         if addition.is_last {
             self.has_last_frame = true;
