@@ -15,6 +15,7 @@ use siding_store::{ColumnId, Dependency, Location, NodeId, RowKey, ScopeSet, Sto
 use crate::admission::Enrolment;
 use crate::certificate::{Certificate, Offer, Rescoping, Witness, encode, fleet_of};
 use crate::lapse::Standing;
+use crate::latecomers::admission_column;
 use crate::layout::{self, Booking, Kind, invite_row, node_row, release_row};
 use crate::roster::NAMESAKES_MAX;
 use crate::slots::Slot;
@@ -57,6 +58,8 @@ pub struct Membership {
     namesake_search: Mutex<Option<NamesakeSearch>>,
     /// How many invites and nodes there were when the slots were last reviewed.
     records_seen: AtomicU64,
+    /// The sequence of the snapshot in which revoked invites were last counted, and how many there were.
+    revocations_seen: Mutex<(u64, usize)>,
 }
 
 impl Membership {
@@ -67,6 +70,7 @@ impl Membership {
             unsaved_invite: Mutex::default(),
             namesake_search: Mutex::default(),
             records_seen: AtomicU64::new(0),
+            revocations_seen: Mutex::default(),
         }
     }
 
@@ -247,19 +251,22 @@ impl Membership {
         }
         let is_new = is_new_to(&roster)?;
         let own = roster.member(self.store.node())?;
-        // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
-        if let Some(own) = own.as_ref().filter(|_| is_new)
-            && roster.member(certificate.offer().issuer)?.is_some()
-        {
+        if let Some(own) = own.as_ref().filter(|_| is_new) {
             let mut change = Change::default();
-            change.enrol(
-                certificate,
-                if own.rights.members {
+            // Our other peers would refuse the record without its issuer's. The bearer has both, and will send them.
+            if roster.member(certificate.offer().issuer)?.is_some() {
+                let kind = if own.rights.members {
                     Kind::Vouched
                 } else {
                     Kind::Witnessed
-                },
-            );
+                };
+                change.enrol(certificate, kind);
+            }
+            if certificate.offer().scopes != Scopes::Everything {
+                let admission = roster.admission()?;
+                let column = admission_column(own.node, &admission);
+                change.state(invite_row(certificate.claim.invite), column, &admission);
+            }
             self.commit(change)?;
         }
         let witness = own
@@ -422,7 +429,27 @@ impl Membership {
             ));
         }
         self.commit(change)?;
+        self.review_revocations()?;
         Ok(revoked)
+    }
+
+    /// Gives up the row ids that a node could foretell which has been revoked since the last call. What it
+    /// has written for them may still be on its way through other nodes.
+    pub fn review_revocations(&self) -> Result<()> {
+        let mut seen = self.revocations_seen.lock();
+        let roster = self.roster();
+        if !roster.has_changed_since(seen.0) {
+            return Ok(());
+        }
+        let mut count = 0;
+        for row in roster.snapshot.rows(layout::INVITES).documents() {
+            count += usize::from(row?.1.cell(layout::REVOKED).is_some());
+        }
+        if count > seen.1 {
+            self.store.renew_row_ids();
+        }
+        *seen = (roster.snapshot.sequence(), count);
+        Ok(())
     }
 
     /// Changes the scopes of the node that has this name. The node gains and drops them when it hears of it.
