@@ -763,11 +763,43 @@ def back_up_damaged_value(f, *options):
     f.expect((found := read(depot, 1)) == digest(1), f"kept: the second backup exited with {code}, and replaced the only sound copy: {found}")
 
 
-@expected_failure
 @case("loss", "PHOTO-6")
 def one_file_backup_overwrites_the_last_sound_copy(f):
     """A photograph is damaged on the only depot. The next backup --one-file replaces the one that had it, and exits with 0."""
     back_up_damaged_value(f, "--one-file")
+
+
+@case("loss", "PHOTO-6")
+def backup_that_lacks_a_value_says_so(f):
+    """A value is damaged before any backup has it. The backup fails but is written, and its restore tells of the loss."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    take(depot, [1])
+    damaged = files(depot)[0]
+    take(depot, [2])
+    flip_a_bit(damaged)
+    for options in ([], ["--one-file"]):
+        done = back_up(f, depot, *options)
+        f.expect(done.returncode != 0 and "lacks 1 large" in done.stderr, f"says-so: exit code {done.returncode}, {done.stderr}")
+    depot.kill()
+    shutil.rmtree(depot.dir)
+    done = siding(f, "restore", "--data", depot.dir, f.dir / "nightly.backup")
+    f.require(done.returncode == 0 and "lacks 1 large" in done.stderr, f"says-so: exit code {done.returncode}, {done.stderr}")
+    f.expect(read(depot.start(), 2) == digest(2) and "XX001" in read(depot, 1), f"bytes-or-error: {read(depot, 1)}, {read(depot, 2)}")
+    forget_damage(f)
+
+
+@case("loss", "PHOTO-6")
+def backup_of_either_form_keeps_the_copies_of_the_other(f):
+    """Values are lost one by one on the only depot, while its backups change between the two forms. The last has them all."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    take(depot, range(6))
+    for path, options in zip(files(depot), [[], ["--one-file"], ["--one-file"], [], [], ["--one-file"]]):
+        f.require((done := back_up(f, depot, *options)).returncode == 0, f"backs-up: {done.stderr}")
+        path.unlink()
+    restore(f, depot)
+    f.expect(all(read(depot, i) == digest(i) for i in range(6)), f"kept: {local(depot)} of 6")
 
 
 @case("held")
@@ -776,7 +808,6 @@ def backup_with_a_directory_keeps_the_last_sound_copy(f):
     back_up_damaged_value(f)
 
 
-@expected_failure
 @case("loss", "PHOTO-7")
 def backup_omits_attachments_of_a_dropped_scope(f):
     """A tablet has the only copy of a photograph whose scope it has lost. Its backup silently lacks it."""
@@ -813,7 +844,6 @@ def seed_before_a_row_returns(f, is_seeded_while_away):
     forget_damage(f)
 
 
-@expected_failure
 @case("promise", "PHOTO-18")
 def seeded_tablet_shows_rows_without_their_values(f):
     """Rows were in another scope when a seed was made, and have come back. The seeded tablet shows them without their ordinary values."""

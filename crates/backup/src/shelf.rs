@@ -77,7 +77,7 @@ impl BlobDirectory {
     }
 
     /// A blob's bytes, from here or from another backup, if a sound copy is found.
-    pub(crate) fn read(&self, id: BlobId) -> Option<Vec<u8>> {
+    pub fn read(&self, id: BlobId) -> Option<Vec<u8>> {
         let mut directories = std::iter::once(&self.path).chain(&self.others);
         directories.find_map(|directory| read_sound(&directory.join(id.to_string()), id))
     }

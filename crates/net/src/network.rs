@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_members::{Membership, Refusal};
 use siding_store::{BlobId, NodeId, Reached, ScopeSet, Store, Unsynced};
+use siding_sync::blobs::Exchange;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::error::Trouble;
@@ -326,6 +327,11 @@ impl Network {
     /// Strict writers' transactions that are stored here and whose outcome is not known.
     pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
         self.node.in_doubt()
+    }
+
+    /// The node's dealings in large values.
+    pub fn blobs(&self) -> &Exchange {
+        self.node.replica.blobs()
     }
 
     /// Commits or discards a transaction that is in doubt. Tells whether there was one with this id.

@@ -8,10 +8,12 @@ use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use siding_backup::{BlobDirectory, BlobsApart, Contents, Purpose, Shelf};
+use siding_backup::{
+    BlobDirectory, BlobsApart, Contents, EarlierFile, Loaded, Purpose, Shelf, Values,
+};
 use siding_members::Scopes;
 use siding_net::Network;
-use siding_store::Store;
+use siding_store::{BlobId, Store};
 use tempfile::NamedTempFile;
 
 use crate::control::{self, Answer, Destination, Request};
@@ -94,11 +96,28 @@ struct Files {
     /// Until it has its name.
     unfinished: Option<NamedTempFile>,
     blobs: BlobDirectory,
+    earlier: EarlierFile,
 }
 
 impl Destination for Files {
     fn shelf(&mut self) -> &mut dyn Shelf {
         &mut self.blobs
+    }
+
+    fn recall(&mut self, id: BlobId, is_needed: bool) -> Result<Option<Vec<u8>>> {
+        if let Some(bytes) = self.blobs.read(id) {
+            return Ok(Some(bytes));
+        }
+        match self.earlier.find(id) {
+            Err(_) if !is_needed => Ok(None),
+            found => found.with_context(|| {
+                format!(
+                    "the node lacks the large value {id}, and {} may have the last copy, so it is not replaced; \
+                     move it aside or choose another name",
+                    self.path.display()
+                )
+            }),
+        }
     }
 
     fn keep(&mut self) -> Result<()> {
@@ -190,6 +209,7 @@ impl Target {
         let mut out = file.as_file().try_clone()?;
         let mut files = Files {
             blobs: BlobDirectory::beside(&path),
+            earlier: EarlierFile::at(&path),
             unfinished: Some(file),
             path,
         };
@@ -237,9 +257,13 @@ pub fn answer(
     });
     let save = || {
         let mut shelf = answer;
-        let shelf = has_blobs_apart.then_some(&mut shelf as &mut dyn Shelf);
+        let values = Values {
+            exchange: network.blobs(),
+            shelf: has_blobs_apart.then_some(&mut shelf as &mut dyn Shelf),
+            recall: &mut |id, is_needed| answer.recall(id, is_needed),
+        };
         let progress = &mut |done, total| answer.progress(done, total);
-        let saved = siding_backup::save(store, &name, contents, answer, shelf, progress)?;
+        let saved = siding_backup::save(store, &name, contents, answer, values, progress)?;
         // Authors let go of an attachment on the word of a backup, so one into a pipe does not count.
         if answer.keep()? && is_backup {
             let has_blob = |id| !saved.lacking.contains(&id);
@@ -248,10 +272,10 @@ pub fn answer(
                 tracing::warn!(%error, hint = "check the disk", "could not record which attachments are backed up");
             }
         }
-        anyhow::Ok(saved.lacking.len())
+        anyhow::Ok((saved.lacking.len(), saved.missing))
     };
     match save() {
-        Ok(large_values_elsewhere) => {
+        Ok((large_values_elsewhere, missing)) => {
             tracing::info!(
                 kind,
                 large_values_elsewhere,
@@ -260,6 +284,12 @@ pub fn answer(
             if large_values_elsewhere > 0 {
                 answer.warn(format!("{large_values_elsewhere} large values are left out, since they are not on this node or are damaged. siding.attachments and siding.check() show which."))?;
             }
+            ensure!(
+                missing.is_empty(),
+                "the {kind} was written and can be restored, but {} No earlier backup beside it and no connected peer had a sound copy. \
+                 Connect a node that has them, write them again, or overwrite them.",
+                describe_missing(&missing)
+            );
             Ok(())
         }
         Err(error) => {
@@ -267,6 +297,23 @@ pub fn answer(
             Err(error)
         }
     }
+}
+
+/// The end of a sentence about a file that lacks these large values.
+fn describe_missing(missing: &[BlobId]) -> String {
+    const NAMED_MAX: usize = 5;
+    let row_id = |id: &BlobId| format!("{:032x}", id.row.row.0);
+    let rows = Vec::from_iter(missing.iter().take(NAMED_MAX).map(row_id));
+    let more = if missing.len() > NAMED_MAX {
+        ", ..."
+    } else {
+        ""
+    };
+    format!(
+        "it lacks {} large values that the node should have had, which were missing or damaged (_row_id {}{more}).",
+        missing.len(),
+        rows.join(", ")
+    )
 }
 
 impl Restore {
@@ -302,14 +349,23 @@ impl Restore {
             may_be_missing: self.skip_missing,
         };
         keep_files_private();
-        let header = siding_backup::load(input, &apart, &self.data, options, purpose, || {
-            progress.take();
-            eprintln!("Building the tables and their indexes, which takes a few times as long...");
-        })?;
+        let Loaded { header, missing } =
+            siding_backup::load(input, &apart, &self.data, options, purpose, || {
+                progress.take();
+                eprintln!(
+                    "Building the tables and their indexes, which takes a few times as long..."
+                );
+            })?;
         let owner = self.data.metadata()?;
         if rustix::process::geteuid().is_root() && owner.uid() != 0 {
             hand_over(&self.data, &owner)
                 .context("could not give the files to the folder's owner")?;
+        }
+        if !missing.is_empty() {
+            eprintln!(
+                "Warning: {} Reading them fails until a peer supplies them.",
+                describe_missing(&missing)
+            );
         }
         let (folder, node) = (self.data.display(), &header.node);
         match header.is_seed() {

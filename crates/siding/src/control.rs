@@ -7,7 +7,7 @@
 //! ```text
 //! to the node     | a Request in JSON | newline |
 //! from the node   | a Reply in JSON | newline | the bytes of an Output or a Blob | ...
-//! to the node     | 0 or 1 |    after each Reply that is a question
+//! to the node     | 0 or 1 |    after each Reply that is a question, and after a 1 to a Recall the value's bytes
 //! ```
 
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -54,6 +54,11 @@ enum Reply {
     Warning(String),
     /// Asks whether the backup has this large value already.
     Offer(BlobId),
+    /// Asks for a large value that the node lacks, from an earlier backup.
+    Recall {
+        id: BlobId,
+        is_needed: bool,
+    },
     /// The bytes of this large value follow.
     Blob(BlobId),
     /// Says that the output is whole, and asks whether it is now on a disk.
@@ -78,6 +83,16 @@ impl Answer<'_> {
     /// Has the other end finish its files, and tells whether they are durable.
     pub fn keep(self) -> Result<bool> {
         self.question(&Reply::Keep)
+    }
+
+    /// See [`Destination::recall`].
+    pub fn recall(mut self, id: BlobId, is_needed: bool) -> Result<Option<Vec<u8>>> {
+        if !self.question(&Reply::Recall { id, is_needed })? {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; id.length as usize];
+        self.0.read_exact(&mut bytes)?;
+        Ok(Some(bytes))
     }
 
     fn question(mut self, reply: &Reply) -> Result<bool> {
@@ -107,6 +122,10 @@ impl Shelf for Answer<'_> {
 pub trait Destination {
     /// Where large values go.
     fn shelf(&mut self) -> &mut dyn Shelf;
+
+    /// A sound copy of a large value from an earlier backup. One that `is_needed` must not be lost
+    /// with the backup that this one replaces, so it fails if that cannot be searched.
+    fn recall(&mut self, id: BlobId, is_needed: bool) -> Result<Option<Vec<u8>>>;
 
     /// Makes the output and the large values durable, under their final names.
     fn keep(&mut self) -> Result<()>;
@@ -213,6 +232,14 @@ pub fn ask(
                 let destination = destination.as_mut().context(UNASKED)?;
                 let has_it = destination.shelf().has(id)?;
                 replies.get_mut().write_all(&[has_it.into()])?;
+            }
+            Ok(Reply::Recall { id, is_needed }) => {
+                let bytes = match &mut destination {
+                    Some(destination) => destination.recall(id, is_needed)?,
+                    None => None,
+                };
+                replies.get_mut().write_all(&[bytes.is_some().into()])?;
+                replies.get_mut().write_all(&bytes.unwrap_or_default())?;
             }
             Ok(Reply::Blob(id)) => {
                 let mut bytes = vec![0; id.length as usize];

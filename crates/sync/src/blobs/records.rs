@@ -119,6 +119,17 @@ pub(super) fn is_held(snapshot: &Snapshot, id: BlobId) -> Result<bool> {
     Ok(snapshot.locals(&key(HELD, id)).advance()?.is_some())
 }
 
+/// The blobs that have holds.
+pub(super) fn held(snapshot: &Snapshot) -> Result<Vec<BlobId>> {
+    let mut ids = Vec::new();
+    let mut cursor = snapshot.locals(HELD);
+    while let Some((key, _)) = cursor.advance()? {
+        let id = key[HELD.len()..].get(..BlobId::LEN);
+        ids.extend(id.and_then(BlobId::from_bytes));
+    }
+    Ok(ids)
+}
+
 pub(super) fn key(prefix: &[u8], id: BlobId) -> Vec<u8> {
     [prefix, &id.to_bytes()].concat()
 }

@@ -1,0 +1,15 @@
+# PHOTO-6: a backup replaced the last sound copy of a value, and exited with 0
+
+**How it showed.** A value was damaged on the only depot. The next `backup --one-file` left it out, replaced the file that had it, and succeeded. The
+restore said nothing.
+
+**Cause.** Only a `.blobs` directory was searched for what the node lacked, and nothing recorded a lack.
+
+**Fix.** A value that the node lacks is carried over from the file that is being replaced or from a directory beside it, whatever the forms of the two
+backups. If the node should have it, peers are asked next. If it is still missing, the file records that, the command exits with 1, and the restore
+warns. An earlier file that cannot be searched, since it has another format, is not replaced then.
+
+**Tests.** The three `PHOTO-6` cases.
+
+**Cost, and what is left.** The backup format has a new record. Backups fail until a lost value is found or overwritten. A keeper cannot tell an
+attachment whose file was deleted from one that has yet to come, unless it wrote it or has backed it up before; it then only warns.
