@@ -75,9 +75,27 @@ pub fn is_output(parameter: &Parameter) -> bool {
     )
 }
 
+fn is_input(parameter: &Parameter) -> bool {
+    !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+}
+
+/// Of one item for each parameter that is passed, those that the body is given. What CALL passes for an OUT parameter
+/// only holds its place.
+fn inputs_among<T: Clone>(routine: &Routine, passed: &[T]) -> Vec<T> {
+    let parameters = routine
+        .parameters
+        .iter()
+        .filter(|parameter| is_passed(routine, parameter));
+    parameters
+        .zip(passed)
+        .filter(|(parameter, _)| is_input(parameter))
+        .map(|(_, item)| item.clone())
+        .collect()
+}
+
 /// Whether a caller passes a value for it. CALL has a place for every parameter.
 fn is_passed(routine: &Routine, parameter: &Parameter) -> bool {
-    routine.is_procedure || !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+    routine.is_procedure || is_input(parameter)
 }
 
 /// CALL, as the query that reads the procedure like a function.
@@ -262,7 +280,7 @@ impl Runner {
     }
 
     /// A stored type as it is now: a table's row type changes with the table.
-    fn current(&self, ty: &Type) -> Type {
+    pub fn current(&self, ty: &Type) -> Type {
         ty.definition()
             .and_then(|_| self.type_by_oid(ty.oid()))
             .unwrap_or_else(|| ty.clone())
@@ -320,7 +338,11 @@ impl Runner {
     /// For CREATE FUNCTION: finds what mistakes can be found without running the body.
     pub fn check_body(&self, function: &Arc<Function>) -> Result<()> {
         let checked = self.body(function, 0).and_then(|body| match &*body {
-            Body::Sql(script) => script.check(self, &self.signature(function)?),
+            Body::Sql(script) => {
+                let mut signature = self.signature(function)?;
+                signature.arguments = inputs_among(&function.routine, &signature.arguments);
+                script.check(self, &signature)
+            }
             Body::Procedural(_) => Ok(()),
         });
         checked.map_err(Error::without_position)
@@ -351,8 +373,9 @@ impl Runner {
         let outcome = self.triggers.hiding_transition_tables(run);
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
-        self.in_stable_function.set(was_stable);
-        if snapshot.is_some() {
+        let is_stable = self.in_stable_function.replace(was_stable);
+        // If the statement had no snapshot yet, it keeps the one that a stable function took for it.
+        if snapshot.is_some() || !is_stable {
             self.current_snapshot.replace(snapshot);
         }
         let value = outcome.map_err(Error::without_position)?;
@@ -409,6 +432,12 @@ impl Runner {
             self.hold(argument, LARGE_VARIABLE_BYTES)?;
         }
         self.nested(Some(routine), || match &*self.body(&function, 0)? {
+            Body::Sql(script) if routine.is_procedure => script.run(
+                self,
+                &inputs_among(routine, &types),
+                &inputs_among(routine, call.values),
+                wanted,
+            ),
             Body::Sql(script) => script.run(self, &types, call.values, wanted),
             Body::Procedural(program) => {
                 let mut frame = Frame::new(
@@ -435,7 +464,14 @@ impl Runner {
                     };
                     let passed = is_passed(routine, parameter)
                         .then(|| arguments.next())
-                        .flatten();
+                        .flatten()
+                        .map(|(value, ty)| {
+                            if is_input(parameter) {
+                                (value, ty)
+                            } else {
+                                (Value::Null, ty)
+                            }
+                        });
                     frame.give(
                         slot,
                         passed.unwrap_or((Value::Null, declared)),
