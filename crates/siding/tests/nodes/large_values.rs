@@ -328,9 +328,14 @@ fn backups_hold_large_values_and_copy_each_once() {
             node.rows(DIGESTS)
         );
         without_blobs(&node, || {
-            let printed = succeeds(siding("backup", node.data()).arg(&whole));
+            let printed = refuses(siding("backup", node.data()).arg(fleet.folder().join("bare")));
             assert_says(&printed, "18 large values are left out");
+            succeeds(siding("backup", node.data()).arg(&whole));
         });
+        assert_eq!(
+            restored(&fleet, "e", &whole).rows(DIGESTS),
+            node.rows(DIGESTS)
+        );
     }
 }
 
@@ -581,7 +586,7 @@ fn an_attachment_that_does_not_fit_a_raced_type_is_an_error_until_it_is_replaced
 }
 
 #[test]
-fn a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do() {
+fn a_damaged_value_that_no_peer_has_is_listed_and_holds_up_nothing() {
     let fleet = fleet();
     let depot = found(&fleet, &Kind::Ordinary.schema());
     let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
@@ -592,21 +597,20 @@ fn a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do() {
         .remove(0);
     flip_a_byte(&blob_files(&tablet)[0]);
     link.heal();
-    let advice = format!(
-        "SELECT last_error LIKE '%_row_id {row}%delete the row%' FROM siding.peers WHERE last_error > ''"
-    );
-    depot.eventually(&advice, &["t"]);
-    tablet.eventually(&advice, &["t"]);
-    let listed =
-        "SELECT kind, table_name, row_id, row_data -> 'jpeg' ->> 'hint' LIKE '%delete the row%'
-                  FROM siding.conflicts";
-    tablet.expect(listed, &[&format!("incomplete|photos|{row}|t")]);
+    depot.eventually("SELECT count(*) FROM photos", &["2"]);
+    let listed = "SELECT kind, table_name, row_id FROM siding.conflicts";
+    tablet.expect(listed, &[&format!("incomplete|photos|{row}")]);
+    depot.eventually(listed, &[&format!("incomplete|photos|{row}")]);
+    for node in [&depot, &tablet] {
+        node.fails("SELECT jpeg FROM photos WHERE id = 1", "XX001");
+    }
 
     tablet.run(&format!(
         "UPDATE photos SET jpeg = NULL WHERE _row_id = '{row}'"
     ));
     tablet.expect(listed, &[]);
-    depot.eventually("SELECT count(*) FROM photos", &["2"]);
+    depot.eventually(listed, &[]);
+    depot.expect("SELECT count(*), count(jpeg) FROM photos", &["2|0"]);
 }
 
 #[test]

@@ -258,10 +258,28 @@ fn a_tablet_that_does_not_supply_its_value_blocks_only_itself() {
     fleet.sync(2, 0);
     assert_eq!(fleet.rows(0), 1000);
 
+    assert!(!fleet.shows(0, id));
+
+    // Once it has said that the value is lost, its rows come without it, and that is listed.
     fleet.link(liar).is_silent = false;
+    fleet.settle_slowly();
+    assert!(fleet.shows(0, id) && !fleet.has(0, id));
+    assert_eq!(fleet.lost(0), [id]);
+}
+
+#[test]
+fn a_tablet_cannot_call_a_value_lost_that_the_depot_has_from_another_scope() {
+    let mut fleet = fleet(&["all", "a"]);
+    let row = fleet.photograph(0, 'a', &noise(0, 1000), ORDINARY).row;
+    fleet.sync(1, 0);
+    let elsewhere = Location::of(scope('b'));
+    let secret = write_photo(fleet.store(0), row, elsewhere, &noise(1, MB), ORDINARY);
+    let before = fleet.store(0).snapshot().document(row).unwrap();
+    fleet.refer(1, 'a', secret, ORDINARY);
+    fleet.connect(1, 0);
     let error = fleet.try_settle().unwrap_err();
     assert!(matches!(error, Error::BlobWithheld(_)), "{error}");
-    assert!(!fleet.shows(0, id));
+    assert_eq!(fleet.store(0).snapshot().document(row).unwrap(), before);
 }
 
 #[test]
