@@ -886,7 +886,6 @@ def run_import(f, url, depot):
     return siding(f, "import", "--from", url, "--to", f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{depot.port}/siding")
 
 
-@expected_failure
 @case("loss", "PHOTO-24")
 def import_copies_a_reloaded_table_as_empty(f):
     """A job reloads a table with TRUNCATE and INSERT as the import starts. The import succeeds with neither the old rows nor the new."""

@@ -19,6 +19,9 @@ const BEGIN: &str =
     SET synchronize_seqscans = off; SET standard_conforming_strings = on;
     BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY;";
 
+/// How often a new snapshot is taken if tables turn out to have been replaced since the last.
+const SNAPSHOT_ATTEMPTS: usize = 5;
+
 /// The relations that a dump has, as `c`, with their schemas as `n`.
 const USERS_RELATIONS: &str = "pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'
@@ -68,6 +71,19 @@ pub(crate) struct Source {
 impl Source {
     /// Takes the snapshot, and lists its tables.
     pub fn open(database: &str) -> Result<(Self, Vec<Table>)> {
+        for _ in 0..SNAPSHOT_ATTEMPTS {
+            if let Some(opened) = Self::try_open(database)? {
+                return Ok(opened);
+            }
+        }
+        bail!(
+            "tables in PostgreSQL were truncated, rewritten or replaced each time that a snapshot was taken, and nothing \
+             was changed. Stop the job that does that, and import again"
+        )
+    }
+
+    /// `None` if a table was replaced between the snapshot and its lock. The snapshot would show it empty.
+    fn try_open(database: &str) -> Result<Option<(Self, Vec<Table>)>> {
         let mut holder = Process::start(psql(database).stdin(Stdio::piped()))?;
         let snapshot = holder.ask(&format!("{BEGIN} SELECT pg_export_snapshot()"))?;
         let listed = holder.ask(&as_json(&format!(
@@ -92,14 +108,20 @@ impl Source {
             };
             table.rows = holder.ask(&format!("{lock}; SELECT {count}"))?.parse()?;
         }
-        Ok((
-            Self {
-                database: database.to_owned(),
-                snapshot,
-                _holder: holder,
-            },
-            tables,
-        ))
+        // The catalogs are read as of the snapshot, while the functions say how things are now.
+        let replaced = holder.ask(&format!(
+            "SELECT count(*) FROM {USERS_RELATIONS} AND c.relkind IN ('r', 'p') AND (
+                 nullif(c.relfilenode, 0) IS DISTINCT FROM pg_relation_filenode(c.oid)
+                 OR c.oid IS DISTINCT FROM to_regclass(format('%I.%I', n.nspname, c.relname))
+                 OR c.relkind = 'p' AND ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = c.oid ORDER BY 1)
+                     <> ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid) WHERE level = 1 ORDER BY 1))"
+        ))?;
+        let source = Self {
+            database: database.to_owned(),
+            snapshot,
+            _holder: holder,
+        };
+        Ok((replaced == "0").then_some((source, tables)))
     }
 
     pub fn dump(&self, section: Section, tables: &[Table]) -> Result<String> {
