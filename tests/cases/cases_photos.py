@@ -918,7 +918,6 @@ def import_changes_generated_values_silently(f):
     f.expect(found == expected or is_told, f"same-values: {found}, and not {expected}")
 
 
-@expected_failure
 @case("wrong", "PHOTO-27")
 def import_doubles_backslashes_in_the_schema(f):
     """With standard_conforming_strings off in the source, defaults and CHECK constraints come out with their backslashes doubled."""

@@ -19,6 +19,9 @@ const BEGIN: &str =
     SET synchronize_seqscans = off; SET standard_conforming_strings = on;
     BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY;";
 
+/// How a dump says whether backslashes in its strings are plain characters.
+const STRINGS_SETTING: &str = "SET standard_conforming_strings ";
+
 /// How often a new snapshot is taken if tables turn out to have been replaced since the last.
 const SNAPSHOT_ATTEMPTS: usize = 5;
 
@@ -138,7 +141,23 @@ impl Source {
             .iter()
             .flat_map(|table| table.partitions.iter().flatten());
         command.args(partitions.map(|partition| format!("--exclude-table={partition}")));
-        Process::start(&mut command)?.read_all()
+        let has_plain_strings = |dump: &str| {
+            let setting = dump.lines().find(|line| line.starts_with(STRINGS_SETTING));
+            setting.is_none_or(|line| line.ends_with("= on;"))
+        };
+        let dump = Process::start(&mut command)?.read_all()?;
+        if has_plain_strings(&dump) {
+            return Ok(dump);
+        }
+        // Its backslashes are doubled. This is not done from the start, since poolers refuse options.
+        let options = std::env::var("PGOPTIONS").unwrap_or_default();
+        let options = format!("{options} -c standard_conforming_strings=on");
+        let dump = Process::start(command.env("PGOPTIONS", options))?.read_all()?;
+        ensure!(
+            has_plain_strings(&dump),
+            "PostgreSQL has standard_conforming_strings off. Add -c standard_conforming_strings=on to the options in --from"
+        );
+        Ok(dump)
     }
 
     /// The rows of a query, each made into a `T` by the names of its columns.
