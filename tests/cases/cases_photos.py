@@ -933,7 +933,6 @@ def import_doubles_backslashes_in_the_schema(f):
     f.expect((found := answer(depot, "INSERT INTO assets DEFAULT VALUES RETURNING folder")) == [("C:\\photos",)], f"same-defaults: {found}")
 
 
-@expected_failure
 @case("wrong", "PHOTO-25")
 def import_is_silent_about_the_servers_date_order(f):
     """The server reads dates day first, as British ones do. The import reports no difference, and 3 April is then stored as 4 March."""

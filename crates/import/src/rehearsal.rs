@@ -103,7 +103,15 @@ struct Surroundings {
     large_objects: u64,
     logins: Vec<String>,
     settings: Vec<String>,
+    /// Those of [`MEANINGFUL_SETTINGS`] that a new session does not have at their defaults.
+    server_settings: Vec<String>,
 }
+
+/// The settings that change what an application's statements mean, or how their results read.
+const MEANINGFUL_SETTINGS: &str = "'DateStyle', 'IntervalStyle', 'timezone_abbreviations', 'standard_conforming_strings',
+    'backslash_quote', 'array_nulls', 'transform_null_equals', 'search_path', 'bytea_output', 'extra_float_digits',
+    'default_transaction_isolation', 'default_transaction_read_only', 'session_replication_role', 'lc_monetary',
+    'lc_numeric', 'lc_time'";
 
 impl Findings {
     /// Fails if leaving the step out would be no remedy.
@@ -158,18 +166,22 @@ impl Findings {
     }
 
     pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
-        let query = "SELECT datcollate AS collation, current_setting('timezone') AS time_zone,
+        let query = format!("SELECT datcollate AS collation, current_setting('timezone') AS time_zone,
                 (SELECT count(*) FROM pg_largeobject_metadata) AS large_objects,
                 ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND oid <> 10 ORDER BY 1) AS logins,
-                ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase = d.oid) AS settings
-            FROM pg_database d WHERE datname = current_database()";
+                ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase IN (0, d.oid)) AS settings,
+                ARRAY(SELECT name || '=' || reset_val FROM pg_settings WHERE name IN ({MEANINGFUL_SETTINGS})
+                      AND reset_val <> boot_val AND reset_val NOT IN ('Default', 'C', 'POSIX', 'C.UTF-8', 'C.utf8')
+                      ORDER BY 1) AS server_settings
+            FROM pg_database d WHERE datname = current_database()");
         for Surroundings {
             collation,
             time_zone,
             large_objects,
             logins,
             settings,
-        } in source.rows(query)?
+            server_settings,
+        } in source.rows(&query)?
         {
             if large_objects > 0 {
                 self.refused.push(Finding::new(
@@ -206,6 +218,15 @@ impl Findings {
                 format!("settings {}", settings.join(", ")),
                 reason,
             );
+            let reason = "the server's settings are not copied, and this one changes how statements are read or answered; \
+                          set it with ALTER DATABASE";
+            for setting in server_settings {
+                note(
+                    !settings.contains(&setting),
+                    format!("setting {setting}"),
+                    reason,
+                );
+            }
         }
         Ok(())
     }
