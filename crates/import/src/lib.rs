@@ -104,10 +104,20 @@ impl Import {
             .iter()
             .try_for_each(|step| target.run(&step.sql).with_context(|| step.object.clone()))?;
         target.run("COMMIT")?;
-        self.fill(&mut target, progress).context(
+        let rows = self.fill(&mut target, progress).context(
             "the import failed, and the node has only a part of the database. Mend the cause, start the node on an empty \
              folder, and import again",
-        )
+        )?;
+        let changed = rows::changed_generated_columns(self, &mut target)
+            .context("all was copied, but the generated columns could not be compared")?;
+        ensure!(
+            changed.is_empty(),
+            "all was copied, but these generated columns have other values on the node than in PostgreSQL:\n  {}\n\
+             If their values matter, make them plain columns there (ALTER COLUMN ... DROP EXPRESSION), and import again \
+             into an empty folder",
+            changed.join("\n  ")
+        );
+        Ok(rows)
     }
 
     fn fill(

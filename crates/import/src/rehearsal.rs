@@ -99,6 +99,7 @@ fn attempt(target: &mut Target, sql: &str) -> Result<Option<Failure>> {
 #[derive(Deserialize)]
 struct Surroundings {
     collation: String,
+    character_classes: String,
     time_zone: String,
     large_objects: u64,
     logins: Vec<String>,
@@ -166,7 +167,8 @@ impl Findings {
     }
 
     pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
-        let query = format!("SELECT datcollate AS collation, current_setting('timezone') AS time_zone,
+        let query = format!("SELECT datcollate AS collation, datctype AS character_classes,
+                current_setting('timezone') AS time_zone,
                 (SELECT count(*) FROM pg_largeobject_metadata) AS large_objects,
                 ARRAY(SELECT rolname FROM pg_roles WHERE rolcanlogin AND oid <> 10 ORDER BY 1) AS logins,
                 ARRAY(SELECT unnest(setconfig) FROM pg_db_role_setting WHERE setdatabase IN (0, d.oid)) AS settings,
@@ -176,6 +178,7 @@ impl Findings {
             FROM pg_database d WHERE datname = current_database()");
         for Surroundings {
             collation,
+            character_classes,
             time_zone,
             large_objects,
             logins,
@@ -198,6 +201,11 @@ impl Findings {
                 !is_by_bytes,
                 format!("collation {collation}"),
                 "text is sorted by its bytes, so 'Z' comes before 'a'",
+            );
+            note(
+                !["C", "POSIX"].contains(&character_classes.as_str()),
+                format!("character classes {character_classes}"),
+                "upper(), lower(), ILIKE and patterns take only A to Z for letters",
             );
             let is_utc = ["UTC", "Etc/UTC", "GMT"].contains(&time_zone.as_str());
             note(

@@ -1,6 +1,7 @@
 //! Copying the rows: several tables at once, each in transactions of a bounded size.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::BufRead;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -56,6 +57,41 @@ pub(crate) fn copy(import: &Import, progress: &(dyn Fn(u64) + Sync)) -> Result<u
         })?;
     }
     Ok(copy.done.into_inner())
+}
+
+/// The generated columns that have other values on the node, which has computed them anew.
+pub(crate) fn changed_generated_columns(
+    import: &Import,
+    target: &mut Target,
+) -> Result<Vec<String>> {
+    const SAME_FORMS: &str = "SET timezone = 'UTC'; SET bytea_output = hex; SET datestyle = ISO;
+        SET intervalstyle = postgres; SET extra_float_digits = 3";
+    target.run(SAME_FORMS)?;
+    let mut changed = Vec::new();
+    for table in &import.tables {
+        for column in table.columns.iter().filter(|column| column.is_generated) {
+            let query =
+                |rows: &str| format!("COPY (SELECT {} FROM {rows}) TO STDOUT", column.sql_name);
+            let theirs = format!("{SAME_FORMS}; {}", query(&table.own_rows()));
+            let mut source = import.source.start(&theirs)?;
+            let expected = digest(&mut source.output)?;
+            source.finish()?;
+            if digest(target.copy_out(&query(&table.sql_name))?)? != expected {
+                changed.push(format!("{}.{}", table.sql_name, column.sql_name));
+            }
+        }
+    }
+    Ok(changed)
+}
+
+/// Stands for some lines, whatever their order.
+fn digest(lines: impl BufRead) -> Result<u64> {
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    let mut sum = 0_u64;
+    for line in lines.split(b'\n') {
+        sum = sum.wrapping_add(hasher.hash_one(line?));
+    }
+    Ok(sum)
 }
 
 impl Copy<'_> {

@@ -1,6 +1,6 @@
 //! A session on the node, set up as a dump expects.
 
-use std::io::Write;
+use std::io::{BufRead, Write};
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
@@ -88,6 +88,11 @@ impl Target {
             "SELECT setval(to_regclass({}), '{value}', {is_called})",
             literal(name)
         ))
+    }
+
+    /// The output of a `COPY ... TO STDOUT`.
+    pub fn copy_out(&mut self, sql: &str) -> Result<impl BufRead, Failure> {
+        Ok(self.client.copy_out(sql)?)
     }
 
     /// Commits rows in COPY's text format, and tells how many there were.
