@@ -258,7 +258,6 @@ def revoked_depot_says_its_attachments_have_reached_a_depot(f):
     f.expect(not delivered(retired) or local(staying) == 5, f"reached_depot: true while the only other depot has {local(staying)} of 5 photographs")
 
 
-@expected_failure
 @case("promise", "PHOTO-20")
 def second_loss_in_a_dismissed_row_is_never_listed(f):
     """A lost photograph is dismissed and taken again. When the new one is lost too, siding.conflicts says nothing."""

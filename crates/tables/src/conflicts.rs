@@ -33,7 +33,8 @@ use crate::errors::{from_members, from_store};
 use crate::keys::{self, FLAWS, Span};
 use crate::snapshot::Snapshot;
 
-/// The store's table of `incomplete` entries that were dismissed, by their row ids.
+/// The store's table of `incomplete` entries that were dismissed, by their row ids, or for lost values by the ids of
+/// their losses.
 pub(crate) const DISMISSED_RELEASES: TableId = TableId(16);
 
 /// What the entry of an ordinary large value says when this node could not supply it to a peer.
@@ -93,7 +94,7 @@ impl Snapshot {
         for id in unsendable {
             describer.add_lost_value(id, Some(UNSENDABLE_HINT))?;
         }
-        for loss in lost_values(&self.stored)? {
+        for (loss, _) in lost_values(&self.stored)? {
             describer.add_lost_value(loss, None)?;
         }
 
@@ -192,17 +193,16 @@ pub(crate) fn incomplete(stored: &siding_store::Snapshot) -> Result<Vec<Conflict
     Ok(conflicts)
 }
 
-/// The lost large values that are listed as `incomplete`.
-pub(crate) fn lost_values(stored: &siding_store::Snapshot) -> Result<Vec<BlobId>> {
+/// The lost large values that are listed as `incomplete`, each with the key that would dismiss it.
+pub(crate) fn lost_values(stored: &siding_store::Snapshot) -> Result<Vec<(BlobId, RowKey)>> {
     let mut listed = Vec::new();
     for lost in stored.lost_blobs().map_err(from_store)? {
-        let dismissal = RowKey::new(DISMISSED_RELEASES, lost.row.row);
-        let dismissal = stored.document(dismissal).map_err(from_store)?;
-        // A cell that has been overwritten since a move stays behind in the old scope.
-        let document = stored.document(lost.row).map_err(from_store)?;
-        let mut blobs = document.columns().filter_map(|cell| cell.blob(lost.row));
-        if dismissal.is_empty() && document.is_visible() && blobs.any(|(id, _)| id == lost) {
-            listed.push(lost);
+        let Some(loss) = stored.loss_id(lost).map_err(from_store)? else {
+            continue;
+        };
+        let dismissal = RowKey::new(DISMISSED_RELEASES, loss);
+        if stored.document(dismissal).map_err(from_store)?.is_empty() {
+            listed.push((lost, dismissal));
         }
     }
     Ok(listed)

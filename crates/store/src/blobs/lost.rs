@@ -4,14 +4,15 @@
 //! row: named after the blob     BLOB: its id     IS_LOST: 0 or 1
 //! ```
 //!
-//! A blob that has been found is never listed again, so two nodes that cannot reach each other do
-//! not take turns at listing it and taking it back.
+//! A blob that has been found is listed again only if it has been written again since, or every
+//! depot says that it lacks it. So two nodes that cannot reach each other do not take turns at
+//! listing it and taking it back.
 //!
 //! The entries are not signed, and any member can write one. So the list is only ever shown. Nothing
 //! that fetches, offers, evicts or collects a blob may depend on it.
 
 use super::BlobId;
-use crate::{ColumnId, Location, Result, RowId, RowKey, Snapshot, Store, TableId};
+use crate::{Cell, ColumnId, Location, Result, RowId, RowKey, Snapshot, Store, TableId, Version};
 
 const LOST_BLOBS: TableId = TableId(24);
 const BLOB: ColumnId = ColumnId::FIRST_USER;
@@ -38,19 +39,52 @@ impl Snapshot {
         }
         Ok(losses)
     }
+
+    /// Names one loss of a blob: this listing of it, for this write of it. `None` if the blob is not
+    /// listed, or its row no longer shows it.
+    pub fn loss_id(&self, id: BlobId) -> Result<Option<RowId>> {
+        let entry = self.document(row_of(id))?;
+        let (Some(listing), Some(write)) = (entry.cell(IS_LOST), self.shown_write(id)?) else {
+            return Ok(None);
+        };
+        // A conversion of the write has the same time.
+        let time = write.time.micros.to_be_bytes();
+        let parts = [
+            &b"loss"[..],
+            &id.to_bytes(),
+            &listing.version.to_bytes(),
+            &time,
+        ];
+        Ok(Some(RowId::named(&parts)))
+    }
+
+    /// The newest write of the blob among the cells that queries see. One that has been overwritten
+    /// since a move stays behind in the old scope, and does not count.
+    fn shown_write(&self, id: BlobId) -> Result<Option<Version>> {
+        let document = self.document(id.row)?;
+        let refers = |cell: &&Cell| cell.blob(id.row).is_some_and(|(blob, _)| blob == id);
+        let versions = document.columns().filter(refers).map(|cell| cell.version);
+        Ok(versions.max().filter(|_| document.is_visible()))
+    }
 }
 
 impl Store {
-    /// Lists blobs as lost, unless they have been listed before.
-    pub fn note_lost_blobs(&self, blobs: &[BlobId]) -> Result<()> {
+    /// Lists blobs as lost, each with whether every depot has said that it lacks it.
+    pub fn note_lost_blobs(&self, blobs: &[(BlobId, bool)]) -> Result<()> {
         let snapshot = self.snapshot();
         let mut write_set = self.draft(&snapshot);
         write_set.skip_gate();
-        for id in blobs {
-            let key = row_of(*id);
-            if snapshot.document(key)?.is_empty() {
+        for &(id, is_denied_by_all) in blobs {
+            let key = row_of(id);
+            let seen = snapshot.document(key)?;
+            let is_due = match seen.cell(IS_LOST) {
+                None => true,
+                Some(listing) if listing.value[..] == [1] => false,
+                Some(found) => is_denied_by_all || snapshot.shown_write(id)? > Some(found.version),
+            };
+            if is_due {
                 let values = [(BLOB, &id.to_bytes()[..]), (IS_LOST, &[1])];
-                write_set.insert(key, Location::GLOBAL, values)?;
+                write_set.update(key, &seen, Location::GLOBAL, values)?;
             }
         }
         self.commit(write_set).map(drop)

@@ -65,13 +65,13 @@ impl Exchange {
                 let mut author = want.author.iter();
                 author.any(|author| *author == self.store.node() || has_denied(author))
             };
-            let has_asked_enough =
-                depots.iter().all(has_denied) || want.hopeless_reviews >= PATIENCE_REVIEWS;
+            let is_denied_by_all = depots.iter().all(has_denied);
+            let has_asked_enough = is_denied_by_all || want.hopeless_reviews >= PATIENCE_REVIEWS;
             if (is_gone || is_denied_by_author(want))
                 && has_asked_enough
                 && !want.has_live_supplier(&state.links)
             {
-                lost.push(*id);
+                lost.push((*id, is_denied_by_all));
             }
         }
         drop(state);
@@ -87,7 +87,7 @@ impl Exchange {
         for (id, want) in &state.wants {
             let can_be_had = want.has_live_supplier(&state.links);
             if want.own_priority.is_some() && want.author == Some(author) && !can_be_had {
-                lost.push(*id);
+                lost.push((*id, false));
             }
         }
         drop(state);

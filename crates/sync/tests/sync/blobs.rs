@@ -684,6 +684,22 @@ fn an_attachment_is_listed_while_its_author_and_every_depot_lack_it() {
     assert!(fleet.has(0, id) && (0..3).all(|node| fleet.lost(node).is_empty()));
 }
 
+#[test]
+fn an_attachment_that_was_found_and_is_lost_again_is_listed_again() {
+    let mut fleet = fleet(&["all"]);
+    let id = fleet.photograph(0, 'a', &noise(0, MB), ATTACHMENT);
+    for _ in 0..2 {
+        fleet.store(0).blobs().evict(&id).unwrap();
+        fleet.restart(0);
+        fleet.settle_slowly();
+        assert_eq!(fleet.lost(0), [id]);
+        let location = Location::of(scope('a'));
+        write_photo(fleet.store(0), id.row, location, &noise(0, MB), ATTACHMENT);
+        fleet.settle_slowly();
+        assert_eq!(fleet.lost(0), []);
+    }
+}
+
 /// Writes an entry of the list of lost attachments, as a lying tablet could.
 fn forge_loss(store: &Store, row: RowId, id: BlobId, is_lost: bool) {
     let key = RowKey::new(TableId(24), row);

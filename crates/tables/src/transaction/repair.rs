@@ -34,8 +34,8 @@ enum Remedy {
         /// The other late cells, with what they read as now. That is NULL if they do not fit.
         rewritten: Vec<(ColumnId, Vec<u8>)>,
     },
-    /// For an `incomplete` entry, which has no row.
-    Record,
+    /// For `incomplete` entries, whose rows stay as they are. These keys record that they were dismissed.
+    Record(Vec<RowKey>),
 }
 
 impl Transaction {
@@ -50,10 +50,16 @@ impl Transaction {
         let remedy = match catalog.table(key.table.0) {
             _ if key.table == DISMISSED_RELEASES => {
                 let released = conflicts::incomplete(&latest.stored)?;
-                let lost = conflicts::lost_values(&latest.stored)?;
-                let is_listed = released.iter().any(|entry| entry.row_id == row)
-                    || lost.iter().any(|blob| blob.row.row == row);
-                is_listed.then_some(Remedy::Record)
+                let mut records = Vec::new();
+                if released.iter().any(|entry| entry.row_id == row) {
+                    records.push(key);
+                }
+                for (blob, record) in conflicts::lost_values(&latest.stored)? {
+                    if blob.row.row == row {
+                        records.push(record);
+                    }
+                }
+                (!records.is_empty()).then_some(Remedy::Record(records))
             }
             Some(table) if seen.is_visible() => acceptance(table, row, &seen)?,
             table => Some(Remedy::Delete(
@@ -116,12 +122,13 @@ impl Dismissal {
                 });
                 draft.adopt(*key, Document::from_cells(cells.collect()))
             }
-            Remedy::Record => draft.update(
-                *key,
-                seen,
-                Location::GLOBAL,
-                [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))],
-            ),
+            Remedy::Record(records) => {
+                for record in records {
+                    let values = [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))];
+                    draft.update(*record, Document::EMPTY, Location::GLOBAL, values)?;
+                }
+                Ok(())
+            }
         }
     }
 }
