@@ -54,6 +54,8 @@ pub struct Runner {
     pub in_stable_function: Cell<bool>,
     /// Whether something is running that its transaction must outlast: a function, a trigger or a block with handlers.
     pub is_atomic: Cell<bool>,
+    /// Whether code is running that someone other than the session's login [may have written](crate::authors).
+    pub runs_foreign_code: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
@@ -64,6 +66,9 @@ pub struct Runner {
     /// The labels that this transaction has added to enums.
     pub new_labels: RefCell<Vec<Oid>>,
     pub confinement: Option<Confinement>,
+    /// Whether it evaluates, with no client, a default that a node with scopes could have written. That
+    /// may use sequences and read unscoped tables, and so cannot show that node any other scope.
+    pub is_guarded: bool,
     /// Set if it has no client, and then in the place of its connection's interrupt.
     pub step_limit: Option<StepLimit>,
     started_at: Cell<i64>,
@@ -102,12 +107,15 @@ impl Runner {
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
             is_atomic: Cell::new(false),
+            // With no client, all that runs is the schema's.
+            runs_foreign_code: Cell::new(session.activity.process_id == 0),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             writing: RefCell::default(),
             literals: RefCell::default(),
             new_labels: RefCell::default(),
             confinement: None,
+            is_guarded: false,
             step_limit: None,
             started_at: Cell::new(now),
             stack_base: stack_position(),
@@ -265,6 +273,7 @@ impl Runner {
                 "{command} is not allowed in a non-volatile function"
             );
         }
+        self.check_unguarded(format_args!("run {command}"))?;
         self.check_may_change_sequence(command)
     }
 

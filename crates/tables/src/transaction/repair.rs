@@ -50,8 +50,11 @@ impl Transaction {
         let remedy = match catalog.table(key.table.0) {
             _ if key.table == DISMISSED_RELEASES => {
                 let released = conflicts::incomplete(&latest.stored)?;
+                let unsalvaged = conflicts::salvage_losses(&latest.stored)?;
                 let mut records = Vec::new();
-                if released.iter().any(|entry| entry.row_id == row) {
+                if released.iter().any(|entry| entry.row_id == row)
+                    || unsalvaged.iter().any(|(id, _)| *id == row)
+                {
                     records.push(key);
                 }
                 for (blob, record) in conflicts::lost_values(&latest.stored)? {
