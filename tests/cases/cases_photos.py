@@ -487,7 +487,6 @@ def damaged_dead_value_keeps_new_tablets_out(f):
     forget_damage(f)
 
 
-@expected_failure
 @case("loss", "PHOTO-8")
 def salvage_drops_a_missing_value_unlisted(f):
     """A damaged tablet also lacks the file of an undelivered value. The rest of its transaction arrives, and nothing is listed."""
@@ -507,6 +506,8 @@ def salvage_drops_a_missing_value_unlisted(f):
     is_told = until(lambda: listed(depot) or listed(tablet), 20, 0.5)
     shown = "the photograph from before the repair" if read(depot, 1) == digest(1) else read(depot, 1)
     f.expect(is_told, f"listed: nothing is, and the row that says 'after the repair' has {shown}")
+    f.sync()
+    f.expect("XX001" in read(depot, 1), f"bytes-or-error: {read(depot, 1)}")
     forget_damage(f)
 
 

@@ -223,10 +223,10 @@ fn a_commit_that_is_proposed_keeps_its_blob_and_one_that_is_dropped_leaves_nothi
     assert_eq!(scratch.count(), 0);
 }
 
-/// Damage can uncover an old version of a row, whose value was freed long ago. No peer would take a
-/// batch that refers to it, so the node could never deliver anything again.
+/// Without its cell the row would show an older value or NULL. With it, the value reads as an error
+/// and is listed, and peers take the row all the same.
 #[test]
-fn a_salvage_brings_back_no_reference_to_a_value_that_is_gone() {
+fn a_salvage_keeps_the_reference_to_a_value_that_is_gone() {
     let depot = Node::depot();
     let node = Node::depot();
     let freed = insert(&node, &noise(1, 3 * BLOCK));
@@ -239,6 +239,6 @@ fn a_salvage_brings_back_no_reference_to_a_value_that_is_gone() {
     let salvaged = node.store.salvage(&ScopeSet::Everything).unwrap();
     let snapshot = node.store.snapshot();
     assert!(snapshot.refers_to(&kept).unwrap());
-    assert!(!snapshot.refers_to(&freed).unwrap());
+    assert!(snapshot.refers_to(&freed).unwrap() && !node.store.blobs().has(&freed));
     assert_eq!(salvaged.rows, 2);
 }
