@@ -309,7 +309,6 @@ def removed_photograph_of_a_moved_row_is_never_freed(f):
     f.expect(until(lambda: not files(depot) and not files(tablet), 40), f"freed: {len(files(depot))} and {len(files(tablet))} files are left")
 
 
-@expected_failure
 @case("stuck", "PHOTO-14")
 def attachments_use_up_a_keepers_inodes(f):
     """A keeper goes on fetching small attachments until its file system has no inode left. It can then write nothing, nor take rows."""

@@ -23,6 +23,8 @@ const RESERVED_BYTES: u64 = 256 << 10;
 
 /// Left free by the files that a change is prepared in, so that small commits go on when a large one does not fit.
 const SCRATCH_RESERVED_BYTES: u64 = 2 << 20;
+/// No scratch file or large value takes the last inodes, which logs, flushes and a restart need.
+const RESERVED_INODES: u64 = 64;
 /// A scratch file is checked against the room that is left each time that it has grown by this much.
 const SCRATCH_STEP_BYTES: u64 = 64 << 10;
 
@@ -219,6 +221,9 @@ pub fn check_scratch_room(path: &Path, length: u64, bytes: usize) -> Result<()> 
     if length > 0 && length / SCRATCH_STEP_BYTES == end / SCRATCH_STEP_BYTES {
         return Ok(());
     }
+    if length == 0 && inodes(path).is_some_and(|(free, _)| free < RESERVED_INODES) {
+        return Err(Error::DiskFull);
+    }
     check_free(path, bytes as u64 + SCRATCH_RESERVED_BYTES)
 }
 
@@ -230,14 +235,24 @@ fn check_free(path: &Path, bytes: u64) -> Result<()> {
 }
 
 impl Store {
-    /// Whether less than a twentieth of the disk is free, and less than a gigabyte. What can wait
-    /// should leave the rest to rows.
+    /// Whether less than a twentieth of the disk is free, and less than a gigabyte, or few of its
+    /// inodes are. What can wait should leave the rest to rows.
     pub fn is_nearly_full(&self) -> bool {
+        let are_few = |(free, all): (u64, u64)| free < (all / 20).clamp(1_000, 50_000).min(all / 2);
+        if inodes(self.folder()).is_some_and(are_few) {
+            return true;
+        }
         rustix::fs::statvfs(self.folder()).is_ok_and(|disk| {
             let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
             disk.f_bavail < disk.f_blocks / 20 && free_bytes < 1 << 30
         })
     }
+}
+
+/// How many more files can be made, and how many in all. `None` if there is no such limit.
+fn inodes(path: &Path) -> Option<(u64, u64)> {
+    let disk = rustix::fs::statvfs(path).ok()?;
+    (disk.f_files > 0).then_some((disk.f_favail, disk.f_files))
 }
 
 /// Some file systems have no size, and say that they are full.
