@@ -651,7 +651,6 @@ def copy_documents(f, index):
     f.expect((peak := tablet.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
 
 
-@expected_failure
 @case("crash", "PHOTO-16")
 def index_on_large_values_takes_twice_their_size_in_memory(f):
     """A tablet's first copy of 400 MB of jsonb documents that have a GIN index takes over 800 MB of memory."""

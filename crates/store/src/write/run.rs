@@ -4,7 +4,7 @@
 //! entry:          | key's length: varint | key | 0 for a deletion, else the value's length + 1: varint | value |
 //! block:          entries, about 16 KB of them. Equal keys are never split between blocks.
 //!                 A huge value has a block to itself, so that looking up its neighbours does not read it.
-//! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with its first and last keys.
+//! block in a file: LZ4 of the block. Its place and checksum are kept in memory, with short bounds of its keys.
 //! ```
 //!
 //! Runs live no longer than the process, so their files have no names and need no cleaning up.
@@ -22,6 +22,8 @@ use crate::rocks::health::check_scratch_room;
 use crate::{Error, Result};
 
 const BLOCK_BYTES: usize = 16 << 10;
+/// An index's key can be a whole large value, so only this much of one is kept in memory.
+const BOUND_BYTES: usize = 256;
 /// Handling one more entry is about as much work as this many more bytes.
 const ENTRY_WEIGHT: usize = 200;
 
@@ -80,8 +82,20 @@ enum Content {
     },
 }
 
+/// `key` if it is short, and else a short key that is greater.
+fn upper_bound(key: &[u8]) -> Box<[u8]> {
+    if key.len() > BOUND_BYTES
+        && let Some(last) = key[..BOUND_BYTES].iter().rposition(|byte| *byte < u8::MAX)
+    {
+        return [&key[..last], &[key[last] + 1]].concat().into();
+    }
+    key.into()
+}
+
 struct Block {
+    /// The front of its first key, so none of its keys is less.
     first_key: Box<[u8]>,
+    /// The [`upper_bound`] of its last key.
     last_key: Box<[u8]>,
     /// Its bytes, and [`ENTRY_WEIGHT`] for each entry.
     weight: usize,
@@ -148,8 +162,8 @@ impl Run {
         };
         self.bytes += block.len();
         self.blocks.push(Block {
-            first_key: first_key.into(),
-            last_key: last_key.into(),
+            first_key: first_key[..first_key.len().min(BOUND_BYTES)].into(),
+            last_key: upper_bound(last_key),
             weight: block.len() + entries * ENTRY_WEIGHT,
             content,
         });
@@ -365,11 +379,13 @@ impl<'a> Merge<'a> {
                 next: 0,
             };
             while source.step() {
+                if source.key() < start {
+                    source.wake()?;
+                }
                 if source.key() >= start {
                     sources.push(Box::new(source));
                     break;
                 }
-                source.wake()?;
             }
         }
         let mut merge = Self {
@@ -382,10 +398,11 @@ impl<'a> Merge<'a> {
 
     #[inline]
     fn wake_least(&mut self) -> Result<()> {
-        self.sources
-            .peek_mut()
-            .filter(|source| source.waiting.is_some())
-            .map_or(Ok(()), |mut source| source.wake())
+        // A block's first key may turn out greater than its front, and another is then the least.
+        while self.sources.peek().is_some_and(|it| it.waiting.is_some()) {
+            self.sources.peek_mut().expect("it was just seen").wake()?;
+        }
+        Ok(())
     }
 
     #[inline]
@@ -433,6 +450,23 @@ impl<'a> Merge<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn long_keys_that_begin_alike_are_merged_in_order_from_any_start() {
+        let key = |n: u8| [&[n / 8; BOUND_BYTES][..], &[n; BLOCK_BYTES]].concat();
+        let keys = Vec::from_iter((0..30).map(key));
+        let runs = [0, 1, 2].map(|first| {
+            let own = keys[first..].iter().step_by(3);
+            Run::write(own.map(|key| (&key[..], None)), None).unwrap()
+        });
+        for first in 0..keys.len() {
+            let mut merge = Merge::new(&runs, &keys[first], Some(&keys[29])).unwrap();
+            for expected in &keys[first..29] {
+                assert!(merge.next_latest().unwrap().unwrap().0 == &expected[..]);
+            }
+            assert!(merge.peek().is_none());
+        }
+    }
 
     /// Moving 30,000 children in a publish that also brought a 60 MB value read that value for each of them, for hours.
     #[test]

@@ -1,0 +1,11 @@
+# PHOTO-16: an index on large values took twice their size in memory
+
+**How it showed.** A first copy of 400 MB of jsonb documents with a GIN index peaked at 907 MB, and `CREATE INDEX` likewise.
+
+**Cause.** Each such key is a block of its own in a sorted run, and a block kept its first and last key in memory.
+
+**Fix.** A block keeps bounds of at most 256 bytes, and a merge reads it before it relies on its first key.
+
+**Tests.** `index_on_large_values_takes_twice_their_size_in_memory`, `long_keys_that_begin_alike_are_merged_in_order_from_any_start`.
+
+**Cost, and what is left.** The index still has a copy of each value on disk.
