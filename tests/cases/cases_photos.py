@@ -275,7 +275,6 @@ def second_loss_in_a_dismissed_row_is_never_listed(f):
         depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
 
 
-@expected_failure
 @case("wrong", "PHOTO-19")
 def attachment_missed_by_a_racing_using_reads_null(f):
     """A USING races with set_attachment. New photographs read as NULL or as the old one, and siding.dismiss then destroys them."""
@@ -294,6 +293,11 @@ def attachment_missed_by_a_racing_using_reads_null(f):
     for row, key in [(1, 9), (2, 2)]:
         found = read(first, row)
         f.expect(found == digest(key) or isinstance(found, str), f"bytes-or-error: row {row} gives {found}, and not {digest(key)}")
+    first.run(["UPDATE photos SET note = 'seen'", "SELECT siding.dismiss(row_id) FROM siding.conflicts", "TABLE siding.attachments"])
+    original = "siding.read_attachment(row_id, row_data -> 'jpeg' ->> 'blake3')"
+    first.run([f"UPDATE photos SET jpeg = {original} FROM siding.conflicts WHERE row_id = _row_id", "SELECT siding.dismiss(row_id) FROM siding.conflicts"])
+    f.expect([read(first, 1), read(first, 2)] == [digest(9), digest(2)], f"repairable: {read(first, 1)}, {read(first, 2)}")
+    f.expect(not listed(first), f"dismissed: {listed(first)}")
 
 
 @expected_failure

@@ -8,20 +8,24 @@
 //! A reference is read as a [`Value::Large`], which costs no I/O. The bytes are read at once only if
 //! the schema's own machinery is sure to want them, so that a failure to read them is an error of the
 //! statement and is never taken for a NULL key or a broken check. [`ByteUse`] says when that is. A
-//! query gets a [`stand_in`] instead of that error, so that the rest of the row can still be used.
+//! query gets a stand-in instead of that error, so that the rest of the row can still be used.
 
 use std::any::Any;
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use siding_store::{BlobId, BlobPin, BlobRef, Blobs, RowId, RowKey, StagedBlob, TableId};
+use siding_store::{
+    BlobId, BlobPin, BlobRef, Blobs, Cell, Document, RowId, RowKey, StagedBlob, TableId,
+};
 use siding_values::{BlobSource, Context, Error, Expr, LargeValue, NoSession, Result, Type, Value};
 use siding_values::{SqlState, cell, error};
 
 use crate::catalog::{Column, Constraint, Definition, Index, KeySource, Table};
 use crate::conflicts::checks::RowCheck;
 use crate::errors::from_store;
+use crate::layout::CellSource;
 use crate::snapshot::Snapshot;
+use crate::writes::RowVersion;
 
 /// A value with more bytes than this is stored apart from its row.
 pub const LARGE_VALUE_BYTES: usize = 32 << 10;
@@ -149,6 +153,16 @@ impl<'a> Owner<'a> {
         source.into_value(reference, tag_of(cell), ty)
     }
 
+    /// Stands for a value that cannot be read. It gives `error` only if it is used, so that it can
+    /// still be overwritten or deleted. It is identical to no value that can be read.
+    pub fn stand_in(&self, reference: BlobRef, ty: &Type, error: Error) -> Value {
+        let source = Source {
+            failure: Some(error),
+            ..self.source(reference)
+        };
+        source.into_value(reference, NO_TAG, ty)
+    }
+
     fn source(&self, reference: BlobRef) -> Source {
         Source {
             blobs: Arc::clone(self.table.blobs()),
@@ -248,7 +262,7 @@ pub(crate) fn is_unreadable(error: &Error) -> bool {
     states.contains(&error.state)
 }
 
-/// The source of a value that could not be read, or computed from one that could not.
+/// The source of a generated value whose input could not be read.
 #[derive(Debug)]
 struct Unreadable(Error);
 
@@ -258,9 +272,8 @@ impl BlobSource for Unreadable {
     }
 }
 
-/// Stands for the value of `column` in a row, which could not be read. It gives `error` if it is
-/// used, and is identical only to another stand-in for the same value.
-pub(crate) fn stand_in(row: RowId, column: &Column, error: Error) -> Value {
+/// The [stand-in](Owner::stand_in) of a generated `column` whose input could not be read.
+pub(crate) fn generated_stand_in(row: RowId, column: &Column, error: Error) -> Value {
     let name = [&row.0.to_be_bytes()[..], &column.oid.to_be_bytes()].concat();
     let large = LargeValue {
         tag: NO_TAG,
@@ -272,12 +285,12 @@ pub(crate) fn stand_in(row: RowId, column: &Column, error: Error) -> Value {
     large.into()
 }
 
-/// Whether a value is a [`stand_in`].
+/// Whether a value is a [stand-in](Owner::stand_in).
 pub(crate) fn is_stand_in(value: &Value) -> bool {
-    matches!(value, Value::Large(large) if (&*large.source as &dyn Any).is::<Unreadable>())
+    matches!(value, Value::Large(large) if large.tag == NO_TAG)
 }
 
-/// The row with NULL for each [`stand_in`], from which keys can be made.
+/// The row with NULL for each stand-in, from which keys can be made.
 pub(crate) fn without_stand_ins(row: &[Value]) -> Cow<'_, [Value]> {
     let mut known = Cow::Borrowed(row);
     for (position, value) in row.iter().enumerate() {
@@ -362,6 +375,36 @@ impl Snapshot {
 }
 
 impl Table {
+    /// Those of `columns` that can have a [missed attachment](Column::missed_attachment).
+    pub(crate) fn raced_columns(&self, columns: impl Iterator<Item = usize>) -> Vec<usize> {
+        let is_raced = |position: &usize| {
+            let column = &self.columns[*position];
+            column.is_attachment && column.storage.history.cells(column.oid).count() > 1
+        };
+        columns.filter(is_raced).collect()
+    }
+
+    /// Makes each of the `raced` columns of a row read as an error if its latest write is a missed
+    /// attachment, and not as NULL or as the value before.
+    pub(crate) fn hide_stale_values(
+        &self,
+        raced: &[usize],
+        (id, version): (RowId, &RowVersion),
+        row: &mut [Value],
+    ) -> Result<()> {
+        for &position in raced {
+            let column = &self.columns[position];
+            if version.change(column.storage.cell).is_none()
+                && let Some(missed) = column.missed_attachment(&version.seen()?)
+                && let Some(reference) = BlobRef::decode(&missed.value)
+            {
+                let (owner, error) = (version.owner(self, id), column.unfit_attachment());
+                row[position] = owner.stand_in(reference, &column.data_type, error);
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the stored entries of the index at `place` may have NULL for an attachment.
     pub(crate) fn is_index_contested(&self, place: usize) -> bool {
         let reads_contested = |position: &usize| {
@@ -488,12 +531,19 @@ impl Column {
         if loads {
             return Err(error);
         }
-        // The error waits until the value is used, so that it can still be overwritten or deleted.
-        let source = Source {
-            failure: Some(error),
-            ..owner.source(reference)
-        };
-        Ok(Some(source.into_value(reference, NO_TAG, &self.data_type)))
+        Ok(Some(owner.stand_in(reference, &self.data_type, error)))
+    }
+
+    /// The attachment that is this column's latest write, if a `USING` on another node missed it.
+    /// It is then in a cell that the column no longer reads.
+    pub(crate) fn missed_attachment<'d>(&self, document: &'d Document) -> Option<&'d Cell> {
+        let cells = self.storage.history.cells(self.oid);
+        let written = cells.filter_map(|(cell, _)| document.cell(cell));
+        let newest = written
+            .filter(|it| !it.erased)
+            .max_by_key(|it| it.version)?;
+        let is_attachment = BlobRef::decode(&newest.value).is_some_and(|it| it.is_attachment);
+        (is_attachment && newest.column != self.storage.cell).then_some(newest)
     }
 
     /// Reads the lazy `value` of the cell `bytes` as if it were small. `None` if it does not fit.

@@ -313,7 +313,8 @@ impl Column {
     fn decode(&self, owner: &Owner, bytes: &[u8], loads_from: ByteUse) -> Result<Option<Value>> {
         match self.read(owner, bytes, loads_from) {
             Err(error) if loads_from == ByteUse::Always && large::is_unreadable(&error) => {
-                Ok(Some(large::stand_in(owner.row, self, error)))
+                let reference = BlobRef::decode(bytes).expect("only loading can fail");
+                Ok(Some(owner.stand_in(reference, &self.data_type, error)))
             }
             read => read,
         }
@@ -489,7 +490,7 @@ impl Decoder {
             row[position] = match &column.generated {
                 Some(expression) => match evaluate(&expression.bound, &generated.row, &NoSession) {
                     Err(error) if large::is_unreadable(&error) => {
-                        large::stand_in(id, column, error)
+                        large::generated_stand_in(id, column, error)
                     }
                     value => value.unwrap_or_default(),
                 },

@@ -29,6 +29,8 @@ pub struct Scan {
     log: Option<Arc<Mutex<TableWrites>>>,
     has_stored_rows: bool,
     shown: Shown,
+    /// For a query, the wanted columns that are [raced](Table::raced_columns).
+    raced: Vec<usize>,
     /// Made when the first row is needed, which it may never be.
     rows: Option<Reader>,
     /// The last index that was used.
@@ -73,6 +75,7 @@ impl Scan {
             log: snapshot.log(table).cloned(),
             has_stored_rows,
             shown,
+            raced: Vec::new(),
             rows: None,
             index: None,
             source: Source::One(None),
@@ -84,6 +87,7 @@ impl Scan {
     pub fn lazy(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let mut scan = Self::new(snapshot, table, columns);
         scan.decoder.make_lazy();
+        scan.raced = table.raced_columns(columns.iter().copied());
         if !snapshot.columns_with_new_labels(table).is_empty() {
             scan.shown = Shown::Unfit;
         }
@@ -215,16 +219,32 @@ impl Scan {
             .as_ref()
             .and_then(|log| log.lock().get(id, self.snapshot.tick).cloned())
         {
-            Some(write) => self.decoder.decode(id, &write.version, row),
-            None => self.fetch(id, row).map(drop),
+            Some(write) => self.decoder.decode(id, &write.version, row)?,
+            None => _ = self.fetch(id, row)?,
         }
+        self.hide_stale_values(id, row)
+    }
+
+    #[inline]
+    fn hide_stale_values(&self, id: RowId, row: &mut [Value]) -> Result<()> {
+        if !self.raced.is_empty()
+            && let Some(version) = self.snapshot.version(&self.table, id)?
+        {
+            self.table
+                .hide_stale_values(&self.raced, (id, &version), row)?;
+        }
+        Ok(())
     }
 
     /// Moves to the next row and writes each wanted column to `row[position]`, leaving the other slots alone.
     #[inline]
     pub fn next(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
         match self.shown {
-            Shown::All => self.next_of_all(row),
+            Shown::All if self.raced.is_empty() => self.next_of_all(row),
+            Shown::All => match self.next_of_all(row)? {
+                Some(id) => self.hide_stale_values(id, row).map(|()| Some(id)),
+                None => Ok(None),
+            },
             Shown::Unfit => Err(concurrent("change of the schema")),
             _ => self.next_of_latest_refresh(row),
         }

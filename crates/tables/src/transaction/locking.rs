@@ -52,9 +52,12 @@ impl LockedRow {
     ) -> Result<Self> {
         let mut decoder = Decoder::all(table);
         decoder.make_lazy();
+        let mut values = decoder.row(id, &version)?;
+        let raced = table.raced_columns(0..table.columns.len());
+        table.hide_stale_values(&raced, (id, &version), &mut values)?;
         Ok(Self {
             id,
-            values: decoder.row(id, &version)?,
+            values,
             table: Arc::clone(table),
             version,
             tick,

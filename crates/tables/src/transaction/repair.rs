@@ -87,8 +87,17 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
     let mut row = LazyRow::new(table, id, seen, &mut buffers);
     let mut retired = Vec::new();
     let mut rewritten = Vec::new();
+    let is_missed_attachment = |cell: ColumnId| {
+        let mut missed = table
+            .columns
+            .iter()
+            .filter_map(|it| it.missed_attachment(seen));
+        missed.any(|it| it.column == cell)
+    };
     for flaw in flaws::in_row(&mut row) {
         match flaw {
+            // Its entry goes once the column has been overwritten and the row is dismissed again.
+            Flaw::Retired(cell) if is_missed_attachment(cell) => {}
             Flaw::Retired(cell) | Flaw::OutdatedMark(cell) => retired.push(cell),
             Flaw::Disputed(witness) => retired.extend(witness.0),
             Flaw::Unfit(position) | Flaw::BehindFence(position) => {
