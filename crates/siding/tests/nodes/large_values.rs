@@ -3,6 +3,7 @@
 //! To show that a statement does not touch a value, these tests take the values' files away first.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, Write};
 use std::os::unix::fs::MetadataExt;
@@ -109,6 +110,17 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
         let mut client = node.connect().unwrap();
         let row = client.query_one("SELECT jpeg FROM photos WHERE id = 1", &[]);
         let first: Vec<u8> = row.unwrap().get(0);
+        let inodes = || {
+            BTreeSet::from_iter(
+                blob_files(&node)
+                    .iter()
+                    .map(|it| it.metadata().unwrap().ino()),
+            )
+        };
+        let before = inodes();
+        let save = "UPDATE photos SET seen = 4, jpeg = $1 WHERE id = 1";
+        assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
+        assert_eq!(inodes(), before, "the same bytes were stored again");
 
         without_blobs(&node, || {
             node.fails("SELECT jpeg FROM photos WHERE id = 1", kind.unreadable());
@@ -132,8 +144,6 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
                 20
             );
             node.expect("SELECT count(caption) FROM all_photos()", &["20"]);
-            let save = "UPDATE photos SET seen = 4, jpeg = $1 WHERE id = 1";
-            assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
             node.run("UPDATE photos SET region = 2, id = id WHERE id > 10");
             node.run("INSERT INTO photos (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET seen = 5");
             node.run("DO $$ DECLARE p record; BEGIN FOR p IN SELECT * FROM photos FOR UPDATE LOOP PERFORM p.id; END LOOP; END $$");
@@ -353,7 +363,12 @@ fn a_seed_has_the_large_values_of_its_scopes_and_no_others() {
                 .arg(&seed),
         );
         succeeds(siding("restore", &folder).arg(&seed));
-        assert_eq!(files_in(&folder.join("blobs")).len(), 2);
+        // The row that has left may come back, and its ordinary value would not be sent again.
+        let expected = match kind {
+            Kind::Ordinary => 3,
+            Kind::Attachment => 2,
+        };
+        assert_eq!(files_in(&folder.join("blobs")).len(), expected);
 
         let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
         link.cut();
