@@ -258,10 +258,28 @@ fn a_tablet_that_does_not_supply_its_value_blocks_only_itself() {
     fleet.sync(2, 0);
     assert_eq!(fleet.rows(0), 1000);
 
+    assert!(!fleet.shows(0, id));
+
+    // Once it has said that the value is lost, its rows come without it, and that is listed.
     fleet.link(liar).is_silent = false;
+    fleet.settle_slowly();
+    assert!(fleet.shows(0, id) && !fleet.has(0, id));
+    assert_eq!(fleet.lost(0), [id]);
+}
+
+#[test]
+fn a_tablet_cannot_call_a_value_lost_that_the_depot_has_from_another_scope() {
+    let mut fleet = fleet(&["all", "a"]);
+    let row = fleet.photograph(0, 'a', &noise(0, 1000), ORDINARY).row;
+    fleet.sync(1, 0);
+    let elsewhere = Location::of(scope('b'));
+    let secret = write_photo(fleet.store(0), row, elsewhere, &noise(1, MB), ORDINARY);
+    let before = fleet.store(0).snapshot().document(row).unwrap();
+    fleet.refer(1, 'a', secret, ORDINARY);
+    fleet.connect(1, 0);
     let error = fleet.try_settle().unwrap_err();
     assert!(matches!(error, Error::BlobWithheld(_)), "{error}");
-    assert!(!fleet.shows(0, id));
+    assert_eq!(fleet.store(0).snapshot().document(row).unwrap(), before);
 }
 
 #[test]
@@ -664,6 +682,22 @@ fn an_attachment_is_listed_while_its_author_and_every_depot_lack_it() {
     fleet.connect(1, 0);
     fleet.settle_slowly();
     assert!(fleet.has(0, id) && (0..3).all(|node| fleet.lost(node).is_empty()));
+}
+
+#[test]
+fn an_attachment_that_was_found_and_is_lost_again_is_listed_again() {
+    let mut fleet = fleet(&["all"]);
+    let id = fleet.photograph(0, 'a', &noise(0, MB), ATTACHMENT);
+    for _ in 0..2 {
+        fleet.store(0).blobs().evict(&id).unwrap();
+        fleet.restart(0);
+        fleet.settle_slowly();
+        assert_eq!(fleet.lost(0), [id]);
+        let location = Location::of(scope('a'));
+        write_photo(fleet.store(0), id.row, location, &noise(0, MB), ATTACHMENT);
+        fleet.settle_slowly();
+        assert_eq!(fleet.lost(0), []);
+    }
 }
 
 /// Writes an entry of the list of lost attachments, as a lying tablet could.
