@@ -479,7 +479,6 @@ def renumbered_twin_leaves_children_unlisted(f):
 
 # One node
 
-@expected_failure
 @case("wrong", "SCHEMA-9")
 def check_judged_without_settings_is_not_enforced(f, trigger=True):
     """A CHECK relies on the database's search_path or time zone. Valid rows are listed on a lone node, and UPDATE may then break the CHECK."""
@@ -492,7 +491,7 @@ def check_judged_without_settings_is_not_enforced(f, trigger=True):
         conn.execute("CREATE TABLE gauges (mm int CHECK (in_gauge(mm))); INSERT INTO gauges VALUES (1435)")
         conn.execute("CREATE TABLE shifts (began timestamptz, day date, CHECK (began::date = day)); INSERT INTO shifts VALUES ('2027-07-01 00:30', '2027-07-01')")
         entries = listed(node)
-        f.expect("gauges" not in str(entries), f"listed-rightly: {entries}")
+        f.expect(not entries, f"listed-rightly: {entries}")
         for sql in "UPDATE gauges SET mm = 9999", "UPDATE shifts SET day = '1999-01-01'":
             f.expect((got := ask(conn, sql)) == "ERROR 23514", f"enforced: {sql} gives {got}")
 

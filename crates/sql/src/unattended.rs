@@ -94,6 +94,7 @@ impl Unattended {
         let (connection, mut values) = (engine.database.connect(), Values::new(&login.name, true));
         (values.default_modes.read_only, values.lock_timeout) = (is_confined, Some(LOCK_PATIENCE));
         values.formats = Rc::new(formats);
+        values.find_names_as_clients_do(&connection.catalog());
         let database = engine.database_name.clone();
         let startup = Startup {
             login,
@@ -163,8 +164,20 @@ struct ConfinedSession {
 }
 
 impl Judge for ConfinedSession {
-    fn evaluate(&self, condition: &Expr, row: &[Value], now: i64) -> Result<Value> {
+    fn evaluate(
+        &self,
+        condition: &Expr,
+        row: &[Value],
+        now: i64,
+        settings: Option<&Settings>,
+    ) -> Result<Value> {
         let mut runner = Runner::begin(&self.session, now);
+        if let Some(settings) = settings {
+            runner.change_values(true, |values| {
+                values.formats = Rc::new(settings.clone());
+                Ok(())
+            })?;
+        }
         let inputs = Vec::from_iter(condition.columns().into_iter().map(|at| &row[at]));
         let catalog_version = runner.catalog().version();
         let digest = |now| digest(catalog_version, condition, &inputs, now);

@@ -27,5 +27,12 @@ pub trait Interpreter: Send + Sync {
 /// Evaluates conditions alike on every node.
 pub trait Judge {
     /// Fails with 0A000 if a function asks for anything but its arguments and the time, which is `now`.
-    fn evaluate(&self, condition: &Expr, row: &[Value], now: i64) -> Result<Value>;
+    /// `settings` take the place of the usual ones.
+    fn evaluate(
+        &self,
+        condition: &Expr,
+        row: &[Value],
+        now: i64,
+        settings: Option<&Settings>,
+    ) -> Result<Value>;
 }

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
+use siding_values::Settings;
 
 use super::stored::{self, Cells};
 use super::{Definition, Oid, PUBLIC_SCHEMA, Schema};
@@ -40,6 +41,11 @@ impl Object {
     /// By its creator's clock, in microseconds. Until it is committed, that is later than any write.
     pub fn created_at(&self) -> u64 {
         stored::field(&self.cells, stored::CREATED_AT).unwrap_or(u64::MAX)
+    }
+
+    /// For a CHECK or a domain: the time zone and such of the session that wrote it, if they were unusual.
+    pub fn settings(&self) -> Option<Settings> {
+        stored::field(&self.cells, stored::SETTINGS)
     }
 
     pub fn live(&self) -> Option<&Definition> {

@@ -7,7 +7,7 @@
 //!   If there is no such cast, that part of a check or an index does nothing, and a generated column fails.
 
 use siding_values::{
-    Coercion, Constant, Expr, ExprKind, Test, Value, Volatility, can_coerce, cell,
+    Coercion, Constant, Expr, ExprKind, Settings, Test, Value, Volatility, can_coerce, cell,
 };
 
 use super::resolve::free_name;
@@ -15,6 +15,7 @@ use super::stored::map_columns;
 use super::*;
 use crate::conflicts::checks::RowCheck;
 use crate::large::note_byte_uses;
+use crate::layout::depends_on_row_alone;
 use crate::renumbering::DroppedKey;
 
 impl Catalog {
@@ -235,6 +236,7 @@ impl Catalog {
                 checks.push(RowCheck {
                     since: self.binding_since(constraint),
                     created_at,
+                    settings: self.settings_of(constraint.oid, &condition.bound),
                     ..check
                 });
             }
@@ -249,7 +251,10 @@ impl Catalog {
                 for check in domain.checks.iter().filter(|check| check.validated) {
                     let mut condition = check.condition.bound.clone();
                     condition.map_columns(|_| position);
-                    checks.push(RowCheck::new("check", &check.name, condition, columns));
+                    checks.push(RowCheck {
+                        settings: self.settings_of(domain.oid, &condition),
+                        ..RowCheck::new("check", &check.name, condition, columns)
+                    });
                 }
                 let operand = Box::new(Expr::column(position, column.data_type.clone()));
                 let has_value = Expr::new(
@@ -270,6 +275,12 @@ impl Catalog {
             }
         }
         checks
+    }
+
+    /// The unusual settings under which a constraint or a domain was given this condition, if they can matter.
+    fn settings_of(&self, owner: Oid, condition: &Expr) -> Option<Settings> {
+        let settings = self.objects.get(owner)?.settings();
+        settings.filter(|_| !depends_on_row_alone(condition))
     }
 
     /// The columns that a table has ever had, as they are stored, and whether each was dropped.

@@ -1,6 +1,7 @@
 //! CHECK constraints as merged rows are held to them, which must give the same verdict on every node at any time.
 //!
-//! So the time zone is UTC, and the time is that of the row's last write. Each part of an AND is judged by itself, and
+//! So the time zone is UTC, and the time is that of the row's last write. A check that was written under other settings
+//! must be broken under those too. Each part of an AND is judged by itself, and
 //! one whose answer depends on more than the row and the time, as with `random()`, counts as met.
 //!
 //! A merge cannot run users' functions. The parts that call them are left for a [`Judge`], by way of a note.
@@ -8,7 +9,9 @@
 use std::cell::OnceCell;
 
 use siding_store::{ColumnId, Document, RowKey};
-use siding_values::{Body, Context, Expr, ExprKind, Result, SqlState, Value, Volatility};
+use siding_values::{
+    Body, Context, Expr, ExprKind, NoSession, Result, Settings, SqlState, Value, Volatility,
+};
 
 use crate::catalog::{Column, identity};
 use crate::interpreter::Judge;
@@ -34,6 +37,8 @@ pub(crate) struct RowCheck {
     pub since: Option<u64>,
     /// The same for one that may read the clock. A domain's has none, and must be broken at all times to be listed.
     pub created_at: Option<u64>,
+    /// Those of the session that wrote it, if they are unusual and can matter.
+    pub settings: Option<Settings>,
 }
 
 impl RowCheck {
@@ -57,13 +62,14 @@ impl RowCheck {
             cells,
             since: None,
             created_at: None,
+            settings: None,
         }
     }
 
     /// Whether a part that calls no user's function is false for these values, or fails for them.
     pub fn is_broken_by(&self, row: &[Value], document: &Document) -> bool {
-        self.has_broken(&self.parts, document, |part, now| {
-            layout::evaluate(part, row, &At(now))
+        self.has_broken(&self.parts, document, |part, now, settings| {
+            layout::evaluate(part, row, &At(now, settings))
         })
     }
 
@@ -71,11 +77,18 @@ impl RowCheck {
         &self,
         parts: &[Expr],
         document: &Document,
-        evaluate: impl Fn(&Expr, i64) -> Result<Value>,
+        evaluate: impl Fn(&Expr, i64, Option<&Settings>) -> Result<Value>,
     ) -> bool {
-        let is_broken = |part, now| match evaluate(part, now) {
+        let is_broken_under = |part, now, settings| match evaluate(part, now, settings) {
             Ok(result) => result.as_bool() == Some(false),
             Err(error) => error.state != SqlState::FEATURE_NOT_SUPPORTED,
+        };
+        let is_broken = |part, now| {
+            is_broken_under(part, now, None)
+                && self
+                    .settings
+                    .as_ref()
+                    .is_none_or(|settings| is_broken_under(part, now, Some(settings)))
         };
         let moments = self.moments(document);
         parts
@@ -123,10 +136,14 @@ fn calls_beyond_the_row(node: &Expr) -> bool {
         && (function.volatility == Volatility::Volatile || matches!(function.body, Body::Host))
 }
 
-/// No session, at a given time.
-struct At(i64);
+/// No session, at a given time, and under the usual settings unless others are given.
+struct At<'a>(i64, Option<&'a Settings>);
 
-impl Context for At {
+impl Context for At<'_> {
+    fn settings(&self) -> &Settings {
+        self.1.unwrap_or_else(|| NoSession.settings())
+    }
+
     fn transaction_time(&self) -> i64 {
         self.0
     }
@@ -170,8 +187,8 @@ impl<'a> Hearing<'a> {
             .get_or_init(|| interpreter.judge(&reader.interrupt))
             .as_ref()
             .map_err(Clone::clone)?;
-        let is_broken = check.has_broken(&check.calling_parts, document, |part, now| {
-            judge.evaluate(part, row, now)
+        let is_broken = check.has_broken(&check.calling_parts, document, |part, now, settings| {
+            judge.evaluate(part, row, now, settings)
         });
         reader.interrupt.check().map(|()| is_broken)
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use siding_values::{Context, Error, Result, error};
+use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
 use super::attachments::require_bytes_unneeded;
@@ -57,8 +57,30 @@ impl Transaction {
                 if let (Definition::Sequence(sequence), None) = (&definition, &old) {
                     self.start_sequence(sequence.oid)?;
                 }
+                self.keep_settings(&definition, old.as_ref(), context.settings());
                 self.validate(&definition, old.as_ref(), context)
             }
+        }
+    }
+
+    /// Stores the settings with a new CHECK, since it may hold only under them.
+    fn keep_settings(
+        &self,
+        definition: &Definition,
+        old: Option<&Definition>,
+        settings: &Settings,
+    ) {
+        let has_new_check = match (definition, old) {
+            (Definition::Constraint(new), None) => matches!(new.kind, ConstraintKind::Check(_)),
+            (Definition::Domain(new), None) => !new.checks.is_empty(),
+            (Definition::Domain(new), Some(Definition::Domain(old))) => {
+                new.checks.len() > old.checks.len()
+            }
+            _ => false,
+        };
+        if has_new_check && *settings != Settings::default() {
+            let cells = Cells::from([(stored::SETTINGS, stored::to_bytes(settings))]);
+            self.stage(definition.oid(), cells);
         }
     }
 

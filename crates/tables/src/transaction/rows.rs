@@ -275,6 +275,11 @@ impl Transaction {
                 let Some((check, old)) = check.zip(old) else {
                     return Ok(false);
                 };
+                // A row may be listed only for want of this session's settings.
+                let outcome = condition.bound.eval(&old.values, context);
+                if outcome.is_ok_and(|result| result.as_bool() != Some(false)) {
+                    return Ok(false);
+                }
                 Hearing::new(&self.latest()).lists(check, &old.values, &old.version.seen()?)
             };
             match condition
