@@ -17,6 +17,7 @@ use crate::statement::{Inputs, PlanCache, Results};
 impl Runner {
     /// Runs a statement, or for a query or a write only starts it.
     pub fn execute(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
+        self.forget_snapshot();
         match statement {
             Statement::Data(statement) => self.start(statement, inputs),
             Statement::Definition(definition) => self.define(definition, inputs).map(Results::done),
@@ -166,6 +167,10 @@ impl Runner {
         types: &[ast::TypeName],
         statement: &ast::DataStatement,
     ) -> Result<()> {
+        // It could take the name of one that the client is going to execute.
+        if self.may_become_superuser() {
+            self.check_own_code("prepare a statement for a superuser")?;
+        }
         let types = types
             .iter()
             .map(|ty| self.resolve_type(ty))

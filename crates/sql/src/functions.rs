@@ -25,7 +25,11 @@ pub fn library() -> &'static Library {
 }
 
 pub fn runner<'a>(call: &Call<'a>) -> Result<&'a Runner> {
-    call.host()
+    let runner: &Runner = call.host()?;
+    if runner.is_guarded && call.function.schema == "siding" {
+        runner.check_unguarded(format_args!("call siding.{}()", call.function.name))?;
+    }
+    Ok(runner)
 }
 
 /// The result of a function of type `void`.
@@ -241,7 +245,11 @@ fn signal(call: &Call, send: fn(&Activity)) -> Result<Value> {
         return Ok(false.into());
     };
     if target.user != runner.current_user() {
-        runner.check_superuser("signal the session of another role")?;
+        let action = "signal the session of another role";
+        runner.check_superuser(action)?;
+        runner.foreign_if(call.function.is_in_stored_sql, || {
+            runner.check_own_code(action)
+        })?;
     }
     send(&target);
     runner.check_interrupt().map(|()| true.into())

@@ -1,6 +1,7 @@
 //! The write path, which local commits and merges of peers' changes share.
 
 pub(crate) mod batch;
+pub(crate) mod brake;
 pub(crate) mod changes;
 pub(crate) mod commit_hook;
 pub(crate) mod evolution;
@@ -11,6 +12,7 @@ pub(crate) mod parallel;
 pub(crate) mod placer;
 pub(crate) mod rehearsal;
 pub(crate) mod rewrite;
+pub(crate) mod room;
 pub(crate) mod round;
 pub(crate) mod row_ids;
 pub(crate) mod run;
