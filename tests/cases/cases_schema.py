@@ -309,7 +309,6 @@ def open_insert_misses_merged_constraint(f, trigger=True):
 LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, mph int)", "INSERT INTO limits VALUES (1, 20), (2, 40)"]
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def late_delete_undone_by_table_rebuild(f, trigger=True):
     """A tablet deletes a row offline while a depot copies the table and drops the old one. The row is back everywhere, and nothing is listed."""
@@ -320,7 +319,6 @@ def late_delete_undone_by_table_rebuild(f, trigger=True):
     f.expect(not rows or listed(depot), f"kept-or-listed: the tablet deleted it, but there is {rows} and nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def late_null_undone_by_column_copy(f, trigger=True):
     """A tablet clears a value offline while a depot copies the column and drops the old one. The value is back, and nothing is listed."""
@@ -330,7 +328,6 @@ def late_null_undone_by_column_copy(f, trigger=True):
     f.expect(kph is None or listed(depot), f"kept-or-listed: the tablet lifted the limit, but it is {kph} and nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def cascade_undoes_late_reparenting(f, trigger=True):
     """A tablet gives a child another parent offline. A depot renumbers the old parent, and its cascade takes the child back, unlisted."""
@@ -599,3 +596,27 @@ def dropped_scope_column_opens_no_table(f):
     north.rows("INSERT INTO defects VALUES (1)")
     f.sync()
     f.expect(not (rows := tablet.rows("SELECT * FROM defects")), f"stays-in-scope: a tablet has {rows}")
+
+
+@case("loss", "SCHEMA-5")
+def undone_offline_work_is_listed_until_dismissed(f):
+    """A delete, a NULL and two new parents that a depot's migration undoes are listed alike everywhere, and nothing else is."""
+    depot, tablet = f.pair(*LIMITS, "CREATE TABLE signs (id int PRIMARY KEY, mph int)", "INSERT INTO signs VALUES (1, 20), (2, 40)",
+                           "CREATE TABLE bridges (id int PRIMARY KEY)", "INSERT INTO bridges VALUES (1), (2), (3)",
+                           "CREATE TABLE surveys (id int PRIMARY KEY, bridge int REFERENCES bridges ON UPDATE CASCADE ON DELETE SET NULL)",
+                           "INSERT INTO surveys VALUES (1, 1), (2, 3), (3, 2)", "UPDATE surveys SET bridge = 1 WHERE id = 3")
+    tablet.cut()
+    tablet.run(["DELETE FROM limits WHERE id = 1", "UPDATE signs SET mph = NULL WHERE id = 1", "INSERT INTO signs VALUES (3, NULL)",
+                "UPDATE surveys SET bridge = 2 WHERE id < 3"])
+    depot.run(["SELECT pg_sleep(0.1)", "BEGIN; CREATE TEMP TABLE kept AS TABLE limits; TRUNCATE limits; INSERT INTO limits TABLE kept; COMMIT",
+               "ALTER TABLE signs DROP mph", "UPDATE bridges SET id = 101 WHERE id = 1", "DELETE FROM bridges WHERE id = 3"])
+    tablet.heal()
+    f.sync()
+    entries = "SELECT table_name, row_data::text, written_by FROM siding.conflicts ORDER BY 1, 2"
+    wanted = [("limits", '{"id": 1, "_deleted": true}', "tablet"), ("signs", '{"id": 1, "mph": null}', "tablet"),
+              ("surveys", '{"id": 1, "bridge": 2}', "tablet"), ("surveys", '{"id": 2, "bridge": 2}', "tablet")]
+    for node in depot, tablet, f.add("newcomer", [depot]):
+        arrives(f, node, entries, wanted)
+    tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    arrives(f, depot, entries, [])
+    f.expect(not (found := depot.rows("SELECT * FROM siding.check()")), f"check: {found}")

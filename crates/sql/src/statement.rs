@@ -318,8 +318,13 @@ impl Runner {
         if !plan.is_current(self) {
             return Ok(None);
         }
-        let rows = self.while_running(&plan, || plan.run(self, snapshot, values.to_vec()))?;
-        Ok(Some(Results::Running { plan, rows }))
+        let rows =
+            self.while_running(&plan, || plan.run(self, snapshot.clone(), values.to_vec()))?;
+        Ok(Some(Results::Running {
+            plan,
+            rows,
+            snapshot: Some(snapshot),
+        }))
     }
 
     pub fn start_plan(&self, plan: Rc<Prepared>, values: &[Value]) -> Result<Results> {

@@ -18,7 +18,8 @@ use siding_values::{
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
-use crate::catalog::{Column, Index, KeySource, Oid, Table};
+use crate::catalog::{Column, Constraint, Index, KeySource, Oid, Table};
+use crate::choices::Choice;
 use crate::conflicts::checks::RowCheck;
 use crate::errors::from_store;
 use crate::large::{self, ByteUse, HeldBlob, Owner};
@@ -39,6 +40,8 @@ pub(crate) struct Layout {
     pub dropped_inputs: Vec<DroppedInput>,
     /// The foreign keys that the table once had, and has not been given again.
     pub dropped_keys: Vec<DroppedKey>,
+    /// One for each column that a referential action can write.
+    pub choices: Vec<Choice>,
     /// What each column reads in a row that has no cell for it.
     pub missing: Vec<Value>,
     /// For each column, whether such a row is listed, since there is no value that it should read.
@@ -70,6 +73,7 @@ impl Layout {
     pub fn new<'a>(
         columns: &[Column],
         indexes: &[Arc<Index>],
+        constraints: &[Arc<Constraint>],
         checks: Vec<RowCheck>,
         dropped_keys: Vec<DroppedKey>,
         columns_ever: impl Iterator<Item = (&'a Column, bool)>,
@@ -108,6 +112,7 @@ impl Layout {
             witnesses,
             dropped_inputs,
             dropped_keys,
+            choices: Choice::all(columns, constraints),
             needs_cell: missing.iter().map(Option::is_none).collect(),
             missing: missing.into_iter().map(Option::unwrap_or_default).collect(),
             indexes: indexes

@@ -8,6 +8,7 @@
 
 // What follows from the documents.
 pub mod catalog;
+mod choices;
 mod conflicts;
 mod derive;
 mod keys;

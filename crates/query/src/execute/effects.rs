@@ -204,10 +204,23 @@ impl Effects {
         old: &LockedRow,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
+        self.update_by_action(host, writer, old, new, &[])
+    }
+
+    /// The same, where a referential action has set the columns `acted_on`.
+    fn update_by_action(
+        &mut self,
+        host: &dyn Host,
+        writer: &Writer,
+        old: &LockedRow,
+        new: &mut Vec<Value>,
+        acted_on: &[usize],
+    ) -> Result<bool> {
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
-        host.transaction().update(writer.table()?, old, new, host)?;
+        host.transaction()
+            .update_by_action(writer.table()?, old, new, acted_on, host)?;
         self.find_orphans(host, writer, &old.values, Some(new))?;
         self.note(writer, &old.values, new).map(|()| true)
     }
@@ -352,7 +365,7 @@ impl Effects {
             for (position, value) in &assignments {
                 new[*position] = value.eval(&[], host)?;
             }
-            self.update(host, &writer, &child, &mut new)?;
+            self.update_by_action(host, &writer, &child, &mut new, &columns)?;
         }
         Ok(())
     }

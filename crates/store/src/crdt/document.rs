@@ -346,6 +346,11 @@ impl Document {
         })
     }
 
+    /// Whether the row was deleted by one node while another, which saw it alive, dropped its table.
+    pub fn has_unseen_delete(&self) -> bool {
+        is_unseen_delete(self.cell(ColumnId::DELETED), self.cell(ColumnId::YIELDED))
+    }
+
     /// Whether queries on this node return the row.
     pub fn is_visible(&self) -> bool {
         !self.is_deleted() && self.is_here()
@@ -427,6 +432,12 @@ impl Document {
         self.unproven.retain(keep);
         self.cells.len() + self.unproven.len() < len
     }
+}
+
+/// Whether a row's [`ColumnId::DELETED`] has beaten a delete that yields, and nobody has dismissed that.
+pub(crate) fn is_unseen_delete(deleted: Option<&Cell>, yielded: Option<&Cell>) -> bool {
+    yielded.is_some_and(|cell| !cell.value.is_empty())
+        && deleted.is_some_and(|cell| cell.version > Version::YIELDING)
 }
 
 /// Puts `cells` in order, with only the greatest of each scope and column.

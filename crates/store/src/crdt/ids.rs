@@ -162,6 +162,8 @@ impl ColumnId {
     /// digests, like that of [`ColumnId::DELETED`].
     pub const ROOTLESS: Self = Self(3);
     pub const FIRST_USER: Self = Self(16);
+    /// Left, erased but with a value, by a delete that [yields](crate::WriteSet::delete_yielding) to others.
+    pub const YIELDED: Self = Self(Self::FIRST_LINK.0 - 1);
     const FIRST_LINK: Self = Self(1 << 31);
 
     #[inline]

@@ -124,6 +124,12 @@ impl Version {
         author: WriterId::MIN,
     };
 
+    /// That of a delete which [yields](crate::WriteSet::delete_yielding) to any other real one.
+    pub(crate) const YIELDING: Self = Self {
+        time: HybridTimestamp::at(1000),
+        author: WriterId::MIN,
+    };
+
     /// How often a value can be converted and still be traced to its write.
     const CONVERSIONS_MAX: i128 = 8;
 

@@ -183,12 +183,51 @@ impl WriteSet {
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
     /// with the row's key. On a row that is deleted already, this erases the late updates.
     pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
+        self.write_delete(key, seen, keep, false)
+    }
+
+    /// The same for a row whose table is dropped, and which may live on in a copy. It loses to another node's
+    /// delete, so that [`Document::has_unseen_delete`] can tell of that one.
+    pub fn delete_yielding(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        keep: &[ColumnId],
+    ) -> Result<()> {
+        self.write_delete(key, seen, keep, true)
+    }
+
+    fn write_delete(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        keep: &[ColumnId],
+        yields: bool,
+    ) -> Result<()> {
         let Some(scope) = seen.scope() else {
             return Ok(());
         };
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
-            cells.push(self.cell(seen, scope, ColumnId::DELETED, seen.digests()));
+            let mut deleted = self.cell(seen, scope, ColumnId::DELETED, seen.digests());
+            if yields {
+                deleted.version = Version::YIELDING;
+            }
+            cells.push(deleted);
+        }
+        let mark = |version, value: &[u8]| Cell {
+            scope,
+            column: ColumnId::YIELDED,
+            version,
+            place: Dot::PENDING,
+            erased: true,
+            value: CellValue::from_slice(value),
+            seal: None,
+        };
+        if yields {
+            cells.push(mark(Version::YIELDING, &[1]));
+        } else if seen.has_unseen_delete() {
+            cells.push(mark(Version::YIELDING.converted(), &[]));
         }
         cells.extend(
             seen.columns()

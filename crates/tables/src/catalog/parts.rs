@@ -107,6 +107,7 @@ impl Catalog {
         let layout = Layout::new(
             &columns,
             &indexes,
+            &constraints,
             checks,
             dropped_keys,
             columns_ever,

@@ -15,6 +15,7 @@ use super::flaws::{self, Flaw, Loss};
 use super::verify::{Suspect, index_of};
 use super::{Conflict, timestamp};
 use crate::catalog::{Catalog, Definition, Oid, PUBLIC_SCHEMA, Table};
+use crate::choices::Choice;
 use crate::errors::{from_members, from_store, vanished};
 use crate::layout::{LazyRow, RowBuffers};
 use crate::snapshot::Snapshot;
@@ -199,6 +200,7 @@ impl<'a> Describer<'a> {
                 Flaw::Unfit(_)
                 | Flaw::BehindFence(_)
                 | Flaw::Retired(_)
+                | Flaw::Overruled(_)
                 | Flaw::Disputed(_)
                 | Flaw::OutdatedMark(_) => {
                     continue;
@@ -214,6 +216,9 @@ impl<'a> Describer<'a> {
                 Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                     let storage = &table.columns[position].storage;
                     late.push((storage.cell, storage.missing_cell()));
+                }
+                Flaw::Overruled(position) => {
+                    late.push((Choice::of(&table.columns, position).chosen, None))
                 }
                 Flaw::Retired(cell) => late.push((cell, None)),
                 Flaw::Disputed(_) | Flaw::OutdatedMark(_) => is_disputed = true,
@@ -271,11 +276,12 @@ impl<'a> Describer<'a> {
     fn add_loss(&mut self, key: RowKey, document: Document) -> Result<()> {
         let kind = match flaws::outside_tables(self.catalog, key.table.0, &document) {
             Some(Loss::UpdateOfDeletedRow) => "update_delete",
-            Some(Loss::WriteToDroppedTable) => "schema",
+            Some(Loss::WriteToDroppedTable | Loss::UnseenDelete) => "schema",
             None => return Ok(()),
         };
         let late = flaws::lost_writes(self.catalog, key.table.0, &document);
-        let late = Vec::from_iter(late.map(|cell| cell.column));
+        let mut late = Vec::from_iter(late.map(|cell| cell.column));
+        late.extend(document.has_unseen_delete().then_some(ColumnId::DELETED));
         // The erased cells that still have a value are the row's key, unless a conversion has taken their place.
         let key_cells = self
             .catalog
@@ -285,9 +291,9 @@ impl<'a> Describer<'a> {
         let is_shown = |cell: &Cell| {
             cell.erased || late.contains(&cell.column) || key_cells.contains(&cell.column)
         };
-        let shown = document
-            .columns()
-            .filter(|cell| !cell.value.is_empty() && is_shown(cell));
+        let shown = document.columns().filter(|cell| {
+            cell.column != ColumnId::YIELDED && !cell.value.is_empty() && is_shown(cell)
+        });
         let shown = Shown::Cells(shown.map(|cell| cell.column).collect());
         self.add(
             kind,
@@ -420,6 +426,12 @@ impl<'a> Describer<'a> {
                 for cell in columns.iter().filter_map(|it| document.cell(*it)) {
                     data.push(self.value(key, cell));
                 }
+                if document.has_unseen_delete() {
+                    data.push((
+                        "_deleted".to_owned(),
+                        to_json(&Value::Bool(true), &Type::BOOL),
+                    ));
+                }
             }
         }
         let fields = data.iter();
@@ -457,6 +469,14 @@ impl<'a> Describer<'a> {
     fn as_written(&self, key: RowKey, cell: ColumnId, bytes: &[u8]) -> (String, Json) {
         let (table, inline) = (key.table.0, self.with_bytes(key, bytes));
         let (named, bytes) = cell::split_conversion(inline.as_deref().unwrap_or(bytes));
+        let mut choices = self
+            .catalog
+            .table(table)
+            .into_iter()
+            .flat_map(|it| &it.layout.choices);
+        let cell = choices
+            .find(|it| it.chosen == cell)
+            .map_or(cell, |it| it.column);
         let mut name = format!("column {}", cell.0);
         let mut typed = None;
         for (column, _) in self.catalog.columns_ever(table) {

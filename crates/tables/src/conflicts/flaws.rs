@@ -9,6 +9,7 @@ use crate::catalog::identity::COLUMN_CELLS;
 use crate::catalog::{Catalog, Expression, Oid};
 use crate::large::ByteUse;
 use crate::layout::{LazyRow, evaluate};
+use crate::renumbering::{is_same_write, write_number};
 use crate::witness::Witness;
 
 /// What is wrong with a row that queries return.
@@ -31,6 +32,8 @@ pub(crate) enum Flaw {
     Disputed(Witness),
     /// This read mark shows that a `USING` missed a write of a column that was dropped meanwhile.
     OutdatedMark(ColumnId),
+    /// A referential action has overwritten an update of the column at this position, which it had not seen.
+    Overruled(usize),
 }
 
 /// What is wrong with a row that no query returns.
@@ -38,6 +41,8 @@ pub(crate) enum Flaw {
 pub(crate) enum Loss {
     UpdateOfDeletedRow,
     WriteToDroppedTable,
+    /// The row was deleted while another node emptied its table, and may have copied it.
+    UnseenDelete,
 }
 
 /// An erased cell has no bytes at all.
@@ -99,9 +104,14 @@ pub(crate) fn in_row_except(
     for retired in &table.layout.retired {
         if let Some(cell) = document.cell(retired.cell)
             && is_someones_write(document, cell)
-            && (retired.null_matters || !is_null(&cell.value))
+            && (retired.null_matters || !is_null(&cell.value) || is_update(document, cell))
         {
             flaws.push(Flaw::Retired(retired.cell));
+        }
+    }
+    for choice in &table.layout.choices {
+        if choice.is_overruled(document) {
+            flaws.push(Flaw::Overruled(choice.position));
         }
     }
     for witness in &table.layout.witnesses {
@@ -145,6 +155,12 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
     flaws
 }
 
+/// Whether a cell was written after its row's insert. If it is NULL it has then cleared a value, which may live on in a copy.
+fn is_update(document: &Document, cell: &Cell) -> bool {
+    let insert = document.cell(ColumnId::LOCATION);
+    insert.is_none_or(|it| !is_same_write(write_number(it.version), write_number(cell.version)))
+}
+
 /// False for a cell that a delete has seen, that only stands in for a default, or that is no column's.
 fn is_someones_write(document: &Document, cell: &Cell) -> bool {
     COLUMN_CELLS.contains(&cell.column.0)
@@ -186,6 +202,9 @@ fn is_superseded(catalog: &Catalog, table: Oid, document: &Document, cell: &Cell
 
 /// For a document that is not a visible row of a table that exists.
 pub(crate) fn outside_tables(catalog: &Catalog, table: Oid, document: &Document) -> Option<Loss> {
+    if document.has_unseen_delete() && document.is_here() {
+        return Some(Loss::UnseenDelete);
+    }
     if !document.is_here()
         || document.is_deleted() && lost_writes(catalog, table, document).next().is_none()
     {

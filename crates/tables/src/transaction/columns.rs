@@ -136,10 +136,12 @@ impl Transaction {
 
     /// Has the commit do this to the rows of `rows`, leaving out the late writes among them.
     pub(super) fn sweep_at_commit(&self, table: &Arc<Table>, rows: &Snapshot, kind: SweepKind) {
+        let was_used = self.reader.first_uses.lock().contains_key(&table.oid);
         let sweep = Sweep {
             table: Arc::clone(table),
             seen: rows.stored.clone(),
             late: self.late_writes(table.oid, &rows.stored),
+            was_used,
             kind,
         };
         let tick = self.connection.0.take_tick(0);

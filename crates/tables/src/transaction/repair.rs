@@ -10,6 +10,7 @@ use super::Transaction;
 use super::commit::erase;
 use super::conversions::converted_cell;
 use crate::catalog::Table;
+use crate::choices::Choice;
 use crate::conflicts::flaws::{self, Flaw};
 use crate::conflicts::{self, DISMISSED_RELEASES};
 use crate::errors::from_store;
@@ -83,6 +84,7 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
     for flaw in flaws::in_row(&mut row) {
         match flaw {
             Flaw::Retired(cell) | Flaw::OutdatedMark(cell) => retired.push(cell),
+            Flaw::Overruled(position) => retired.push(Choice::of(&table.columns, position).chosen),
             Flaw::Disputed(witness) => retired.extend(witness.0),
             Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                 let column = &table.columns[position];

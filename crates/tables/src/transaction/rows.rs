@@ -17,7 +17,7 @@ use crate::keys::{self, Membership};
 use crate::large::{self, ByteUse, is_unreadable};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
 use crate::scopes;
-use crate::writes::{RowChanges, RowVersion, Tick, push_change};
+use crate::writes::{RowChanges, RowVersion, Tick, push_change, read_changes};
 
 /// A write of one row. An insert has no old values and a delete no new ones.
 #[derive(Clone, Copy)]
@@ -158,6 +158,18 @@ impl Transaction {
         values: &mut [Value],
         context: &dyn Context,
     ) -> Result<()> {
+        self.update_by_action(table, row, values, &[], context)
+    }
+
+    /// The same, where a referential action has set the columns at the positions `acted_on`.
+    pub fn update_by_action(
+        &self,
+        table: &Arc<Table>,
+        row: &LockedRow,
+        values: &mut [Value],
+        acted_on: &[usize],
+        context: &dyn Context,
+    ) -> Result<()> {
         row.require_layout_of(table)?;
         // A trigger or cascade may have written the row since it was locked. Its changes to other columns stand.
         if let Some(write) = self
@@ -175,7 +187,7 @@ impl Transaction {
             return if write.deleted {
                 Ok(())
             } else {
-                self.update(table, &newer, values, context)
+                self.update_by_action(table, &newer, values, acted_on, context)
             };
         }
 
@@ -200,6 +212,22 @@ impl Transaction {
         {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
+        }
+        // No other node can have written a row that is new.
+        for choice in table
+            .layout
+            .choices
+            .iter()
+            .filter(|_| row.version.base.is_some())
+        {
+            let written = read_changes(&changes.cells).find(|(cell, _)| *cell == choice.column);
+            match written.map(|(_, value)| value.to_vec()) {
+                Some(_) if acted_on.contains(&choice.position) => {
+                    choice.overrule(&row.version.seen()?, &mut changes.cells)
+                }
+                Some(value) => choice.choose(&value, &mut changes.cells),
+                None => {}
+            }
         }
         self.lock_for_writing(change, &row.version)?;
         change.require_readable_keys(context)?;

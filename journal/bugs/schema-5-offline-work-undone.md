@@ -1,0 +1,21 @@
+# SCHEMA-5: offline deletes, NULLs and new parents were undone by a migration, unlisted
+
+**How it showed.** A row that a tablet had deleted came back in the copy of its table, a value that it had cleared came back in the copy of its
+column, and a child that it had moved was taken back by a cascade.
+
+**Cause.** None of the three late writes left anything that counted as a flaw.
+
+**Fix.** All three are listed as `schema`.
+
+- A late NULL in a dropped column counts, unless it is part of the row's insert.
+- DROP TABLE deletes with the earliest version, and marks each row. A real delete beats that, and the mark then keeps the row listed and uncollected.
+- An UPDATE of a foreign key that has an action also keeps the value in a second cell (`choices.rs`), and the action notes which such value it saw.
+  Giving the cascade the version of a conversion would have let the move win, but then two concurrent renumberings of one parent could have
+  left its children with the key that lost.
+
+**Tests.** The four cases of SCHEMA-5.
+
+**Cost.** One more cell for each dropped row and for each such UPDATE. What is in a fingerprint has changed, so the formats on disk and between peers have.
+A late delete or NULL is listed also where nothing was copied.
+
+**What is left.** A delete by a restored or revoked node, for which collection has not waited, is not listed. Nor is one of a row that a migration has itself deleted with DELETE and inserted anew.
