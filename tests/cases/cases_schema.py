@@ -421,7 +421,6 @@ def concurrent_constraint_vanishes(f):
 
 # Duplicated keys
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def cascade_deletes_children_of_twin(f, trigger=True):
     """Two regions make one key, and a depot renumbers one row. Deleting the other then deletes the renumbered row's children too."""
@@ -440,7 +439,6 @@ def cascade_deletes_children_of_twin(f, trigger=True):
     f.expect("of region 2" in str(seen), f"kept-or-listed: region 2's defect is still there, but its reading is gone: {seen}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def tablet_cascade_deletes_children_of_unseen_twin(f, trigger=True):
     """Two regions make one key, with children in an unscoped table. A tablet deletes its own row, and the other region's children go too."""
@@ -457,7 +455,6 @@ def tablet_cascade_deletes_children_of_unseen_twin(f, trigger=True):
     f.expect("of region 2" in str(seen), f"kept-or-listed: region 2's defect is still there, but its order is gone: {seen}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-7")
 def renumbered_twin_leaves_children_unlisted(f):
     """The documented repair of a duplicate, within one scope. The renumbered row's children silently become the other row's."""
@@ -620,3 +617,16 @@ def undone_offline_work_is_listed_until_dismissed(f):
     tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
     arrives(f, depot, entries, [])
     f.expect(not (found := depot.rows("SELECT * FROM siding.check()")), f"check: {found}")
+
+
+@case("loss", "SCHEMA-7")
+def unscoped_twins_keep_their_own_children(f):
+    """Duplicates in tables with no scopes. One is renumbered, with or without a cascade, and the other is deleted."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, author text)",
+                         "CREATE TABLE readings (defect int REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE, author text)",
+                         "CREATE TABLE orders (defect int REFERENCES defects ON DELETE CASCADE, author text)"],
+                     *([f"INSERT INTO {table} VALUES (7, '{name}')" for table in ("defects", "readings", "orders")] for name in ("north", "south")))
+    f.sync()
+    north.run(["UPDATE defects SET id = 8 WHERE author = 'south'", "DELETE FROM defects WHERE author = 'north'"])
+    arrives(f, north, "SELECT * FROM readings", [("8", "south")], 5)
+    arrives(f, north, "SELECT table_name, row_data->>'author' FROM siding.conflicts", [("orders", "south")], 5)

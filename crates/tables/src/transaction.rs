@@ -21,6 +21,7 @@ mod renumber;
 mod repair;
 mod rescoping;
 mod rows;
+mod twins;
 mod unique;
 mod validate;
 
@@ -113,6 +114,8 @@ struct State {
     locked_cells: siding_store::DotSet,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
+    /// Whether the node is in a fleet with others, once that has been asked.
+    has_peers: Option<bool>,
     warnings: Vec<String>,
 }
 

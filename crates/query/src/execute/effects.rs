@@ -221,7 +221,7 @@ impl Effects {
         }
         host.transaction()
             .update_by_action(writer.table()?, old, new, acted_on, host)?;
-        self.find_orphans(host, writer, &old.values, Some(new))?;
+        self.find_orphans(host, writer, old, Some(new))?;
         self.note(writer, &old.values, new).map(|()| true)
     }
 
@@ -231,7 +231,7 @@ impl Effects {
             return Ok(false);
         }
         host.transaction().delete(writer.table()?, old)?;
-        self.find_orphans(host, writer, &old.values, None)?;
+        self.find_orphans(host, writer, old, None)?;
         self.note(writer, &old.values, &[]).map(|()| true)
     }
 
@@ -291,9 +291,10 @@ impl Effects {
         &mut self,
         host: &dyn Host,
         writer: &Writer,
-        old: &[Value],
+        parent: &LockedRow,
         new: Option<&[Value]>,
     ) -> Result<()> {
+        let old = &parent.values[..];
         for constraint in self.catalog.references_to(writer.target.oid()) {
             let Some(key) = constraint.foreign_key() else {
                 continue;
@@ -311,7 +312,11 @@ impl Effects {
             if host.transaction().ignores_foreign_keys(writer.table()?) {
                 break;
             }
-            let rows = host.transaction().referencing_rows(constraint, old)?;
+            let renumbered =
+                (new.is_some() && key.on_update == ReferentialAction::Cascade).then_some(parent.id);
+            let rows = host
+                .transaction()
+                .referencing_rows(constraint, old, renumbered)?;
             let children: Vec<_> = rows
                 .iter()
                 .map(|row| (row.id, saved(&row.values, &key.columns).collect()))

@@ -161,7 +161,12 @@ impl Transaction {
 
     /// Whether a child of `key` was stranded, and this transaction has renumbered the row that it
     /// could not follow. A cascade would hand it to that row, so it keeps its key and stays listed.
+    /// So does one that belongs to another row.
     pub(super) fn is_left_behind(&self, link: Link, key: &[u8], child: RowId) -> Result<bool> {
+        if self.is_anothers_child(link, key, child)? {
+            self.state.lock().keeps_notes = true;
+            return Ok(true);
+        }
         let latest = self.latest();
         if !link.decides_scope() || latest.own_write(link.child, child).is_some() {
             return Ok(false);

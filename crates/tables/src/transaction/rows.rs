@@ -466,6 +466,7 @@ impl Transaction {
         let catalog = self.catalog();
         let version = self.with_marks(&catalog, change, version)?;
         let version = self.with_meant_parents(&catalog, change, version)?;
+        let version = self.with_parents(&catalog, change, version)?;
         let tick = self.log(change.table, change.row, version, change.new.is_none())?;
         self.queue_checks(&catalog, change, tick)?;
         let Some(participant) = self.state.lock().participant.clone() else {
