@@ -490,7 +490,6 @@ def check_judged_without_settings_is_not_enforced(f, trigger=True):
             f.expect((got := ask(conn, sql)) == "ERROR 23514", f"enforced: {sql} gives {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-13")
 def cascade_ignores_constraint_it_waited_for(f, trigger=True):
     """A DELETE's referential action waits for a migration of the child, and then writes by the old definition, past a new NOT NULL."""

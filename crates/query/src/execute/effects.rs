@@ -295,7 +295,8 @@ impl Effects {
         new: Option<&[Value]>,
     ) -> Result<()> {
         let old = &parent.values[..];
-        for constraint in self.catalog.references_to(writer.target.oid()) {
+        let catalog = Arc::clone(&self.catalog);
+        for constraint in catalog.references_to(writer.target.oid()) {
             let Some(key) = constraint.foreign_key() else {
                 continue;
             };
@@ -322,6 +323,8 @@ impl Effects {
                 .map(|row| (row.id, saved(&row.values, &key.columns).collect()))
                 .collect();
             if !children.is_empty() {
+                // The child's table has only now been locked, and may have been altered before that.
+                self.catalog = host.transaction().catalog();
                 self.reservation
                     .grow(children.len() * (64 + key.columns.len() * size_of::<Value>()))?;
                 let new_key = new.map(|new| saved(new, &key.parent_columns).collect());
