@@ -183,7 +183,6 @@ def check_meets_type_change_stops_tablet(f, trigger=True):
     arrives(f, north, "SELECT body FROM notes", [("a week of work",)])
 
 
-@expected_failure
 @case("stuck", "SCHEMA-8")
 def same_named_domain_stops_sync(f, trigger=True):
     """Two depots create a domain of one name over different types, and one indexes an expression of it. Every merge panics."""
@@ -368,7 +367,6 @@ def second_create_table_removes_scope(f, trigger=True):
     f.expect(not rows, f"stays-in-scope: a tablet of region 2 has {rows}; the rules are {answer(north, 'SELECT * FROM siding.rules')}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-8")
 def same_named_domain_blanks_values(f, trigger=True):
     """Two depots create a domain of one name over different types. The loser's values read NULL, in a NOT NULL column, and are not listed."""
@@ -379,7 +377,6 @@ def same_named_domain_blanks_values(f, trigger=True):
     f.expect("B-12" in str(seen), f"kept-or-listed: the table and siding.conflicts have {seen}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-8")
 def same_named_composite_swaps_fields(f, trigger=True):
     """Two depots create a composite type of one name with its fields in another order. Latitude becomes longitude, and nothing is listed."""
@@ -390,7 +387,6 @@ def same_named_composite_swaps_fields(f, trigger=True):
     f.expect(lat == 54 or listed(north), f"kept-or-listed: the latitude was 54, is {lat}, and nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-8")
 def same_named_column_changes_values(f, trigger=True):
     """Two depots add one column with different types or defaults. Committed values are rounded, cut short or replaced, and not listed."""

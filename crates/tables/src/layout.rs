@@ -245,6 +245,7 @@ impl Table {
     pub(crate) fn is_null_if_missing(&self, position: usize) -> bool {
         self.layout.missing[position].is_null()
             && !self.layout.needs_cell[position]
+            && !self.columns[position].storage.was_added
             && self.columns[position].storage.fill().is_none()
     }
 }
@@ -258,6 +259,7 @@ impl Column {
                 storage.cell,
                 &storage.history,
                 storage.retyped,
+                storage.has_rival_type,
                 column.may_lack_bytes(),
             );
             stable_hash(&(&column.data_type, storage, derived))
@@ -322,6 +324,29 @@ impl Column {
             }
             read => read,
         }
+    }
+
+    /// Whether a cell was written under a rival type of the column, and has lost something by the cast to the one that won.
+    pub(crate) fn is_cut_short(&self, bytes: &[u8]) -> bool {
+        let (named, written) = cell::split_conversion(bytes);
+        if !self.storage.has_rival_type || named.is_some() || BlobRef::decode(bytes).is_some() {
+            return false;
+        }
+        let history = &self.storage.history;
+        let data_type = history
+            .written_type(history.last_rewrite(), None)
+            .unwrap_or(&self.data_type);
+        let Ok(read) = cell::decode(written, data_type).map(|it| cell::to_vec(&it)) else {
+            return false;
+        };
+        if read == written {
+            return false;
+        }
+        let Ok((value, written_type)) = cell::decode_untyped(written, &|oid| oid.to_string())
+        else {
+            return false;
+        };
+        !cell::decode(&read, &written_type).is_ok_and(|back| back == value)
     }
 
     /// The value of a row that has no cell, or `None` if there is no right one.

@@ -44,11 +44,22 @@ fn check_position(domain: &Domain, name: &str) -> Result<usize> {
 }
 
 impl Runner {
-    /// The schema and OID for a new type.
-    fn place_type(&self, name: &Name, kind: ObjectKind) -> Result<(Oid, Oid)> {
+    /// The schema and OID for a new type. `shape` stands for how its values are stored.
+    fn place_type(&self, name: &Name, kind: ObjectKind, shape: &str) -> Result<(Oid, Oid)> {
         let schema = self.creation_schema(name, false)?;
         self.check_type_name(schema, &name.name)?;
-        Ok((schema, self.transaction.new_oid(kind, schema, &name.name)?))
+        Ok((
+            schema,
+            self.transaction
+                .new_oid_by_shape(kind, schema, &name.name, shape)?,
+        ))
+    }
+
+    /// Empty for a type that does not exist, whose error comes later.
+    fn shape_of(&self, written: &ast::TypeName) -> String {
+        let ty = self.resolve_type(written);
+        ty.map(|ty| format!("{}({})", ty.oid(), ty.typmod()))
+            .unwrap_or_default()
     }
 
     pub(super) fn user_type(&self, name: &Name) -> Result<UserType> {
@@ -67,7 +78,7 @@ impl Runner {
     }
 
     pub(super) fn create_enum(&self, name: &Name, labels: &[String]) -> Result<()> {
-        let (schema, oid) = self.place_type(name, ObjectKind::Enum)?;
+        let (schema, oid) = self.place_type(name, ObjectKind::Enum, "")?;
         let mut definition = Enum {
             oid,
             schema,
@@ -162,7 +173,12 @@ impl Runner {
         name: &Name,
         written: &[(String, ast::TypeName)],
     ) -> Result<()> {
-        let (schema, oid) = self.place_type(name, ObjectKind::Composite)?;
+        let shape = String::from_iter(
+            written
+                .iter()
+                .map(|(name, ty)| format!("{name:?} {} ", self.shape_of(ty))),
+        );
+        let (schema, oid) = self.place_type(name, ObjectKind::Composite, &shape)?;
         naming::check_distinct(written.iter().map(|(name, _)| name))?;
         let mut fields = Vec::new();
         for (name, ty) in written {
@@ -179,7 +195,8 @@ impl Runner {
     }
 
     pub(super) fn create_domain(&self, create: &ast::CreateDomain) -> Result<()> {
-        let (schema, oid) = self.place_type(&create.name, ObjectKind::Domain)?;
+        let shape = self.shape_of(&create.type_name);
+        let (schema, oid) = self.place_type(&create.name, ObjectKind::Domain, &shape)?;
         let (name, base) = (
             create.name.name.clone(),
             self.resolve_type(&create.type_name)?,

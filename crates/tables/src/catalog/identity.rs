@@ -3,6 +3,9 @@
 //! An OID is a hash of the object's kind, parent and first name, and of a generation: the lowest that gives an OID
 //! which was never used. So the same migration on two nodes makes one table, and a table that is dropped and created
 //! again is a new one, which late writes to the old one do not reach.
+//!
+//! For a domain, a composite type, an index or a constraint, what it consists of goes into the hash too. Two of
+//! those with one name cannot be merged into one, so both are kept.
 
 use std::ops::Range;
 

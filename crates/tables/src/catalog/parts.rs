@@ -332,6 +332,8 @@ impl Catalog {
                     .last()
                     .map_or(1, |last| last.number.saturating_add(1)),
             );
+            let created_at = |oid| self.objects.get(oid).map(|it| it.created_at());
+            column.storage.was_added = created_at(stored.oid) != created_at(stored.table);
             column.data_type = self.current(&stored.data_type);
             column.identity = stored
                 .identity

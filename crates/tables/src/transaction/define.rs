@@ -20,6 +20,17 @@ impl Transaction {
     /// The OID for an object about to be created with this name in `parent`: a schema, table, type, or 0 for a
     /// schema. Another node that asks the same gets the same. A function's name should include its argument types.
     pub fn new_oid(&self, kind: ObjectKind, parent: Oid, name: &str) -> Result<Oid> {
+        self.new_oid_by_shape(kind, parent, name, "")
+    }
+
+    /// The same for an object that is another one, even under the same name, if it has another `shape`.
+    pub fn new_oid_by_shape(
+        &self,
+        kind: ObjectKind,
+        parent: Oid,
+        name: &str,
+        shape: &str,
+    ) -> Result<Oid> {
         if parent == TEMPORARY_SCHEMA || is_temporary(parent) {
             return Ok(self.database().new_temporary_oid());
         }
@@ -35,8 +46,13 @@ impl Transaction {
             }
             _ => false,
         };
+        let content = if shape.is_empty() {
+            name.to_owned()
+        } else {
+            format!("{name}\0{shape}")
+        };
         let mut candidates =
-            (0..u32::MAX).map(|generation| identity::oid(kind, parent, name, generation));
+            (0..u32::MAX).map(|generation| identity::oid(kind, parent, &content, generation));
         candidates
             .find(|oid| !is_taken(*oid))
             .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))

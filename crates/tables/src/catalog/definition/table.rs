@@ -117,6 +117,12 @@ pub(crate) struct Storage {
     /// created the column at the same time.
     #[serde(skip)]
     pub retyped: bool,
+    /// Whether two nodes created the column with different types, so that reading a cell may cast it.
+    #[serde(skip)]
+    pub has_rival_type: bool,
+    /// Whether it was added after its table was created. Another node may have added it with a default.
+    #[serde(skip)]
+    pub was_added: bool,
     /// It follows from the rest of the table.
     #[serde(skip)]
     pub byte_use: ByteUse,
@@ -144,6 +150,8 @@ impl Storage {
             cell: history.cell(column),
             history,
             retyped: false,
+            has_rival_type: false,
+            was_added: false,
             byte_use: ByteUse::None,
         }
     }
