@@ -238,11 +238,24 @@ impl Effects {
         old: &LockedRow,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
+        self.update_by_action(host, writer, old, new, &[])
+    }
+
+    /// The same, where a referential action has set the columns `acted_on`.
+    fn update_by_action(
+        &mut self,
+        host: &dyn Host,
+        writer: &Writer,
+        old: &LockedRow,
+        new: &mut Vec<Value>,
+        acted_on: &[usize],
+    ) -> Result<bool> {
         if !self.before_change(host, writer, old, new)? {
             return Ok(false);
         }
-        host.transaction().update(writer.table()?, old, new, host)?;
-        self.find_orphans(host, writer, &old.values, Some(new))?;
+        host.transaction()
+            .update_by_action(writer.table()?, old, new, acted_on, host)?;
+        self.find_orphans(host, writer, old, Some(new))?;
         self.note(host, writer, &old.values, new).map(|()| true)
     }
 
@@ -252,7 +265,7 @@ impl Effects {
             return Ok(false);
         }
         host.transaction().delete(writer.table()?, old)?;
-        self.find_orphans(host, writer, &old.values, None)?;
+        self.find_orphans(host, writer, old, None)?;
         self.note(host, writer, &old.values, &[]).map(|()| true)
     }
 
@@ -324,10 +337,12 @@ impl Effects {
         &mut self,
         host: &dyn Host,
         writer: &Writer,
-        old: &[Value],
+        parent: &LockedRow,
         new: Option<&[Value]>,
     ) -> Result<()> {
-        for constraint in self.catalog.references_to(writer.target.oid()) {
+        let old = &parent.values[..];
+        let catalog = Arc::clone(&self.catalog);
+        for constraint in catalog.references_to(writer.target.oid()) {
             let Some(key) = constraint.foreign_key() else {
                 continue;
             };
@@ -348,11 +363,17 @@ impl Effects {
             if host.transaction().ignores_foreign_keys(writer.table()?) {
                 break;
             }
-            let rows = host.transaction().referencing_rows(constraint, old)?;
+            let renumbered =
+                (new.is_some() && key.on_update == ReferentialAction::Cascade).then_some(parent.id);
+            let rows = host
+                .transaction()
+                .referencing_rows(constraint, old, renumbered)?;
             let children: Vec<_> = rows
                 .iter()
                 .map(|row| (row.id, saved(&row.values, &key.columns).collect()))
                 .collect();
+            // The child's table has only now been locked, and may have been altered before that.
+            self.catalog = host.transaction().catalog();
             // A cascade is a statement on the child's table, and fires those triggers even if it finds no rows.
             let fires_anyway = self
                 .catalog
@@ -411,7 +432,7 @@ impl Effects {
             for (position, value) in &assignments {
                 new[*position] = value.eval(&[], host)?;
             }
-            self.update(host, &writer, &child, &mut new)?;
+            self.update_by_action(host, &writer, &child, &mut new, &columns)?;
         }
         Ok(())
     }
