@@ -220,7 +220,6 @@ def grant_is_held_back_with_its_batch(f):
     comes_to(f, "converges", depot, "SELECT id FROM defects ORDER BY id", [("1",), ("2",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-5")
 def scope_that_nobody_takes_stops_downloads(f):
     """A region is taken from a regional depot and from its tablet, which is offline. The tablet never gets another row of the region that it keeps."""
@@ -240,7 +239,6 @@ def scope_that_nobody_takes_stops_downloads(f):
     comes_to(f, "converges", tablet, "SELECT id, note FROM defects WHERE region = 1 ORDER BY id", [("1", "b"), ("3", "later")])
 
 
-@expected_failure
 @case("stuck", "SYNC-5")
 def moved_crew_never_gets_its_new_region(f):
     """A crew is moved to another region and its regional depot. After a migration of both regions, its tablet takes nothing from there."""

@@ -46,6 +46,7 @@ pub(crate) fn load(
         last_collection: 0,
         schema: schema.with_blobs(&engine.blobs).unwrap_or(schema),
         holdings,
+        hidden: Arc::default(),
         row_counts,
         has_wanderers: false,
         merged,
@@ -54,6 +55,7 @@ pub(crate) fn load(
 
     facts.fleet = setting(&stored, keys::FLEET)?.unwrap_or(fleet);
     facts.holdings = setting(&stored, keys::HOLDINGS)?.map_or(facts.holdings, Arc::new);
+    facts.hidden = Arc::new(setting(&stored, keys::HIDDEN)?.unwrap_or_default());
     facts.has_wanderers = stored
         .scan_prefix(&[keys::WANDERER], 0)
         .advance()?

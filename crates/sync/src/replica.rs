@@ -40,6 +40,8 @@ use crate::staging::shortage::{Shortages, Unfitting};
 use crate::staging::transfer::{Transfer, TransferState};
 use crate::staging::view::InboxView;
 
+const HIDING_PAUSE: Duration = Duration::from_secs(2);
+
 /// The node's side of sync.
 pub struct Replica {
     pub(crate) store: Arc<Store>,
@@ -67,6 +69,10 @@ pub(crate) struct Schedule {
     scheduler: Scheduler,
     /// Scopes that have been handed over, and are to be dropped.
     pub scope_drop: Option<ScopeDrop>,
+    /// Scopes that cannot be handed over yet, and are to be hidden.
+    pub to_hide: BTreeSet<ScopeId>,
+    /// When that may next be done. It fails on a full disk, and must not be tried without a pause.
+    hide_after: Option<Instant>,
     /// How far the latest hand-over has come.
     pub bookmark: Option<Bookmark>,
     /// The sequence of the last snapshot that the transfers were judged by.
@@ -85,6 +91,9 @@ impl Replica {
         now: Instant,
     ) -> Result<Arc<Replica>> {
         assert!((1..=MAX_ITEMS as u64).contains(&config.longest_chunk_positions()));
+        if let Err(error) = store.hide_restored_scopes() {
+            tracing::warn!(%error, hint = "check the disk", "could not hide the scopes that this node has lost");
+        }
         let wake = Arc::<dyn Fn() + Send + Sync>::from(wake);
         let blobs = Exchange::new(
             store.clone(),
@@ -146,7 +155,7 @@ impl Replica {
         let mut schedule = self.schedule.lock();
         self.inbox.lock().tidy(now);
         self.retention.tidy(now);
-        match self.next_work(&mut schedule) {
+        match self.next_work(&mut schedule, now) {
             Ok(next) => {
                 let (work, turn) = next?;
                 schedule.scheduler.set_running(turn, true);
@@ -165,12 +174,28 @@ impl Replica {
         }
     }
 
-    fn next_work(&self, schedule: &mut Schedule) -> Result<Option<(Work, ApplyTurn)>> {
+    fn next_work(
+        &self,
+        schedule: &mut Schedule,
+        now: Instant,
+    ) -> Result<Option<(Work, ApplyTurn)>> {
         if schedule.scope_drop.is_some() {
             let due = schedule
                 .scope_drop
                 .take_if(|_| schedule.scheduler.is_idle());
             return Ok(due.map(|scopes| (Work::DropScopes(Box::new(scopes)), ApplyTurn::Both)));
+        }
+        if !schedule.to_hide.is_empty() && schedule.hide_after.is_none_or(|due| due <= now) {
+            let shown = self.store.snapshot().shown_scopes();
+            schedule.to_hide.retain(|scope| shown.contains(*scope));
+            if !schedule.to_hide.is_empty() {
+                if !schedule.scheduler.is_idle() {
+                    return Ok(None);
+                }
+                schedule.hide_after = Some(now + HIDING_PAUSE);
+                let scopes = std::mem::take(&mut schedule.to_hide);
+                return Ok(Some((Work::HideScopes(scopes), ApplyTurn::Both)));
+            }
         }
         if self.blobs.take_news_for_rows() {
             self.inbox.lock().mark_changed();

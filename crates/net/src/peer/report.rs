@@ -59,6 +59,8 @@ const PEER_HAS_NO_ROOM: &str = "this peer has no room for what this node sends, 
                                 its disk is full or failing; free some space there";
 const STRANDED: &str = "this node holds scopes in which its right to write has lapsed, so it cannot hand them over; \
                         to let it, call siding.set_scopes for it again on a depot";
+const HIDING: &str = "this node keeps scopes that it has lost, and does not show them, until it can hand them over; \
+                      connect it to a depot";
 const SHARED_NAME: &str = "another node that is in use has this peer's name; revoke one by its key in siding.nodes, \
                            and start it with another --name and a new invite";
 
@@ -228,6 +230,7 @@ impl Node {
             Some(error) => Some(format!("{NO_ROOM}: {error}")),
             None => status.peer_out_of_room.then(|| PEER_HAS_NO_ROOM.to_owned()),
         };
+        let is_hiding = !self.store.snapshot().hidden_scopes().is_empty();
         let pause = self.dialling.is_paused().then(|| PAUSED.to_owned());
         let [sending, receiving] = live
             .map(|connection| connection.paces.transfers())
@@ -253,6 +256,7 @@ impl Node {
                 .or(shortage)
                 .or(waiting)
                 .or(trouble.map(|trouble| trouble.to_string()))
+                .or(is_hiding.then(|| HIDING.to_owned()))
                 .or(shares_name.then(|| SHARED_NAME.to_owned())),
             sending,
             receiving,

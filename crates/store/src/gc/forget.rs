@@ -1,4 +1,4 @@
-//! The ways in which a node comes to hold less: giving scopes up, and losing rows on purpose to test repair.
+//! The ways in which a node comes to hold less: hiding scopes, giving them up, and losing rows on purpose to test repair.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +20,29 @@ fn dropped_heads_prefix(writer: WriterId) -> Vec<u8> {
     [&b"store/dropped/"[..], &writer.0.to_be_bytes()].concat()
 }
 
+/// The local key with the hidden scopes. A backup has it, and not the setting that says that their rows are hidden.
+const TO_HIDE: &[u8] = b"store/hidden";
+
+pub(crate) fn record_hidden(scopes: &BTreeSet<ScopeId>, sink: &mut impl Sink) {
+    let encoded = postcard::to_stdvec(scopes).expect("scopes serialise");
+    sink.put(keys::HIDDEN, &encoded);
+    sink.put(&keys::prefixed(keys::LOCAL, TO_HIDE), &encoded);
+}
+
 impl Snapshot {
+    /// The scopes that are held only until they can be handed over. See [`Store::hide_scopes`].
+    pub fn hidden_scopes(&self) -> &BTreeSet<ScopeId> {
+        &self.facts().hidden
+    }
+
+    /// The holdings, less the hidden scopes.
+    pub fn shown_scopes(&self) -> ScopeSet {
+        match self.holdings() {
+            ScopeSet::Only(held) => ScopeSet::only(held.difference(self.hidden_scopes()).copied()),
+            ScopeSet::Everything => ScopeSet::Everything,
+        }
+    }
+
     /// How far one of this node's own writers had got in each scope that was then given up.
     pub fn dropped_heads(&self, writer: WriterId) -> Result<Vec<Dependency>> {
         let mut heads = Vec::new();
@@ -40,6 +62,44 @@ impl Snapshot {
 }
 
 impl Store {
+    /// Has queries see these scopes as given up, in one step. Their items, heads and large values stay, to be handed over.
+    ///
+    /// Their fragments are stored like unproven ones, which only storage and sync look at. A change to such a row
+    /// reviews it first and hides them again at the end. A hidden scope is never shown again before it has been dropped.
+    /// A node that holds everything hides nothing.
+    pub fn hide_scopes(&self, scopes: &BTreeSet<ScopeId>) -> Result<()> {
+        let mut publisher = Publisher::begin(&self.shared, Size::Large);
+        let basis = publisher.staged.basis.clone();
+        let ScopeSet::Only(shown) = basis.shown_scopes() else {
+            return Ok(());
+        };
+        let mut changes = Changes::new(&self.shared);
+        for &scope in scopes.intersection(&shown) {
+            publisher.staged.plan.hidden.insert(scope);
+            for item in basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
+                changes.add(item?.1, Document::default())?;
+            }
+        }
+        publisher.merge(&changes.into_runs()?, Version::PENDING)?;
+        publisher.finish(Terms::default(), |_, _| Ok(())).map(drop)
+    }
+
+    /// Hides what was hidden when the backup was made that this store was restored from.
+    pub fn hide_restored_scopes(&self) -> Result<()> {
+        let snapshot = self.snapshot();
+        let Some(encoded) = snapshot.local(TO_HIDE)? else {
+            return Ok(());
+        };
+        let mut scopes: BTreeSet<ScopeId> = postcard::from_bytes(&encoded)
+            .map_err(|_| Error::damaged("the list of hidden scopes"))?;
+        let shown = snapshot.shown_scopes();
+        scopes.retain(|scope| shown.contains(*scope));
+        if scopes.is_empty() {
+            return Ok(());
+        }
+        self.hide_scopes(&scopes)
+    }
+
     /// Gives up every scope outside `keep`, with its rows and heads, in one step.
     ///
     /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
@@ -60,6 +120,11 @@ impl Store {
             }
         }
         publisher.staged.plan.holdings = basis.holdings().intersection(keep);
+        publisher
+            .staged
+            .plan
+            .hidden
+            .retain(|scope| keep.contains(*scope));
         publisher.merge(&changes.into_runs()?, Version::PENDING)?;
         publisher.finish(Terms::default(), |now, out| {
             let writers = WriterId::MIN..=WriterId::MAX;

@@ -68,6 +68,7 @@ pub(crate) const WRITES_STATED: &[u8] = b"u=";
 pub(crate) const EPOCH: &[u8] = b"mepoch";
 pub(crate) const FLEET: &[u8] = b"mfleet";
 pub(crate) const HOLDINGS: &[u8] = b"mholdings";
+pub(crate) const HIDDEN: &[u8] = b"mhidden";
 pub(crate) const KEY: &[u8] = b"mkey";
 pub(crate) const REPLACEMENT: &[u8] = b"mreplacement";
 

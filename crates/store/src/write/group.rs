@@ -184,7 +184,7 @@ fn write_together(
     let mut rehearsals = Vec::new();
     for request in group {
         let Request { changes, terms, .. } = request;
-        if let Err(refusal) = terms.check(&lock, now.holdings()) {
+        if let Err(refusal) = terms.check(&lock, now.holdings(), now.hidden_scopes()) {
             outcomes.push(Err(refusal));
             continue;
         }

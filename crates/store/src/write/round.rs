@@ -16,7 +16,7 @@ use crate::write::changes::value_bytes;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
 use crate::write::staged::{Prepared, Staged, child_of_any};
-use crate::{Document, NodeKey, Result, RowId, RowKey, ScopeSet, Snapshot, TableId};
+use crate::{Document, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -222,16 +222,17 @@ impl<'a> Round<'a> {
             .staged
             .map_or(stored_schema, |staged| &*staged.plan.schema);
         let outdated = self.staged.and_then(|staged| staged.plan.outdated.as_ref());
-        let mut written = Vec::new();
+        let (hidden, mut written) = (self.hidden(), Vec::new());
         for (
             key,
             Row {
                 stored,
                 prepared,
-                new,
+                mut new,
             },
         ) in self.rows
         {
+            new.hide(hidden);
             let outdated = outdated.filter(|outdated| outdated.tables.contains(&key.table));
             let prepared_schema = outdated.map_or(schema, |outdated| &*outdated.schema);
             match prepared {
@@ -293,6 +294,11 @@ impl<'a> Round<'a> {
         self.bytes
     }
 
+    fn hidden(&self) -> &'a BTreeSet<ScopeId> {
+        self.staged
+            .map_or(self.now.hidden_scopes(), |staged| &staged.plan.hidden)
+    }
+
     fn holdings(&self) -> &'a ScopeSet {
         self.staged
             .map_or(self.now.holdings(), |staged| &staged.plan.holdings)
@@ -345,6 +351,8 @@ impl<'a> Round<'a> {
                     new.join_since(document.clone(), base);
                 }
                 staged.plan.strip(key, &mut new);
+            } else if !self.hidden().is_empty() {
+                new.review_fragments(key);
             }
             bytes += value_bytes(&new);
             self.wave.insert(

@@ -7,7 +7,7 @@
 //! 1. every head of every transfer's snapshot is within reach, so that the result holds each of
 //!    those snapshots whole;
 //! 2. every dependency of those heads is within reach, unless it is in a scope that this node does
-//!    not hold, or was released; and
+//!    not hold or has hidden, or was released; and
 //! 3. the ordinary large values that their rows refer to are here.
 //!
 //! A complete transfer meets the first by itself. An interrupted one meets it once another has
@@ -319,6 +319,9 @@ impl<'a> Judge<'a> {
         }
         let mut join = Join::new(self, group);
         for scope in snapshot.scopes()? {
+            if snapshot.hidden_scopes().contains(&scope) {
+                continue;
+            }
             for found in snapshot.heads(scope, ALL_WRITERS) {
                 let (_, head) = found?;
                 for dependency in head.needs {
@@ -381,7 +384,12 @@ impl<'a> Join<'a> {
     /// Whether `dependency` is covered or released. A release counts only if it is applied or in
     /// the group, so that it is never visible later than what it lets through.
     fn meets(&mut self, dependency: &Dependency) -> Result<bool> {
-        if self.covers(dependency)? {
+        let is_hidden = self
+            .view
+            .snapshot
+            .hidden_scopes()
+            .contains(&dependency.scope);
+        if is_hidden || self.covers(dependency)? {
             return Ok(true);
         }
         let membership = self

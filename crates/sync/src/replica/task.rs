@@ -1,8 +1,9 @@
-//! The work that the replica hands out: applying a group of transfers, or dropping scopes.
+//! The work that the replica hands out: applying a group of transfers, or hiding or dropping scopes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{DotSet, NodeId, ScopeSet, Snapshot};
+use siding_store::{DotSet, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use crate::apply::merge::{find_forbidden, merge};
 use crate::apply::scheduler::ApplyTurn;
@@ -29,6 +30,7 @@ pub(super) enum Work {
         gained: Option<ScopeSet>,
     },
     DropScopes(Box<ScopeDrop>),
+    HideScopes(BTreeSet<ScopeId>),
 }
 
 /// Work that [`Replica::next_apply_task`] hands out. To drop it without running it calls it off.
@@ -58,6 +60,7 @@ impl ApplyTask {
         match &mut self.work {
             Work::Merge { claimed, gained } => apply(&self.replica, claimed, gained.take()),
             Work::DropScopes(scopes) => drop_scopes(&self.replica, scopes),
+            Work::HideScopes(scopes) => Ok(self.replica.store.hide_scopes(scopes)?),
         }
     }
 }

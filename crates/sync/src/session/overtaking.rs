@@ -113,7 +113,7 @@ impl Requester {
         self.batches = receiver.begun();
         receiver.expects_answer = true;
         Ok(Some(Request {
-            holdings: snapshot.holdings().clone(),
+            holdings: snapshot.shown_scopes(),
             takes_early: !holds_everything(&*replica.authority, peer)
                 && takes_heads_of(&*replica.authority, peer, receiver),
             heads,
@@ -136,7 +136,7 @@ impl Requester {
         // Of other scopes the peer learns only which of the dependencies that it has sent are met.
         // A scope that this node is about to gain is not among them, since the peer would later
         // take the answer for a head.
-        let mut review = None;
+        let (shown, mut review) = (snapshot.shown_scopes(), None);
         let transfers = receiver
             .unapplied()
             .filter_map(|handle| view.transfers.get(handle.id));
@@ -147,7 +147,7 @@ impl Requester {
             {
                 continue;
             }
-            let is_met = !snapshot.holdings().contains(dependency.scope)
+            let is_met = !shown.contains(dependency.scope)
                 || view.applied(lane)? >= dependency.position
                 || review
                     .get_or_insert_with(|| authority.review(&[]))

@@ -54,8 +54,17 @@ impl Permissions {
                 .rights(node)
                 .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
         };
-        let (ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
-        let involved = store.snapshot().holdings().union(&ours.read);
+        let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
+        let snapshot = store.snapshot();
+        // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
+        let hidden = snapshot.hidden_scopes();
+        if !hidden.is_empty() {
+            ours.read = match &ours.read {
+                ScopeSet::Only(scopes) => ScopeSet::only(scopes.difference(hidden).copied()),
+                ScopeSet::Everything => snapshot.shown_scopes(),
+            };
+        }
+        let involved = snapshot.holdings().union(&ours.read);
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
@@ -567,6 +576,36 @@ impl Round {
         (replica.wake)();
         self.has_handed_over = true;
         Ok(None)
+    }
+
+    /// Has the replica hide the scopes that this node has lost and cannot give to this peer, if it
+    /// holds a batch back. The batch may need rows of those scopes, and no peer sends them any more.
+    pub(crate) fn hide_lost_scopes(&self) {
+        let RoundSetting {
+            replica,
+            permissions,
+            ..
+        } = &self.setting;
+        let Some(sender) = &self.sender else {
+            return;
+        };
+        let snapshot = replica.store.snapshot();
+        if is_within(snapshot.holdings(), &permissions.reads) || !self.receiver.is_holding_back() {
+            return;
+        }
+        let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {
+            return;
+        };
+        let is_handing_over = self.is_handing_over() && !sender.is_held_back;
+        lost.retain(|scope| {
+            let will_go = is_handing_over && sender.scopes.contains(*scope);
+            !permissions.reads.contains(*scope) && !will_go
+        });
+        let to_hide = &mut replica.schedule.lock().to_hide;
+        if !lost.is_subset(to_hide) {
+            to_hide.append(&mut lost);
+            (replica.wake)();
+        }
     }
 
     /// It stays so until dropping the scopes ends the round.

@@ -74,12 +74,12 @@ impl Undertaker {
     /// A row that a node has shown as deleted never shows there again, and no other row vanishes.
     pub fn check(&mut self, node: usize, snapshot: &Snapshot, ledger: &Ledger) {
         let fresh = || Memory {
-            holdings: snapshot.holdings().clone(),
+            holdings: snapshot.shown_scopes(),
             alive: BTreeSet::new(),
             dead: BTreeSet::new(),
         };
         let memory = self.memories.entry(node).or_insert_with(fresh);
-        if memory.holdings != *snapshot.holdings() {
+        if memory.holdings != snapshot.shown_scopes() {
             *memory = fresh();
         }
         let alive = BTreeSet::from_iter(visible_rows(snapshot).into_keys());

@@ -69,7 +69,7 @@ impl Ledger {
     pub fn find_missing_cause(&self, snapshot: &Snapshot, checked: &mut Checked) -> Option<String> {
         let rows = all_rows(snapshot);
         let is_missing = |write: &&Write| {
-            snapshot.holdings().contains(write.scope) && self.is_missing(snapshot, write, &rows)
+            snapshot.shown_scopes().contains(write.scope) && self.is_missing(snapshot, write, &rows)
         };
         for (version, (number, writes)) in &self.transactions {
             let Some(causes) = self.causes.get(version) else {
@@ -89,7 +89,7 @@ impl Ledger {
                     // The row may have moved between the two, and each counts where it was made.
                     let counts = |writes: &[Write]| {
                         let mut of_row = writes.iter().filter(|write| write.key == *key);
-                        of_row.all(|write| snapshot.holdings().contains(write.scope))
+                        of_row.all(|write| snapshot.shown_scopes().contains(write.scope))
                     };
                     if counts(writes)
                         && counts(earlier_writes)

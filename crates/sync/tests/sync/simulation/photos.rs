@@ -117,7 +117,7 @@ impl Simulation {
         let store = self.fleet.store(node);
         let snapshot = store.snapshot();
         let rights = self.fleet.nodes[&node].membership.roll.lock()[&store.node()].clone();
-        let writable = rights.read.intersection(snapshot.holdings());
+        let writable = rights.read.intersection(&snapshot.shown_scopes());
         let scopes = SCOPES.chars().map(scope);
         let scopes = scopes.filter(|it| writable.contains(*it) && *it != ScopeId::GLOBAL);
         let Some(any_scope) = scopes.choose(random) else {
