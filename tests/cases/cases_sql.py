@@ -85,7 +85,6 @@ ADVANCE = """UPDATE jobs j SET state = r.to_state FROM rules r, approvals a
 STATES = "SELECT state, count(*) FROM jobs GROUP BY 1 ORDER BY 1"
 
 
-@expected_failure
 @case("wrong", "SQL-1")
 def update_from_with_returning_changes_other_rows(f):
     """UPDATE ... FROM changes the same rows with RETURNING as without it, also if it sets a column that it joins on."""
@@ -98,7 +97,6 @@ def update_from_with_returning_changes_other_rows(f):
             *both("open|67;planned|33"))
 
 
-@expected_failure
 @case("wrong", "SQL-3")
 def for_update_join_loses_rows_after_a_wait(f):
     """When one row changes while SELECT ... FOR UPDATE waits for it, the other rows keep all their partners in the join."""
@@ -110,7 +108,6 @@ def for_update_join_loses_rows_after_a_wait(f):
     f.expect(found == "297", f"rows: {found}, not three for each of the 99 open jobs")
 
 
-@expected_failure
 @case("wrong", "SQL-8")
 def for_update_left_join_keeps_the_old_partner(f):
     """A row that changed while FOR UPDATE waited is not returned beside a row that its LEFT JOIN no longer matches."""
@@ -127,7 +124,6 @@ STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",
 FILL = "INSERT INTO statuses VALUES (1, 'open'), (2, 'closed')"
 
 
-@expected_failure
 @case("loss", "SQL-2")
 def migration_with_a_stable_lookup_stores_nulls(f):
     """A STABLE function in ALTER TABLE sees the rows that the transaction's last statement wrote."""
@@ -142,7 +138,6 @@ def migration_with_a_stable_lookup_stores_nulls(f):
             ("SELECT next FROM defects", "3;3"))
 
 
-@expected_failure
 @case("wrong", "SQL-2")
 def stable_function_reads_another_statements_snapshot(f):
     """A STABLE function sees its own statement's snapshot in COPY, in EXECUTE's arguments and in a held cursor."""
@@ -155,7 +150,6 @@ def stable_function_reads_another_statements_snapshot(f):
                "UPDATE statuses SET id = id + 10", "SELECT 1", "COMMIT", ("FETCH ALL FROM held", "1|1;2|2"))
 
 
-@expected_failure
 @case("loss", "SQL-9")
 def copy_of_a_file_with_cr_line_ends_loads_nothing(f):
     """COPY reads a file whose lines end in a bare CR, or refuses it. It does not report success for less."""
@@ -169,7 +163,28 @@ def copy_of_a_file_with_cr_line_ends_loads_nothing(f):
             script(f, conn, (f"SELECT count(*) FROM {table}", rows))
 
 
-@expected_failure
+@case("loss", "SQL-9")
+def copy_takes_its_line_end_from_the_first_line(f):
+    """COPY reads LF, CR and CRLF, however the data is cut into pieces, and refuses a file that mixes them."""
+    def load(options, pieces):
+        script(f, conn, "TRUNCATE codes")
+        try:
+            with conn.cursor().copy(f"COPY codes FROM STDIN {options}") as copy:
+                for piece in pieces:
+                    copy.write(piece)
+        except psycopg.Error as error:
+            return error.sqlstate
+        return outcome(conn, "SELECT a FROM codes ORDER BY a")
+
+    with connect(f.add("node").port) as conn:
+        script(f, conn, "CREATE TABLE codes (a text)")
+        for options, data, wanted in [("", "1\r2\r", "1;2"), ("", "1\r\n2\r\n", "1;2"), ("", "1\r2", "1;2"), ("", "1\r\\.\r", "1"),
+                                      ("(FORMAT csv)", '"1\n"\r"2\r"\r', "1\n;2\r"), ("", "1\n2\r3\n", "22P04"),
+                                      ("(FORMAT csv)", "1\r2\n3\r", "22P04"), ("(FORMAT csv)", "1\r\n2\r3\r\n", "22P04")]:
+            for pieces in [data], list(data):
+                f.expect((found := load(options, pieces)) == wanted, f"{pieces!r}: got {found!r}, not {wanted!r}")
+
+
 @case("crash", "SQL-4")
 def small_groups_escape_the_memory_limit(f):
     """What string_agg, array_agg and json_agg keep is counted, also in groups of fewer than 32 rows."""
@@ -177,9 +192,9 @@ def small_groups_escape_the_memory_limit(f):
     stays_small(f, "groups-of-32", query("array_agg", "", 32))
     stays_small(f, "groups-of-20", query("array_agg", "", 20))
     stays_small(f, "texts-of-20", query("string_agg", ", ','", 20))
+    stays_small(f, "greatest-of-1", query("max", "", 1))
 
 
-@expected_failure
 @case("crash", "SQL-5")
 def window_arguments_escape_the_memory_limit(f):
     """The values that a window function is given are counted, or large ones stay unloaded."""
@@ -216,7 +231,6 @@ def other_buffers_escape_the_memory_limit(f):
                 ["CREATE TABLE t (" + ", ".join(f"a{i} text" for i in range(1500)) + ")"])
 
 
-@expected_failure
 @case("stuck", "SQL-6")
 def lock_timeout_set_in_a_function_is_ignored(f):
     """lock_timeout holds from the moment that a DO block or a function's SET clause sets it."""
@@ -255,7 +269,6 @@ def some_functions_ignore_statement_timeout(f):
             thread.join()
 
 
-@expected_failure
 @case("wrong", "SQL-7")
 def procedure_out_parameter_keeps_the_callers_value(f):
     """An OUT parameter of a procedure starts as NULL, whatever the caller's variable holds."""
@@ -273,7 +286,6 @@ def block(declarations, body):
             "SELECT block()")
 
 
-@expected_failure
 @case("wrong", "SQL-10")
 def plpgsql_counts_and_loop_variables_are_wrong(f):
     """ROW_COUNT counts CREATE TABLE AS, EXECUTE ... INTO runs its statement to the end, and an empty FOR clears its variable."""
@@ -311,7 +323,6 @@ def union_of_rows_takes_the_first_rows_fields(f):
             ("SELECT count(*) FROM pairs WHERE pairs = ROW(1, 2.4)", "ERROR 42804"))
 
 
-@expected_failure
 @case("wrong", "SQL-12")
 def guarded_expressions_are_evaluated_anyway(f):
     """A window aggregate's FILTER guards its argument, lag's default is lazy, and EXISTS ignores its select list."""

@@ -1,4 +1,4 @@
-//! RocksDB. Only this file, `read/snapshot.rs` and `rocks/damaged_database.rs` call it, and `rocks/tuning.rs` sets it up.
+//! RocksDB. Only this file and `read/snapshot.rs` call it, and `rocks/tuning.rs` sets it up.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -21,7 +21,9 @@ use crate::repair::salvage::LIMPING;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room};
 use crate::rocks::keys::{self, Sink};
+use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
+use crate::rocks::table_file::{Gap, TableFile};
 use crate::rocks::tuning::{Metadata, Pace, caches, engine_options, table_options};
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
@@ -59,7 +61,12 @@ pub(crate) struct Engine {
     pub(crate) pages: Pages,
     pub(crate) backlog: Backlog,
     pub(crate) health: Health,
+    /// How often damage has been met in this run. It is locked while the database begins or ceases to limp.
+    findings: Mutex<u64>,
+    /// Whether compaction has been off since the start, for damage that was found earlier.
+    pub(crate) started_limping: bool,
     pub(crate) blobs: Arc<Blobs>,
+    pub(crate) own_heads: Mutex<OwnHeads>,
     watermark: Mutex<Watermark>,
     wal_padding: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
@@ -75,6 +82,7 @@ impl Engine {
         let (blocks, pages) = caches(settings.cache_bytes);
         let (mut options, path) = (engine_options(settings, &blocks)?, folder.rows());
         crate::rocks::log_files::check(&path)?;
+        crate::rocks::file_list::drop_failed_ingestion(&path)?;
         options.set_disable_auto_compactions(folder.has(LIMPING));
         // This mode drops whatever follows a bad record in the log, and we have just seen that nothing does.
         options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
@@ -118,7 +126,8 @@ impl Engine {
             logged_writes,
         } = database;
         let (health, watermark) = (Health::default(), Mutex::new(Watermark::new(folder.rows())));
-        if folder.has(LIMPING) {
+        let started_limping = folder.has(LIMPING);
+        if started_limping {
             health.note_damage();
         }
         if let Some(error) = &read_only {
@@ -133,7 +142,10 @@ impl Engine {
             pages,
             backlog: Backlog::default(),
             health,
+            findings: Mutex::new(0),
+            started_limping,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
+            own_heads: Mutex::default(),
             watermark,
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
@@ -145,13 +157,43 @@ impl Engine {
     /// Converts an error of the database, and takes notice if it means damage.
     pub(crate) fn failure(&self, error: rocksdb::Error) -> Error {
         let error = Error::from(error);
-        if matches!(error, Error::Damaged(_)) && !self.health.is_damaged() {
+        if !matches!(error, Error::Damaged(_)) {
+            return error;
+        }
+        let mut findings = self.findings.lock();
+        *findings += 1;
+        if !self.health.is_damaged() {
             // Either can fail on a disk that is failing, and the caller's error is the one to report.
             _ = self.folder.mark(LIMPING);
             _ = self.db.set_options(&[("disable_auto_compactions", "true")]);
             self.health.note_damage();
         }
         error
+    }
+
+    /// Takes back a finding of damage if every table is sound now, and `read_through` succeeds. Tells whether it did.
+    pub(crate) fn recheck(&self, read_through: impl FnOnce() -> Result<()>) -> Result<bool> {
+        let findings_before = *self.findings.lock();
+        match read_through() {
+            Err(Error::Damaged(_)) => return Ok(false),
+            read => read?,
+        }
+        // That may have read from the cache, and has passed over old values, which a compaction would not.
+        for file in self.db.live_files()? {
+            let path = self.folder.rows().join(file.name.trim_start_matches('/'));
+            if !TableFile::open(&path, &Gap::everything())?.gaps.is_empty() {
+                return Ok(false);
+            }
+        }
+        let findings = self.findings.lock();
+        if *findings != findings_before {
+            return Ok(false);
+        }
+        self.db
+            .set_options(&[("disable_auto_compactions", "false")])?;
+        self.folder.unmark(LIMPING)?;
+        self.health.forget_damage();
+        Ok(true)
     }
 
     /// Makes a call that changes the database's files.
@@ -186,6 +228,8 @@ impl Engine {
     /// Applies `files` atomically and durably. Where they overlap, later files win.
     pub(crate) fn ingest(&self, files: &[WrittenFile], size: Size) -> Result<()> {
         check_room(self.db.path(), 0)?;
+        // RocksDB would flush too, but only after it has numbered the files. This way their numbers give a salvage their order.
+        self.flush()?;
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
@@ -196,7 +240,7 @@ impl Engine {
         for file in files {
             self.backlog.add(&file.loose, size);
         }
-        self.raise_watermark(0);
+        self.watermark.lock().note_ingestion();
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
+use crate::repair::salvage::LIMPING;
 use crate::rocks::engine::Writes;
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::log_files::{self, logs};
@@ -40,6 +41,10 @@ struct State {
 impl Health {
     pub(crate) fn note_damage(&self) {
         self.note(|state| &mut state.is_damaged);
+    }
+
+    pub(crate) fn forget_damage(&self) {
+        self.0.lock().is_damaged = false;
     }
 
     pub(crate) fn note_failed_write(&self) {
@@ -84,6 +89,13 @@ impl Store {
     /// Whether a read or a write has found the database damaged, in this run or an earlier one.
     pub fn is_damaged(&self) -> bool {
         self.shared.engine.health.is_damaged()
+    }
+
+    /// Whether damage was first found in this run. A compaction may have run into it, which stops all writes until the store is
+    /// opened again.
+    pub fn is_newly_damaged(&self) -> bool {
+        let engine = &self.shared.engine;
+        !engine.started_limping && engine.folder.has(LIMPING)
     }
 
     /// Whether the store was opened on a disk that was full or failing. It then takes no write until it is opened again.
@@ -156,6 +168,15 @@ impl Store {
         Ok(())
     }
 
+    /// A read can fail once and never again. This reads a damaged database through, and if all of it is sound then it no longer
+    /// counts as damaged, and compaction goes on.
+    pub fn recheck_damage(&self) -> Result<()> {
+        if self.is_damaged() && self.shared.engine.recheck(|| self.read_through())? {
+            tracing::warn!(hint = "test the disk", "every file can be read again");
+        }
+        Ok(())
+    }
+
     /// For a clean stop. If the log has been spoilt or removed meanwhile, what it held is still in memory, and is saved.
     pub fn close(&self) {
         let (engine, _lock) = (&self.shared.engine, self.shared.commit_lock.lock());
@@ -165,7 +186,10 @@ impl Store {
         if !log_files::reach(&engine.folder.rows(), engine.logged_sequence()) {
             _ = engine.flush().inspect_err(|error| tracing::error!(%error, hint = "check the disk before the next start", "could not replace a damaged log"));
         }
-        engine.raise_watermark(0);
+        // The list may end with an ingestion that failed (see `drop_failed_ingestion`).
+        if !engine.health.has_write_failed() {
+            engine.raise_watermark(0);
+        }
     }
 }
 

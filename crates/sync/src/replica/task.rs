@@ -1,6 +1,7 @@
 //! The work that the replica hands out: applying a group of transfers, or hiding or dropping scopes.
 
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use siding_store::{DotSet, NodeId, ScopeId, ScopeSet, Snapshot};
@@ -96,7 +97,15 @@ fn apply(
     }
 
     let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
-    let merged = merge(store, claimed, gained, clear_cache);
+    let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
+    // Without an outcome, the batch would be tried again for ever, and `siding.peers` would not say why.
+    let attempt = AssertUnwindSafe(|| merge(store, claimed, gained, clear_cache));
+    let attempt = || catch_unwind(attempt).unwrap_or(Err(Error::MergePanicked));
+    let merged = if may_withdraw {
+        replica.blobs.keep_through_withdrawal(attempt)
+    } else {
+        attempt()
+    };
     if let Some(error) = merged.as_ref().err().and_then(Error::of_bad_disk) {
         let group = std::mem::take(claimed);
         replica.shortages.abandon_merge(inbox, store, group, error);
