@@ -525,14 +525,12 @@ def return_with_photographs(f, *depot_flags):
     f.expect(arrived, f"converges: the depot shows {count(depot)} rows and has {len(files(depot))} of 15 files; {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "PHOTO-11")
 def quota_cuts_off_a_batch_before_its_values_come(f):
     """A batch with more ordinary values than --peer-quota-mb has begun. The next commit ends the connection, and none of it arrives."""
     return_with_photographs(f, "--peer-quota-mb", "10")
 
 
-@expected_failure
 @case("stuck", "PHOTO-12")
 def values_beyond_the_staging_limit_never_arrive(f):
     """A tablet's backlog has more ordinary values than --staging-mb, in commits of 1 MB. None of its work is ever delivered."""
@@ -557,7 +555,6 @@ def rewrite_on_a_slow_link(f, is_connected):
     f.expect(until(lambda: count(depot, "note = '44'"), 60, 0.5), f"converges: after 60 s the depot shows write {depot.one('SELECT note FROM photos')} of 44")
 
 
-@expected_failure
 @case("promise", "PHOTO-13")
 def every_dead_version_of_a_large_value_is_sent(f):
     """A value that crosses the link in 4 s is rewritten 45 times. All versions are sent, and the nodes still differ 60 s after the last."""

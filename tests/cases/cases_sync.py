@@ -383,7 +383,6 @@ def rejoined_depot_waits_for_itself(f):
     f.expect(b.sync(30), f"wait_for_sync: false, with {answer(b, 'SELECT name, connected, in_sync FROM siding.peers')}")
 
 
-@expected_failure
 @case("stuck", "SYNC-15")
 def quota_stops_downloads_too(f):
     """A tablet is over its --peer-quota-mb. The depot hangs up at each of its calls, so what the depot has for it only trickles in."""
@@ -434,7 +433,6 @@ def throttled_udp_is_kept_beside_open_tcp(f):
     comes_to(f, "converges", depot, "SELECT count(*) FROM defects", [("100000",)])
 
 
-@expected_failure
 @by_hand("it takes 3 minutes")
 @case("stuck", "SYNC-9")
 def first_copy_outgrows_memory_for_heads(f):

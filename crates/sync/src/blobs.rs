@@ -87,6 +87,10 @@ pub struct Exchange {
     config: BlobConfig,
     /// For attachments. They have their own, so that they cannot use up that of the rows.
     quotas: Quotas,
+    /// For rows and their ordinary values.
+    pub(crate) row_quotas: Arc<Quotas>,
+    /// How far a batch's values may take its sender into debt before they are slowed.
+    credit_for_rows: u64,
     /// Never held while a blob is read or written, and no other lock of sync's is taken under it.
     state: Mutex<State>,
     /// Held throughout [`Exchange::tend`], and taken before `state`.
@@ -140,6 +144,7 @@ impl Exchange {
         authority: Arc<dyn Authority>,
         config: BlobConfig,
         daily_bytes_per_scope: u64,
+        credit_for_rows: u64,
         wake_rows: Arc<dyn Fn() + Send + Sync>,
     ) -> Arc<Self> {
         let state = State {
@@ -163,6 +168,8 @@ impl Exchange {
             authority,
             config,
             quotas: Quotas::new(daily_bytes_per_scope),
+            row_quotas: Arc::new(Quotas::new(daily_bytes_per_scope)),
+            credit_for_rows,
             state: Mutex::new(state),
             chores: Mutex::default(),
             has_news_for_rows: Arc::default(),

@@ -4,6 +4,9 @@
 //! Each peer has an allowance that refills over a day. A batch is whole or nothing, so one that has
 //! begun is never cut short for it: the peer goes into debt, and its next batch waits. Nothing is
 //! lost, since the rows stay with the peer.
+//!
+//! Ordinary large values are charged as they arrive, and a batch can have any amount of them. Once
+//! the debt is as large as the peer's staging space, they come only as fast as it is paid off.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -37,6 +40,23 @@ impl Quotas {
 
     /// Fails if `peer`, which holds `scopes`, may not begin another batch yet.
     pub(crate) fn check(&self, peer: NodeId, scopes: &ScopeSet, now: Instant) -> Result<()> {
+        self.check_debt(peer, scopes, 0, now)
+    }
+
+    /// Whether it was over its allowance by more than `credit` when that was last refilled.
+    pub(crate) fn was_over(&self, peer: NodeId, scopes: &ScopeSet, credit: u64) -> bool {
+        let refilled = self.used.lock().get(&peer).map(|(_, since)| *since);
+        refilled.is_some_and(|then| self.check_debt(peer, scopes, credit, then).is_err())
+    }
+
+    /// Fails if `peer` is over its allowance by more than `credit`.
+    pub(crate) fn check_debt(
+        &self,
+        peer: NodeId,
+        scopes: &ScopeSet,
+        credit: u64,
+        now: Instant,
+    ) -> Result<()> {
         let ScopeSet::Only(scopes) = scopes else {
             return Ok(());
         };
@@ -52,7 +72,7 @@ impl Quotas {
         if refill >= 1.0 {
             (*total, *since) = (total.saturating_sub(refill as u64), now);
         }
-        if *total > daily_bytes {
+        if *total > daily_bytes.saturating_add(credit) {
             Err(Error::OverQuota(daily_bytes))
         } else {
             Ok(())

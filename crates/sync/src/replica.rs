@@ -50,7 +50,7 @@ pub struct Replica {
     pub(crate) blobs: Arc<Exchange>,
     pub(crate) retention: Retention,
     pub(crate) schedule: Mutex<Schedule>,
-    pub(crate) quotas: Quotas,
+    pub(crate) quotas: Arc<Quotas>,
     pub(crate) shortages: Shortages,
     pub(crate) chunks: ChunkCache,
     pub(crate) relays: Mutex<Relays>,
@@ -100,14 +100,15 @@ impl Replica {
             authority.clone(),
             config.blobs,
             config.daily_bytes_per_scope,
+            config.staging_bytes_per_peer,
             wake.clone(),
         );
         Ok(Arc::new(Self {
             inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
+            quotas: blobs.row_quotas.clone(),
             blobs,
             retention: Retention::open(&config.staging_directory, now)?,
             schedule: Mutex::default(),
-            quotas: Quotas::new(config.daily_bytes_per_scope),
             shortages: Shortages::default(),
             chunks: ChunkCache::new(config.chunk_cache_bytes),
             relays: Mutex::default(),
@@ -401,6 +402,12 @@ impl Replica {
     /// Why nothing is being taken from `peer`, if that is because of this node's disk.
     pub fn shortage(&self, peer: &NodeId) -> Option<siding_store::Error> {
         self.shortages.error(peer)
+    }
+
+    /// Why nothing more is being taken from `peer`, if that is because of its quota.
+    pub fn debt(&self, peer: &NodeId, now: Instant) -> Option<Error> {
+        let rights = self.authority.rights(peer)?;
+        self.quotas.check(*peer, &rights.read, now).err()
     }
 
     /// Throws `batches` away, and takes nothing more from their peers until there is room.

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use siding_members::Member;
 use siding_store::{NodeId, ScopeId};
@@ -57,6 +57,8 @@ const NO_ROOM: &str =
     "this node has no room for what this peer sends, and will fetch it once it has";
 const PEER_HAS_NO_ROOM: &str = "this peer has no room for what this node sends, and will fetch it once it has: \
                                 its disk is full or failing; free some space there";
+const OVER_QUOTA: &str = "this node has sent more than its quota for a day to this peer; the rest waits, \
+                          or raise --peer-quota-mb there";
 const STRANDED: &str = "this node holds scopes in which its right to write has lapsed, so it cannot hand them over; \
                         to let it, call siding.set_scopes for it again on a depot";
 const HIDING: &str = "this node keeps scopes that it has lost, and does not show them, until it can hand them over; \
@@ -230,6 +232,14 @@ impl Node {
             Some(error) => Some(format!("{NO_ROOM}: {error}")),
             None => status.peer_out_of_room.then(|| PEER_HAS_NO_ROOM.to_owned()),
         };
+        let is_waiting = status.over_quota || status.receiving.is_some();
+        let debt = live
+            .filter(|_| is_waiting)
+            .and_then(|connection| self.replica.debt(&connection.peer, Instant::now()));
+        let debt = match debt {
+            Some(error) => Some(error.to_string()),
+            None => status.over_peers_quota.then(|| OVER_QUOTA.to_owned()),
+        };
         let is_hiding = !self.store.snapshot().hidden_scopes().is_empty();
         let pause = self.dialling.is_paused().then(|| PAUSED.to_owned());
         let [sending, receiving] = live
@@ -254,6 +264,7 @@ impl Node {
             rows_received: totals.rows_received,
             last_error: pause
                 .or(shortage)
+                .or(debt)
                 .or(waiting)
                 .or(trouble.map(|trouble| trouble.to_string()))
                 .or(is_hiding.then(|| HIDING.to_owned()))

@@ -40,6 +40,10 @@ impl BlobChannel {
     /// `peer` has proved who it is. `wake` is called when there may be a frame to send.
     pub fn new(exchange: Arc<Exchange>, peer: NodeId, wake: Wake) -> Self {
         let mut link = Link::new(peer, exchange.scopes_of(&peer), wake);
+        link.is_out_of_credit =
+            exchange
+                .row_quotas
+                .was_over(peer, &link.scopes, exchange.credit_for_rows);
         let mut state = exchange.state.lock();
         if state.role != Role::default() {
             link.send(Control::Role(state.role));
@@ -357,8 +361,13 @@ impl BlobChannel {
         } else {
             link.urgent_bytes += read.length;
         }
-        if !state.wants.contains_key(&read.blob) {
+        let Some(want) = state.wants.get(&read.blob) else {
             return Ok(None);
+        };
+        if !read.is_background && want.is_charged_to(self.peer) {
+            self.exchange.row_quotas.charge(self.peer, read.length, now);
+            let link = state.link(self.id);
+            link.is_out_of_credit = self.exchange.is_out_of_credit(link, now);
         }
         drop(state);
         let slice = read.slice(is_compressed, bytes)?;

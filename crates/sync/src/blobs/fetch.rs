@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ pub enum Failure {
 /// Some blobs that are waited for. They are fetched, and then kept, for as long as it lives.
 pub struct Fetch {
     pub(super) purpose: Purpose,
+    /// Whether what arrives for it counts towards the quota of the peer whose rows wait.
+    pub(crate) is_charged: AtomicBool,
     progress: Mutex<Progress>,
     wake: Wake,
 }
@@ -67,6 +69,7 @@ impl Fetch {
     pub(super) fn new(purpose: Purpose, wake: Wake) -> Arc<Self> {
         Arc::new(Self {
             purpose,
+            is_charged: AtomicBool::new(false),
             progress: Mutex::default(),
             wake,
         })
@@ -200,6 +203,14 @@ impl Exchange {
             state.wait_for(id, reference.as_ref(), Waiter::new(&fetch));
         }
         Ok(fetch)
+    }
+
+    /// Whether the values of the rows of `link` have taken its peer too far into debt.
+    pub(super) fn is_out_of_credit(&self, link: &Link, now: Instant) -> bool {
+        let (quotas, credit) = (&self.row_quotas, self.credit_for_rows);
+        quotas
+            .check_debt(link.peer, &link.scopes, credit, now)
+            .is_err()
     }
 
     /// Whether rows that waited for blobs have got them, or never will, since the last call.

@@ -32,6 +32,8 @@ pub(super) struct Link {
     pub is_closed: bool,
     /// Whether it has sent its share of attachments for today.
     pub is_over_quota: bool,
+    /// Whether the values of its rows have to wait for its quota too.
+    pub is_out_of_credit: bool,
     pub unsent: VecDeque<Control>,
     pub wake: Wake,
 
@@ -84,6 +86,7 @@ impl Link {
             is_silent: false,
             is_closed: false,
             is_over_quota: false,
+            is_out_of_credit: false,
             unsent: VecDeque::new(),
             wake,
             queue: BTreeSet::new(),

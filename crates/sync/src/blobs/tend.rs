@@ -512,6 +512,7 @@ impl Exchange {
             let scopes = self.scopes_of(&link.peer);
             let has_new_scopes = std::mem::replace(&mut link.scopes, scopes) != link.scopes;
             link.is_over_quota = self.quotas.check(link.peer, &link.scopes, now).is_err();
+            link.is_out_of_credit = self.is_out_of_credit(link, now);
             link.relayed.retain(|_, relayed| {
                 relayed.idle_reviews += u32::from(relayed.fetch.is_done());
                 relayed.idle_reviews < RELAY_LIFE_REVIEWS

@@ -5,6 +5,7 @@
 //! link has stalled goes on over another from where it broke off.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -84,6 +85,14 @@ impl Want {
     /// Whether a row here has referred to the blob while it was wanted.
     pub(super) fn had_row(&self) -> bool {
         !self.scopes.is_empty()
+    }
+
+    /// Whether rows of `peer` wait for it, and count towards its quota.
+    pub(super) fn is_charged_to(&self, peer: NodeId) -> bool {
+        let is_charged = |fetch: &Arc<Fetch>| {
+            fetch.purpose == Purpose::RowsOf(peer) && fetch.is_charged.load(Ordering::Relaxed)
+        };
+        self.fetches().iter().any(is_charged)
     }
 
     fn fetches(&self) -> Vec<Arc<Fetch>> {
@@ -432,6 +441,9 @@ impl State {
 
     fn has_room(&self, link: &Link, priority: Priority, now: Instant) -> bool {
         if link.is_silent {
+            return false;
+        }
+        if priority == Priority::Rows && link.is_out_of_credit {
             return false;
         }
         if priority != Priority::Background {

@@ -113,6 +113,8 @@ pub(crate) struct Terms {
     pub is_alone: bool,
     /// Whether I can store batches. If not, you send none in this round, and I still send mine.
     pub has_room: bool,
+    /// Whether that is not so only because you are over your quota.
+    pub is_over_quota: bool,
     pub staged: Vec<Staged>,
     /// A batch of yours that I want the rest of. I compare heads as if it were applied.
     pub resume: Option<ResumePoint>,

@@ -87,6 +87,8 @@ pub(crate) struct RoundSetting {
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
     pub has_room: bool,
+    /// Whether it may not because of its quota.
+    pub is_over_quota: bool,
     /// The newest question so far. The round's first batches answer it, even if there are no later
     /// ones.
     pub ticket: Ticket,
@@ -120,6 +122,7 @@ pub(crate) struct Round {
     announcer: EpochAnnouncer,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
+    pub is_over_peers_quota: bool,
     has_settled: bool,
     hand_over: Option<HandOver>,
     has_handed_over: bool,
@@ -193,6 +196,7 @@ impl Round {
                 follows: *follows,
                 is_alone: *is_alone,
                 has_room: setting.has_room,
+                is_over_quota: setting.is_over_quota,
                 staged,
                 resume: resume_point,
             }),
@@ -208,6 +212,7 @@ impl Round {
             passer: Passer::new(replica.clone(), *peer),
             announcer: EpochAnnouncer::default(),
             acknowledged: (0, false),
+            is_over_peers_quota: false,
             has_settled: false,
             hand_over: None,
             has_handed_over: false,
@@ -338,6 +343,7 @@ impl Round {
                     self.is_void = true;
                     return Ok(Some(Body::CannotResume));
                 }
+                self.is_over_peers_quota = terms.is_over_quota;
                 self.peer_terms = Some(terms);
             }
             (None, Some(_)) => {}
@@ -613,7 +619,7 @@ impl Round {
         self.hand_over.is_some() || self.has_handed_over
     }
 
-    /// Whether the peer has asked to be sent nothing, because of its disk.
+    /// Whether the peer has asked to be sent nothing, because of its disk or this node's quota.
     pub(crate) fn is_peer_out_of_room(&self) -> bool {
         self.sender
             .as_ref()

@@ -33,8 +33,8 @@ const ABANDON_OVERTAKEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 const MAX_IN_MEMORY_PER_PEER: usize = 192;
 /// How many of them then stay. The oldest do, since their conditions will be met first.
 const KEPT_IN_MEMORY_PER_PEER: usize = 32;
-/// For one peer's manifests, heads and catalog rows. It is enough for a first copy with three
-/// million heads.
+/// For the manifests, heads and catalog rows of one peer that is not a depot. It is enough for
+/// three million heads.
 const MAX_MEMORY_PER_PEER: usize = 1 << 30;
 /// What a transfer counts as however little it holds, so that they cannot be without number.
 const LEAST_BYTES: u64 = 64 << 10;
@@ -535,7 +535,10 @@ impl Inbox {
     fn check_bytes(&self, peer: NodeId, limit: u64) -> Result<()> {
         let (mut memory, mut bytes) = (0, 0);
         for transfer in self.transfers.iter().filter(|it| is_waiting_of(peer, it)) {
-            memory += transfer.memory;
+            // A depot's heads are the fleet's, and a first copy has as many of them as there are.
+            if !transfer.is_from_depot || transfer.manifest.is_relayed {
+                memory += transfer.memory;
+            }
             bytes += (transfer.bytes + transfer.partial_bytes as u64).max(LEAST_BYTES);
         }
         if memory > MAX_MEMORY_PER_PEER {

@@ -323,7 +323,7 @@ impl Payload {
             .writers
             .insert((head.origin.node, scope));
         addition.memory +=
-            KEPT_BYTES + size_of_val(&head.undecided[..]) + 2 * size_of_val(&head.needs[..]);
+            KEPT_BYTES + size_of_val(&head.undecided[..]) + size_of_val(&head.needs[..]);
         self.heads.insert(span.lane, head);
         Ok(())
     }

@@ -13,6 +13,7 @@
 //! it is not tied to the session that began it, and `apply/readiness.rs` treats all alike.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -81,8 +82,8 @@ pub(crate) enum Blocker {
 /// What must be true before a transfer is applied, besides its manifest. It grows with each frame.
 #[derive(Clone, Default)]
 pub(crate) struct Requirements {
-    /// The dependencies of its heads.
-    pub dependencies: Vec<Dependency>,
+    /// The dependencies of its heads. Those of one writer's heads are mostly the same.
+    pub dependencies: BTreeSet<Dependency>,
     /// Its rows of the schema and the membership, whose signers must have the right.
     pub catalog: Vec<Arc<Item>>,
     /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
@@ -112,24 +113,28 @@ pub(crate) struct Addition {
     pub bytes: u64,
     /// The part of that which stays in memory.
     pub memory: usize,
-    /// The size of the large values that do not count towards `bytes`.
+    /// The size of its large values, which do not count towards `bytes`.
     pub uncounted_bytes: u64,
     /// The frame itself, if it has all the rows of a transfer that has no file.
     pub only_frame: Option<Bytes>,
 }
 
 impl Addition {
-    /// Starts to fetch the frame's large values from `peer`.
-    pub(crate) fn fetch_blobs(&mut self, exchange: &Exchange, peer: NodeId) -> Result<()> {
+    /// Starts to fetch the frame's large values from the sender of `transfer`.
+    pub(crate) fn fetch_blobs(
+        &mut self,
+        exchange: &Exchange,
+        transfer: &TransferHandle,
+    ) -> Result<()> {
         if !self.blob_ids.is_empty() {
             let ids = std::mem::take(&mut self.blob_ids);
-            let fetch = exchange.fetch_for_rows(peer, &ids)?;
-            // They are not staged, and a first copy has any amount of them. But nothing else would
-            // stop a tablet's batch from filling the disk.
-            if exchange.scopes_of(&peer) == ScopeSet::Everything {
-                self.uncounted_bytes += fetch.missing_bytes();
-            } else {
-                self.bytes += fetch.missing_bytes();
+            let fetch = exchange.fetch_for_rows(transfer.peer, &ids)?;
+            // They are not staged, and a backlog has any amount of them. The quota is what stops a
+            // tablet's batch from filling the disk.
+            self.uncounted_bytes += fetch.missing_bytes();
+            let is_first_copy = transfer.manifest.whole_in.is_some();
+            if !is_first_copy && exchange.scopes_of(&transfer.peer) != ScopeSet::Everything {
+                fetch.is_charged.store(true, Ordering::Relaxed);
                 self.memory += ids.len() * WAITING_BLOB_BYTES;
             }
             self.requirements.blobs.push(fetch);
@@ -418,7 +423,9 @@ impl Transfer {
         self.timing.note_arrival(now);
 
         let (known, added) = (Arc::make_mut(&mut self.requirements), addition.requirements);
+        let count_before = known.dependencies.len();
         known.dependencies.extend(added.dependencies);
+        self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);

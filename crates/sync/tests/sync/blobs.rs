@@ -173,18 +173,27 @@ fn a_value_goes_on_from_where_it_broke_off_after_a_restart_and_from_another_peer
 }
 
 #[test]
-fn only_a_tablets_large_values_count_towards_its_staging_space() {
+fn only_a_tablets_large_values_are_limited_and_none_for_ever() {
     let tuning = Tuning {
         staging_bytes_per_peer: MB as u64,
+        daily_bytes_per_scope: MB as u64,
         ..Tuning::REAL
     };
     let mut fleet = Fleet::new(tuning, &["all", "a"]);
-    let id = fleet.photograph(0, 'a', &noise(0, 2 * MB), ORDINARY);
+    let id = fleet.photograph(0, 'a', &noise(0, 8 * MB), ORDINARY);
     fleet.sync(1, 0);
     assert!(fleet.shows(1, id));
-    fleet.photograph(1, 'a', &noise(0, 2 * MB), ORDINARY);
+
+    let id = fleet.photograph(1, 'a', &noise(1, 8 * MB), ORDINARY);
+    // To call again gets it no further.
+    let bytes: usize = (0..5).map(|_| fleet.sync(1, 0).bytes()).sum();
+    assert!(!fleet.shows(0, id) && bytes < 5 * MB, "{bytes}");
     fleet.connect(1, 0);
-    assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
+    for _ in 0..8 {
+        fleet.pass(Duration::from_secs(24 * 3600));
+        fleet.settle();
+    }
+    assert!(fleet.shows(0, id));
 }
 
 #[test]

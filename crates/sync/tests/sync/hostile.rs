@@ -275,8 +275,13 @@ fn a_tablet_that_is_over_its_quota_waits_and_loses_nothing() {
     fleet.insert(1, "a", 2000);
     fleet.sync(1, 0);
     fleet.insert(1, "a", 1);
-    fleet.connect(1, 0);
-    assert!(matches!(fleet.try_settle(), Err(Error::OverQuota(100_000))));
+    let link = fleet.connect(1, 0);
+    fleet.settle();
+    let debt = fleet.nodes[&0].replica.debt(&fleet.id(1), fleet.now);
+    assert!(matches!(debt, Some(Error::OverQuota(100_000))));
+    assert!(fleet.status(link, 0).over_peers_quota && fleet.status(link, 1).over_quota);
+    assert!(!fleet.status(link, 0).in_sync && !fleet.status(link, 1).in_sync);
+    assert_eq!(fleet.rows(0), 2000);
     fleet.links.clear();
     // Another tablet has an allowance of its own, and a depot needs none.
     for node in [2, 3, 3] {
@@ -287,6 +292,24 @@ fn a_tablet_that_is_over_its_quota_waits_and_loses_nothing() {
     fleet.pass(Duration::from_secs(24 * 3600));
     fleet.sync(1, 0);
     assert_eq!(fleet.rows(0), 6001);
+}
+
+#[test]
+fn a_tablet_that_is_over_its_quota_receives_and_goes_on_by_itself() {
+    let tuning = Tuning {
+        daily_bytes_per_scope: 100_000,
+        ..Tuning::REAL
+    };
+    let mut fleet = Fleet::new(tuning, &["all", "a"]);
+    let link = fleet.connect(1, 0);
+    for (node, count) in [(1, 2000), (1, 1), (0, 5000)] {
+        fleet.insert(node, "a", count);
+        fleet.settle();
+    }
+    assert_eq!((fleet.rows(0), fleet.rows(1)), (7000, 7001));
+    fleet.pass(Duration::from_secs(24 * 3600));
+    fleet.settle();
+    assert!(fleet.rows(0) == 7001 && fleet.status(link, 0).in_sync);
 }
 
 #[test]
