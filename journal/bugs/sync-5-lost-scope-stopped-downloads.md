@@ -6,7 +6,7 @@ tablet for ever, and all later ones behind it.
 **Cause.** The tablet still held the old scope, so dependencies there counted, and no peer would send it any more.
 
 **Fix.** A node that holds a batch back, and has lost scopes that it cannot give to that peer, *hides* them (`Store::hide_scopes`). Queries see them as given up, in one step, and dependencies in them are ignored. Their items,
-heads and large values stay, and are handed over and dropped as before once a node that can take them is in reach. `siding.peers` says so meanwhile. Ignoring the dependencies alone would have shown half of a transaction. A hidden scope that is given back is handed
+heads and large values stay, and are handed over and dropped as before once a node that can take them is in reach. `siding.peers` says so meanwhile. Ignoring the dependencies alone would have shown half of a transaction. Nothing is forwarded into a hidden scope: the first attempt did that, and the simulation found the torn transaction. A hidden scope that is given back is handed
 over and fetched anew.
 
 **Tests.** The cases `scope_that_nobody_takes_stops_downloads` and `moved_crew_never_gets_its_new_region`, and `a_lost_scope_that_nobody_takes_is_hidden_and_delivered_later`. The simulation now checks the scopes that a node shows.

@@ -11,7 +11,6 @@
 //! A delete *erases* each cell that it saw: the value goes and the version stays. A cell of a deleted row that is not
 //! erased is therefore an update that the deleter never saw, or else another node's conversion of one that it did.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -182,23 +181,10 @@ impl Document {
 
     /// Sets the fragments in `scopes` aside with the unproven ones, until the next review.
     pub(crate) fn hide(&mut self, scopes: &BTreeSet<ScopeId>) {
-        if self.is_shown_in(scopes) {
+        if !scopes.is_empty() && self.cells.iter().any(|cell| scopes.contains(&cell.scope)) {
             let shown = BTreeSet::from_iter(self.cells.iter().map(|cell| cell.scope));
             self.partition(|scope| shown.contains(&scope) && !scopes.contains(&scope));
         }
-    }
-
-    /// The row with those fragments [hidden](Self::hide).
-    pub(crate) fn hiding(&self, scopes: &BTreeSet<ScopeId>) -> Cow<'_, Self> {
-        let mut row = Cow::Borrowed(self);
-        if self.is_shown_in(scopes) {
-            row.to_mut().hide(scopes);
-        }
-        row
-    }
-
-    fn is_shown_in(&self, scopes: &BTreeSet<ScopeId>) -> bool {
-        !scopes.is_empty() && self.cells.iter().any(|cell| scopes.contains(&cell.scope))
     }
 
     /// Merges `other` in, with its unproven cells, and tells whether that changed anything.

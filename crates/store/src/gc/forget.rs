@@ -1,5 +1,6 @@
 //! The ways in which a node comes to hold less: hiding scopes, giving them up, and losing rows on purpose to test repair.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use crate::rocks::keys::{self, Sink};
@@ -23,6 +24,19 @@ fn dropped_heads_prefix(writer: WriterId) -> Vec<u8> {
 /// The local key with the hidden scopes. A backup has it, and not the setting that says that their rows are hidden.
 const TO_HIDE: &[u8] = b"store/hidden";
 
+/// The scopes that rows may be forwarded to.
+pub(crate) fn without_hidden<'a>(
+    holdings: &'a ScopeSet,
+    hidden: &BTreeSet<ScopeId>,
+) -> Cow<'a, ScopeSet> {
+    match holdings {
+        ScopeSet::Only(held) if !hidden.is_empty() => {
+            Cow::Owned(ScopeSet::only(held.difference(hidden).copied()))
+        }
+        _ => Cow::Borrowed(holdings),
+    }
+}
+
 pub(crate) fn record_hidden(scopes: &BTreeSet<ScopeId>, sink: &mut impl Sink) {
     let encoded = postcard::to_stdvec(scopes).expect("scopes serialise");
     sink.put(keys::HIDDEN, &encoded);
@@ -37,10 +51,7 @@ impl Snapshot {
 
     /// The holdings, less the hidden scopes.
     pub fn shown_scopes(&self) -> ScopeSet {
-        match self.holdings() {
-            ScopeSet::Only(held) => ScopeSet::only(held.difference(self.hidden_scopes()).copied()),
-            ScopeSet::Everything => ScopeSet::Everything,
-        }
+        without_hidden(self.holdings(), self.hidden_scopes()).into_owned()
     }
 
     /// How far one of this node's own writers had got in each scope that was then given up.
@@ -64,8 +75,8 @@ impl Snapshot {
 impl Store {
     /// Has queries see these scopes as given up, in one step. Their items, heads and large values stay, to be handed over.
     ///
-    /// Their fragments are stored like unproven ones, which only storage and sync look at. A change to such a row
-    /// reviews it first and hides them again at the end. A hidden scope is never shown again before it has been dropped.
+    /// Their fragments are stored like unproven ones, which only storage and sync look at. They fall behind the other
+    /// scopes, so nothing is forwarded to or from them, and none is shown again before it has been dropped.
     /// A node that holds everything hides nothing.
     pub fn hide_scopes(&self, scopes: &BTreeSet<ScopeId>) -> Result<()> {
         let mut publisher = Publisher::begin(&self.shared, Size::Large);

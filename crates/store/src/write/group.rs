@@ -14,6 +14,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::gc::forget::without_hidden;
 use crate::gc::live_set::Sieve;
 use crate::rocks::engine::Writes;
 use crate::store::{Shared, Size, Terms};
@@ -215,7 +216,8 @@ fn write_together(
         }
         round.follow(&mut placer, usize::MAX)?;
         outcomes.push(Ok(Some(Receipt {
-            reach: placer.end_transaction(&now, now.holdings())?,
+            reach: placer
+                .end_transaction(&now, &without_hidden(now.holdings(), now.hidden_scopes()))?,
             sequence: facts.sequence,
         })));
         accepted.push(terms);

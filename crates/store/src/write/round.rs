@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::crdt::location::{drag, forward, has_wandered};
 use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
+use crate::gc::forget::without_hidden;
 use crate::gc::live_set::Sieve;
 use crate::rocks::keys::{self, Sink};
 use crate::write::changes::value_bytes;
@@ -123,20 +124,27 @@ impl<'a> Round<'a> {
         sieve: &mut Sieve<'_>,
         placer: &mut Placer,
     ) -> Result<()> {
+        let may_hide = !self.hidden().is_empty();
         let stored = &mut self.load(key)?.new;
+        // The sieve would take hidden cells for a thief's.
+        if may_hide {
+            stored.review_fragments(key);
+        }
         sieve.sift(key, stored, &mut change)?;
         self.merge(key, change, placer)
     }
 
     /// Merges `change` into the row `key`.
     fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
-        let (now, holdings) = (self.now, self.holdings());
+        let (now, hidden) = (self.now, self.hidden());
+        let holdings = &*without_hidden(self.holdings(), hidden);
         let document = &mut self.load(key)?.new;
         let location = document
             .location_cell()
             .map(|cell| (cell.version, cell.value.clone()));
         document.join(change);
         document.review_fragments(key);
+        document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
         let sources = forward(key, document, holdings);
         placer.place(document, &sources)?;
@@ -222,17 +230,16 @@ impl<'a> Round<'a> {
             .staged
             .map_or(stored_schema, |staged| &*staged.plan.schema);
         let outdated = self.staged.and_then(|staged| staged.plan.outdated.as_ref());
-        let (hidden, mut written) = (self.hidden(), Vec::new());
+        let mut written = Vec::new();
         for (
             key,
             Row {
                 stored,
                 prepared,
-                mut new,
+                new,
             },
         ) in self.rows
         {
-            new.hide(hidden);
             let outdated = outdated.filter(|outdated| outdated.tables.contains(&key.table));
             let prepared_schema = outdated.map_or(schema, |outdated| &*outdated.schema);
             match prepared {
@@ -351,8 +358,6 @@ impl<'a> Round<'a> {
                     new.join_since(document.clone(), base);
                 }
                 staged.plan.strip(key, &mut new);
-            } else if !self.hidden().is_empty() {
-                new.review_fragments(key);
             }
             bytes += value_bytes(&new);
             self.wave.insert(

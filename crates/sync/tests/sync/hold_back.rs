@@ -288,3 +288,45 @@ fn many_large_batches_that_are_held_back_take_little_to_tell_of() {
     fleet.links.clear();
     assert!(fleet.sync(1, 2).bytes() < 20_000);
 }
+
+#[test]
+fn a_lost_scope_that_nobody_takes_is_hidden_and_delivered_later() {
+    for scopes_in_the_end in ["a", "ab"] {
+        let (depot, hub, tablet) = (0, 1, 2);
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "ab"]);
+        let keys = fleet.insert(depot, "ab", 1);
+        fleet.sync(tablet, depot);
+        fleet.insert(tablet, "b", 1);
+        fleet.update(depot, &keys, b"both");
+        fleet.sync(hub, depot);
+        fleet.set_scopes(tablet, "a");
+        (0..3).for_each(|node| fleet.inform(node));
+        fleet.sync(tablet, hub);
+        fleet.restart(tablet);
+        let snapshot = fleet.store(tablet).snapshot();
+        assert_eq!(
+            snapshot.document(keys[0]).unwrap().value(VALUE).unwrap(),
+            b"both"
+        );
+        assert_eq!(
+            fleet.rows(tablet),
+            1,
+            "the rest of the transaction is not shown as it was"
+        );
+        fleet
+            .store(tablet)
+            .check(&snapshot, |found| panic!("{found:?}"))
+            .unwrap();
+
+        fleet.set_scopes(tablet, scopes_in_the_end);
+        (0..3).for_each(|node| fleet.inform(node));
+        fleet.sync(tablet, depot);
+        assert_eq!(fleet.rows(depot), 3);
+        let snapshot = fleet.store(tablet).snapshot();
+        assert!(
+            snapshot.hidden_scopes().is_empty()
+                && *snapshot.holdings() == holdings(scopes_in_the_end)
+        );
+        assert!(fleet.agree(depot, tablet, scopes_in_the_end));
+    }
+}
