@@ -256,6 +256,32 @@ def moved_crew_never_gets_its_new_region(f):
     comes_to(f, "converges", tablet, "SELECT id FROM defects WHERE region = 2", [("2",)])
 
 
+@case("stuck", "SYNC-5")
+def hidden_scope_survives_a_backup_and_is_delivered(f):
+    """A tablet has unsent work in a region that it has lost and that its regional depot cannot take. It shows none of that region, and loses none."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1, 2))
+    f.settle()
+    leave(tablet, hub)
+    tablet.rows("INSERT INTO defects VALUES (4, 2, 'unsent')")
+    for name in "tablet", "hub":
+        depot.rows(f"SELECT siding.set_scopes('{name}', ARRAY['1'])")
+        f.sync(hub)
+    depot.rows("UPDATE defects SET note = 'b'")
+    f.sync(hub)
+    tablet.heal()
+    comes_to(f, "receives", tablet, "SELECT id, note FROM defects", [("1", "b")])
+    back_up(f, tablet)
+    restore(f, tablet)
+    f.expect((got := answer(tablet, "SELECT id, note FROM defects")) == [("1", "b")], f"whole: after a restore the tablet shows {got}")
+    f.expect(answer(tablet, "SELECT siding.reached_depot()") == [("f",)], "reached_depot: true, but no depot has the row")
+    tablet.stop()
+    tablet.links = {"depot": fleet.Link(f.emu, depot.sync_port, LAN)}
+    tablet.start()
+    comes_to(f, "delivers", depot, "SELECT note FROM defects WHERE id = 4", [("unsent",)])
+
+
 @case("stuck", "SYNC-11")
 def new_scope_stops_downloads(f):
     """A tablet that has half of an absent mate's transaction is given the other half's scope. It then takes nothing at all from its depot."""
@@ -348,7 +374,6 @@ def reached_depot_is_false_for_ever(f):
     comes_to(f, "reached_depot", tablet, "SELECT siding.reached_depot()", [("t",)], 20)
 
 
-@expected_failure
 @case("wrong", "SYNC-12")
 def overtaking_lists_conflicts_that_never_were(f):
     """A tablet uses a key again that a held-back transaction has freed. Its insert passes alone, and the depot lists a duplicate."""
@@ -363,6 +388,26 @@ def overtaking_lists_conflicts_that_never_were(f):
     tablet.rows("INSERT INTO defects VALUES (1, 1, 'again')")
     until(lambda: listed(depot), 10, 0.5)
     f.expect(not listed(depot), f"no-false-conflict: {listed(depot)}")
+
+
+@case("wrong", "SYNC-12")
+def only_work_that_relies_on_a_held_change_waits(f):
+    """A held transaction deletes a child and renames a unique code. The tablet deletes the parent and uses the code again; its other work passes."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS, "CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL, code text UNIQUE)",
+                    "SELECT siding.set_scope_column('sites', 'region')", "CREATE TABLE visits (id int PRIMARY KEY, site int REFERENCES sites)",
+                    "SELECT siding.set_scope_parent('visits', 'site')", "INSERT INTO sites VALUES (1, 1, 'x'), (2, 1, 'y')", "INSERT INTO visits VALUES (1, 1)")
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    leave(mate, depot)
+    mate.run(["BEGIN", "DELETE FROM defects", "DELETE FROM visits", "UPDATE sites SET code = 'z' WHERE id = 2", "COMMIT"])
+    f.require(until(lambda: answer(tablet, "SELECT id FROM defects") == [], 30), "set-up: the tablet did not get its half")
+    tablet.run(["DELETE FROM sites WHERE id = 1", "INSERT INTO sites VALUES (3, 1, 'y')", "INSERT INTO defects VALUES (7, 1, 'unrelated')"])
+    comes_to(f, "overtakes", depot, "SELECT note FROM defects WHERE id = 7", [("unrelated",)])
+    until(lambda: listed(depot), 3, 0.5)
+    f.expect(not listed(depot), f"no-false-conflict: {listed(depot)}")
+    mate.heal()
+    comes_to(f, "converges", depot, "SELECT id FROM sites ORDER BY id", [("2",), ("3",)])
 
 
 @expected_failure

@@ -38,6 +38,16 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// For each unique index of `table`, the columns that decide a row's entry in it.
+    fn unique_keys(&self, _table: TableId) -> Vec<Vec<ColumnId>> {
+        Vec::new()
+    }
+
+    /// The foreign keys that point to `table`.
+    fn referrers(&self, _table: TableId) -> Vec<Referrer> {
+        Vec::new()
+    }
+
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.
     fn rederive(
         &self,
@@ -49,6 +59,13 @@ pub trait Schema: Any + Send + Sync {
         earlier.derive(key, document, Document::EMPTY, out);
         self.derive(key, Document::EMPTY, document, out);
     }
+}
+
+/// A foreign key, as its parent table sees it.
+pub struct Referrer {
+    pub parent_columns: Vec<ColumnId>,
+    pub child: TableId,
+    pub child_columns: Vec<ColumnId>,
 }
 
 /// Receives what a [`Schema`] derives.

@@ -22,9 +22,10 @@ use std::sync::atomic::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::rocks::keys;
+use crate::write::vacancies::Vacancies;
 use crate::{
-    Cell, Dot, DotSet, Error, Result, RowKey, ScopeId, ScopeSet, Seq, Snapshot, Store, TableId,
-    WriterId,
+    Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Result, RowKey, ScopeId, ScopeSet,
+    Seq, Snapshot, Store, TableId, WriterId,
 };
 
 /// What the footprints may take before the oldest go.
@@ -177,7 +178,8 @@ impl Snapshot {
     ///
     /// A transaction can be shown if the peer has, or is given with it, every cell of the rows that
     /// it wrote, every cell that it overwrote or locked, and the keys of the rows that it refers to. Each of
-    /// its own cells is then either sent, or overwritten by one that is there.
+    /// its own cells is then either sent, or overwritten by one that is there. The peer also needs what may have
+    /// freed its unique keys, or the parents that it deletes (`vacancies.rs`).
     pub fn separable(&self, peer: &PeerView<'_>, after: u64, size: u64) -> Result<Separable> {
         let mut found = Separable::default();
         let mut pending = self.pending(peer, after)?;
@@ -203,8 +205,10 @@ impl Snapshot {
             let (_, &(from, index)) = later.next()?;
             (from < position).then_some(index)
         };
+        let mut vacancies = Vacancies::new(self, peer);
         for transaction in &mut pending {
-            let Some(lacking) = self.prerequisites(&transaction.footprint, peer)? else {
+            let Some(lacking) = self.prerequisites(&transaction.footprint, peer, &mut vacancies)?
+            else {
                 transaction.is_blocked = true;
                 continue;
             };
@@ -278,12 +282,14 @@ impl Snapshot {
         &self,
         footprint: &Footprint,
         peer: &PeerView<'_>,
+        vacancies: &mut Vacancies<'_>,
     ) -> Result<Option<BTreeMap<(ScopeId, Dot), bool>>> {
         let mut places = BTreeMap::from_iter(footprint.seen.each().map(|place| (place, true)));
         let mut require = |cell: &Cell| {
             *places.entry((cell.scope, cell.place)).or_insert(true) &= cell.column.is_plain();
         };
-        for row in self.documents(&footprint.written.decode().ok_or_else(damaged)?)? {
+        let (keys, mut written) = (footprint.written.decode().ok_or_else(damaged)?, Vec::new());
+        for (key, row) in keys.iter().zip(self.documents(&keys)?) {
             let row = row?;
             // Only a live set can tell the peer of a row that has been collected.
             if !row.has_root() {
@@ -292,6 +298,8 @@ impl Snapshot {
             for cell in row.cells() {
                 require(cell);
             }
+            let key_columns = self.schema().key_columns(key.table);
+            written.push((*key, without_other_values(row, &key_columns)));
         }
         let parents = footprint.parents.decode().ok_or_else(damaged)?;
         for (key, parent) in parents.iter().zip(self.documents(&parents)?) {
@@ -306,9 +314,20 @@ impl Snapshot {
                 }
             }
         }
+        vacancies.add_relied_on(&written, &mut places)?;
         places.retain(|&(scope, place), _| peer.lacks(scope, place));
         Ok(Some(places))
     }
+}
+
+/// A transaction can be large, and only its rows' keys are compared.
+fn without_other_values(mut row: Document, key_columns: &[ColumnId]) -> Document {
+    for cell in row.cells_mut() {
+        if cell.column.is_user() && !key_columns.contains(&cell.column) {
+            cell.value = CellValue::new();
+        }
+    }
+    row
 }
 
 /// Blocks each transaction that requires a blocked one.

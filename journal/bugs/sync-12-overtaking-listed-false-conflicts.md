@@ -1,0 +1,13 @@
+# SYNC-12: overtaking made a depot list conflicts that never existed
+
+**How it showed.** A held transaction deleted key 1, and the tablet inserted key 1 again. The insert passed alone, and the depot listed a duplicate. Deleting a parent whose child a held transaction had deleted gave a false orphan.
+
+**Cause.** What a constraint had found to be absent was no part of what a transaction depended on.
+
+**Fix.** A transaction that gives a row a unique key depends on the deletes and updates that the peer lacks and that may have freed it. One that deletes or renumbers a parent depends on those of the child table (`store/src/write/vacancies.rs`).
+
+**Tests.** The cases `overtaking_lists_conflicts_that_never_were` and `only_work_that_relies_on_a_held_change_waits`.
+
+**What is left.** A deleted row's key is compared by its bytes, so `1.0` does not wait for the delete of `1.00`. A delete that the tablet has already collected is not seen.
+
+**Cost.** Only a deleted row's primary key is still known, so for other unique keys and for parents any held delete in that table, or update of those columns, makes the transaction wait. Each search reads the held rows of those tables.
