@@ -60,7 +60,13 @@ pub fn damage(store: &Store, id: BlobId) {
 }
 
 impl Fleet {
-    fn photograph(&mut self, node: usize, name: char, bytes: &[u8], is_attachment: bool) -> BlobId {
+    pub fn photograph(
+        &mut self,
+        node: usize,
+        name: char,
+        bytes: &[u8],
+        is_attachment: bool,
+    ) -> BlobId {
         self.pass(Duration::from_millis(1));
         let store = self.store(node);
         let key = RowKey::new(PHOTOS, store.new_row_id(PHOTOS, scope(name)));

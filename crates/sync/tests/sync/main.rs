@@ -12,6 +12,7 @@ mod ledger;
 mod link;
 mod membership;
 mod overtaking;
+mod passing;
 mod relays;
 mod resuming;
 mod settling;

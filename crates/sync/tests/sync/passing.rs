@@ -1,0 +1,103 @@
+//! Halves of a transaction that different nodes hold back.
+
+use std::time::Duration;
+
+use crate::blobs::noise;
+use crate::fleet::{Fleet, Tuning};
+use crate::membership::release;
+
+fn wait(fleet: &mut Fleet, seconds: u64) {
+    for _ in 0..seconds {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+    }
+    fleet.settle();
+}
+
+/// Nodes 0 and 1 are tablets that have each taken the other's half in the global scope.
+fn mates(tuning: Tuning, depots: usize, rows: usize) -> Fleet {
+    let mut scopes = vec!["a", "b"];
+    scopes.resize(2 + depots, "all");
+    let mut fleet = Fleet::new(tuning, &scopes);
+    fleet.insert(0, "a*", rows);
+    fleet.insert(1, "b*", rows);
+    fleet.sync(0, 1);
+    fleet
+}
+
+#[test]
+fn halves_meet_through_depots_that_hold_nothing_back() {
+    for rows in [1, 300] {
+        let mut fleet = mates(Tuning::SMALL, 4, rows);
+        for (node, peer) in [(0, 2), (2, 3), (3, 4), (4, 5), (1, 5)] {
+            fleet.connect(node, peer);
+        }
+        wait(&mut fleet, 30);
+        for depot in 2..6 {
+            assert_eq!(fleet.rows(depot), 4 * rows as u64);
+            assert!(fleet.staging_files(depot).is_empty());
+        }
+    }
+}
+
+#[test]
+fn halves_meet_after_their_tablets_have_left_and_bring_their_large_values() {
+    let mut fleet = mates(Tuning::REAL, 2, 1);
+    let mut ids = Vec::new();
+    for (tablet, scope) in [(0, 'a'), (1, 'b')] {
+        ids.push(fleet.photograph(tablet, scope, &noise(tablet as u64, 100_000), false));
+        fleet.sync(tablet, tablet + 2);
+    }
+    fleet.connect(2, 3);
+    wait(&mut fleet, 10);
+    for depot in [2, 3] {
+        assert_eq!(fleet.rows(depot), 4);
+        assert!(ids.iter().all(|id| fleet.has(depot, *id)));
+    }
+}
+
+#[test]
+fn halves_meet_that_each_came_in_a_broken_transfer_and_a_later_one() {
+    let mut fleet = mates(Tuning::SMALL, 2, 1000);
+    for tablet in [0, 1] {
+        let link = fleet.connect(tablet, tablet + 2);
+        while fleet.status(link, 1).rows_received < 1500 {
+            for (end, step) in crate::link::Step::SYNC
+                .iter()
+                .flat_map(|it| [(0, *it), (1, *it)])
+            {
+                let now = fleet.now;
+                fleet.link(link).step(end, step, now).unwrap();
+            }
+        }
+        fleet.restart(tablet);
+        fleet.sync(tablet, tablet + 2);
+        fleet.restart(tablet + 2);
+    }
+    fleet.connect(2, 3);
+    wait(&mut fleet, 10);
+    assert_eq!((fleet.rows(2), fleet.rows(3)), (4000, 4000));
+}
+
+#[test]
+fn a_depot_releases_what_a_node_two_hops_away_holds_back() {
+    let (depot, hub, holder, sender, lost) = (0, 1, 2, 3, 4);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "ab", "a", "ab"]);
+    fleet.insert(lost, "ab", 1);
+    fleet.sync(sender, lost);
+    for (node, peer) in [(sender, holder), (holder, hub), (hub, depot)] {
+        fleet.connect(node, peer);
+    }
+    wait(&mut fleet, 10);
+    let replica = &fleet.nodes[&depot].replica;
+    assert!(replica.releasable(&fleet.id(hub)).is_empty() && fleet.rows(holder) == 0);
+    release(fleet.store(depot), &replica.releasable(&fleet.id(sender)));
+    wait(&mut fleet, 10);
+    assert_eq!(fleet.rows(depot), 1);
+    assert!(
+        fleet.nodes[&depot]
+            .replica
+            .releasable(&fleet.id(sender))
+            .is_empty()
+    );
+}
