@@ -12,6 +12,7 @@
 //! erased is therefore an update that the deleter never saw, or else another node's conversion of one that it did.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -176,6 +177,14 @@ impl Document {
         }
         let cells = into_order(std::mem::take(self).into_all_cells());
         (self.cells, self.unproven) = cells.into_iter().partition(|cell| is_proven(cell.scope));
+    }
+
+    /// Sets the fragments in `scopes` aside with the unproven ones, until the next review.
+    pub(crate) fn hide(&mut self, scopes: &BTreeSet<ScopeId>) {
+        if !scopes.is_empty() && self.cells.iter().any(|cell| scopes.contains(&cell.scope)) {
+            let shown = BTreeSet::from_iter(self.cells.iter().map(|cell| cell.scope));
+            self.partition(|scope| shown.contains(&scope) && !scopes.contains(&scope));
+        }
     }
 
     /// Merges `other` in, with its unproven cells, and tells whether that changed anything.

@@ -54,8 +54,17 @@ impl Permissions {
                 .rights(node)
                 .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
         };
-        let (ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
-        let involved = store.snapshot().holdings().union(&ours.read);
+        let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
+        let snapshot = store.snapshot();
+        // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
+        let hidden = snapshot.hidden_scopes();
+        if !hidden.is_empty() {
+            ours.read = match &ours.read {
+                ScopeSet::Only(scopes) => ScopeSet::only(scopes.difference(hidden).copied()),
+                ScopeSet::Everything => snapshot.shown_scopes(),
+            };
+        }
+        let involved = snapshot.holdings().union(&ours.read);
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
@@ -78,6 +87,8 @@ pub(crate) struct RoundSetting {
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
     pub has_room: bool,
+    /// Whether it may not because of its quota.
+    pub is_over_quota: bool,
     /// The newest question so far. The round's first batches answer it, even if there are no later
     /// ones.
     pub ticket: Ticket,
@@ -111,6 +122,7 @@ pub(crate) struct Round {
     announcer: EpochAnnouncer,
     /// What the peer was last told of its batches.
     acknowledged: (u64, bool),
+    pub is_over_peers_quota: bool,
     has_settled: bool,
     hand_over: Option<HandOver>,
     has_handed_over: bool,
@@ -184,6 +196,7 @@ impl Round {
                 follows: *follows,
                 is_alone: *is_alone,
                 has_room: setting.has_room,
+                is_over_quota: setting.is_over_quota,
                 staged,
                 resume: resume_point,
             }),
@@ -199,6 +212,7 @@ impl Round {
             passer: Passer::new(replica.clone(), *peer),
             announcer: EpochAnnouncer::default(),
             acknowledged: (0, false),
+            is_over_peers_quota: false,
             has_settled: false,
             hand_over: None,
             has_handed_over: false,
@@ -329,6 +343,7 @@ impl Round {
                     self.is_void = true;
                     return Ok(Some(Body::CannotResume));
                 }
+                self.is_over_peers_quota = terms.is_over_quota;
                 self.peer_terms = Some(terms);
             }
             (None, Some(_)) => {}
@@ -569,12 +584,42 @@ impl Round {
         Ok(None)
     }
 
+    /// Has the replica hide the scopes that this node has lost and cannot give to this peer, if it
+    /// holds a batch back. The batch may need rows of those scopes, and no peer sends them any more.
+    pub(crate) fn hide_lost_scopes(&self) {
+        let RoundSetting {
+            replica,
+            permissions,
+            ..
+        } = &self.setting;
+        let Some(sender) = &self.sender else {
+            return;
+        };
+        let snapshot = replica.store.snapshot();
+        if is_within(snapshot.holdings(), &permissions.reads) || !self.receiver.is_holding_back() {
+            return;
+        }
+        let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {
+            return;
+        };
+        let is_handing_over = self.is_handing_over() && !sender.is_held_back;
+        lost.retain(|scope| {
+            let will_go = is_handing_over && sender.scopes.contains(*scope);
+            !permissions.reads.contains(*scope) && !will_go
+        });
+        let to_hide = &mut replica.schedule.lock().to_hide;
+        if !lost.is_subset(to_hide) {
+            to_hide.append(&mut lost);
+            (replica.wake)();
+        }
+    }
+
     /// It stays so until dropping the scopes ends the round.
     pub(crate) fn is_handing_over(&self) -> bool {
         self.hand_over.is_some() || self.has_handed_over
     }
 
-    /// Whether the peer has asked to be sent nothing, because of its disk.
+    /// Whether the peer has asked to be sent nothing, because of its disk or this node's quota.
     pub(crate) fn is_peer_out_of_room(&self) -> bool {
         self.sender
             .as_ref()
