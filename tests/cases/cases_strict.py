@@ -397,7 +397,6 @@ def return_with_a_new_invite(f, days):
     f.expect(delivered, f"delivers: with a fresh invite in --join: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-6")
 def expired_new_invite_shuts_a_tablet_out(f):
     """A revoked tablet is given a new invite, and next connects eight days later. One more invite must let it deliver its work."""
@@ -427,7 +426,6 @@ def return_to_a_new_server(f, days):
     f.expect(delivered, f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-1")
 def tablet_is_refused_for_greeting_the_new_depot(f):
     """The depot moves to a new server while a tablet is away, and the old one is revoked. Back 31 days later, the tablet must deliver."""
@@ -469,7 +467,6 @@ def meet_a_mate(f, is_distrusted):
     f.expect(delivered, f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-1")
 def tablet_is_refused_for_greeting_a_mate(f):
     """In the field a tablet meets a mate whom all depots know, and whose inviter is then distrusted. Its work must still be delivered."""
@@ -480,3 +477,81 @@ def tablet_is_refused_for_greeting_a_mate(f):
 def tablet_greets_a_mate_of_a_revoked_depot(f):
     """The control: the inviter is only revoked."""
     meet_a_mate(f, is_distrusted=False)
+
+
+def outlive_the_inviter(f, days=0, is_distrusted=False, changes_schema=False):
+    """A depot enrols a crew while it is cut off, and is lost. One of the crew returns to the founder with a new invite."""
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    depot = f.add("depot", [founder])
+    f.settle()
+    founders_invite = founder.one("SELECT siding.create_invite(ARRAY['1'])")
+    depot.cut()
+    restart(depot)
+    depot.rows("SELECT * FROM siding.create_invites(5, ARRAY['1'])")
+    if changes_schema:
+        depot.rows("CREATE TABLE forged (id int)")
+    mate = f.add("mate", [depot], (1, 2))
+    guest = f.add("guest", [depot], (1,), start=False)
+    guest.invite = founders_invite
+    guest.start()
+    tablet = f.add("tablet", [depot], (1,))
+    mate.rows(add_defects(3))
+    f.sync(mate, guest, tablet)
+    depot.kill()
+    tablet.rows(add_defects(10))
+    founder.rows("SELECT siding.revoke('depot')")
+    if is_distrusted:
+        founder.rows("SELECT siding.distrust('depot')")
+    restart(founder, env=skewed(days * DAY))
+    for node in (tablet, mate):
+        node.stop()
+        node.peers, node.links, node.env = [founder], {founder.name: Link(f.emu, founder.sync_port, LAN)}, skewed(days * DAY)
+    tablet.invite = founder.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.start()
+    return founder, tablet, mate
+
+
+def expect_only_the_work_arrives(f, founder, tablet, mate):
+    f.require(until(lambda: founder.one("SELECT count(*) FROM defects") == 13, 60, 0.5), f"delivers: {errors(tablet)}")
+    f.sync(tablet)
+    f.expect(not tablet.state(add_defects(1)), "inserts: after joining again")
+    mate.start()
+    f.expect(not mate.sync(5), "refused: the lapsed depot's invite has let a node in")
+    restart(mate, invite=founder.one("SELECT siding.create_invite(ARRAY['1', '2'])"))
+    f.expect(until(lambda: answer(mate, "SELECT count(*) FROM defects") == [("14",)], 60, 0.5), f"joins: {errors(mate)}")
+
+
+@case("stuck", "STRICT-20")
+def crew_of_a_distrusted_depot_delivers(f):
+    """The lost depot is distrusted. Its enrolments, which no other depot has, must not shut out a tablet with a new invite."""
+    expect_only_the_work_arrives(f, *outlive_the_inviter(f, is_distrusted=True))
+
+
+@case("stuck", "STRICT-20")
+def crew_of_a_lapsed_depot_delivers(f):
+    """The same when the tablet returns 31 days after the depot was revoked."""
+    expect_only_the_work_arrives(f, *outlive_the_inviter(f, days=31))
+
+
+@case("held")
+def control_schema_of_a_distrusted_depot_is_refused(f):
+    """A change of the schema that only the distrusted depot's crew has is still refused."""
+    founder, tablet, _ = outlive_the_inviter(f, is_distrusted=True, changes_schema=True)
+    f.expect(until(lambda: "lapsed" in str(errors(tablet)), 60, 0.5), f"refused: {errors(tablet)}")
+    f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
+
+
+@case("stuck", "STRICT-21")
+def revoked_node_that_only_listens_takes_its_invite_up(f):
+    """A depot that calls nobody is revoked, and started with a new invite. It must join when it is called."""
+    hub = f.add("hub")
+    hub.run(DEFECTS)
+    depot = f.add("depot", [hub])
+    f.settle()
+    hub.stop()
+    depot.rows("SELECT siding.revoke('hub')")
+    hub.invite = depot.one("SELECT siding.create_invite()")
+    hub.start()
+    hub.rows(add_defects(10))
+    f.expect(until(lambda: depot.one("SELECT count(*) FROM defects") == 10, 60, 0.5), f"delivers: {errors(depot)}")

@@ -158,7 +158,6 @@ def strict_peer_is_never_dialled_again(f):
     f.expect(state or not writer.sync(10) or answer(a, "SELECT id FROM notes") == [("1",)], "wait_for_sync: true, but a lacks the row")
 
 
-@expected_failure
 @case("stuck", "SYNC-3")
 def new_invite_is_ignored_after_issuer_is_lost(f):
     """A depot enrols a tablet, dies before it tells anybody, and is revoked. The tablet is refused for good, even with a new invite."""

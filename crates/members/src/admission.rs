@@ -29,7 +29,8 @@ pub enum Refusal {
     #[error("its invite has expired; start it with a new invite in --join")]
     InviteExpired,
     #[error(
-        "its invite was issued by a node that is revoked or may no longer invite, or is not known here yet"
+        "its invite was issued by a node that is revoked or may no longer invite, or is not known here yet; \
+         if that node is gone, start this one with a new invite in --join"
     )]
     UnknownIssuer,
 }

@@ -70,6 +70,10 @@ impl Roster {
             let Some(slot) = booking.slot.number() else {
                 continue;
             };
+            if invite.cell(layout::DISOWNED).is_some() {
+                bookings.slots.note(slot, Use::Taken);
+                continue;
+            }
             let is_used = invite.columns().any(|cell| Kind::Claim.has(cell.column));
             if booking.expires_at < now && !is_used {
                 bookings.slots.note(slot, Use::Lapsed);

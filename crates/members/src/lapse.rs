@@ -6,10 +6,12 @@
 //!
 //! A lapse does not make anything that a node has accepted void, since the nodes would then have to agree on what came
 //! before it. It limits whom *news* is taken from. What one depot has accepted, every other takes from it.
+//! Late news of an enrolment is made harmless rather than refused (`disowning.rs`).
 
-use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet};
+use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet, Store};
 
 use crate::certificate::{Certificate, InviteId};
+use crate::disowning::{self, Verdict};
 use crate::layout::{self, Kind, decode, invite_row, node_row, takes_schema_right};
 use crate::roster::History;
 use crate::{Member, Result, Rights, Roster};
@@ -87,6 +89,9 @@ impl Roster {
         certificate: &Certificate,
         is_out: bool,
     ) -> Result<Option<u64>> {
+        if history.is_disowned(certificate.claim.invite) {
+            return Ok(Some(0));
+        }
         let (invite, standing) = (
             certificate.claim.invite,
             history.standing(certificate.claim.invite),
@@ -128,12 +133,56 @@ impl Roster {
         member: impl Fn(NodeId) -> Option<M>,
         now: u64,
     ) -> Result<Option<M>> {
+        for (cell, signer) in self.late_cells(item, (receiver, sender), member, now)? {
+            if !matches!(self.judge_late(item.key, cell, now)?, Verdict::Harmless) {
+                return Ok(Some(signer));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Disowns the enrolments among these catalog items for which a depot would otherwise refuse
+    /// them. The other arguments are those of [`Self::lapsed_signer`].
+    pub fn disown<M: AsRef<Member>>(
+        &self,
+        store: &Store,
+        items: &[&Item],
+        (receiver, sender): (&Member, &Member),
+        member: impl Fn(NodeId) -> Option<M>,
+        now: u64,
+    ) -> Result<()> {
+        if receiver.holdings != ScopeSet::Everything || !receiver.present_rights().members {
+            return Ok(());
+        }
+        let mut statements = Vec::new();
+        for item in items {
+            for (cell, _) in self.late_cells(item, (receiver, sender), &member, now)? {
+                if let Verdict::Disown(more) = self.judge_late(item.key, cell, now)? {
+                    statements.extend(more);
+                }
+            }
+        }
+        if statements.is_empty() {
+            return Ok(());
+        }
+        disowning::commit(store, statements)
+    }
+
+    /// The cells of `item` that are news and rest on a lapsed right, each with the node that had it.
+    fn late_cells<'a, M: AsRef<Member>>(
+        &self,
+        item: &'a Item,
+        (receiver, sender): (&Member, &Member),
+        member: impl Fn(NodeId) -> Option<M>,
+        now: u64,
+    ) -> Result<Vec<(&'a Cell, M)>> {
+        let mut late = Vec::new();
         let may_write = |member: &Member| match takes_schema_right(item.key.table) {
             true => member.present_rights().schema,
             false => member.present_rights().members,
         };
         if may_write(sender) {
-            return Ok(None);
+            return Ok(late);
         }
         let is_watched =
             |node: &NodeId| receiver.holdings == ScopeSet::Everything || *node == sender.node;
@@ -148,10 +197,10 @@ impl Roster {
                     .cell(cell.column)
                     .is_none_or(|known| cell.compare_writes(known).is_gt())
             {
-                return Ok(Some(signer));
+                late.push((cell, signer));
             }
         }
-        Ok(None)
+        Ok(late)
     }
 }
 

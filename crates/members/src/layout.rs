@@ -9,9 +9,11 @@
 //!                            witnessed(invite)    Certificate   any node, since the value proves itself
 //!                            rescoping(hash)      Rescoping     a node with the `members` right
 //!                            distrusted(terms)    -             the same
+//!                            disowned(invite)     -             the same
 //!                            relinquished(terms)  -             the node itself
 //!                            namesake(node)       NodeId        the node itself
 //! INVITES   invite           BOOKING              Booking       the same
+//!                            DISOWNED             -             the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
 //!                            CONTESTED            -             the same
@@ -40,6 +42,8 @@ pub(crate) const REVOKED: ColumnId = ColumnId(17);
 pub(crate) const CONFIRMED: ColumnId = ColumnId(18);
 /// Present once another node is known to have the same slot. Neither may use it from then on.
 pub(crate) const CONTESTED: ColumnId = ColumnId(19);
+/// Present if the booking came after its issuer's rights had lapsed (see `disowning.rs`).
+pub(crate) const DISOWNED: ColumnId = ColumnId(24);
 
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
 pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
@@ -63,6 +67,7 @@ pub(crate) enum Kind {
     Relinquished,
     Distrusted,
     Namesake,
+    Disowned = 15,
 }
 
 impl Kind {

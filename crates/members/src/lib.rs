@@ -13,6 +13,7 @@
 mod admission;
 mod bookings;
 mod certificate;
+mod disowning;
 mod error;
 mod invite;
 mod lapse;

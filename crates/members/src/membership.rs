@@ -181,6 +181,27 @@ impl Membership {
         }
     }
 
+    /// Whether a node that a peer has refused for this reason should show `invite` instead.
+    ///
+    /// A peer that has yet to hear of this node's issuer or witness refuses a good enrolment too, so
+    /// that is given up only for an invite that is likely to work.
+    pub fn should_try(&self, invite: &Invite, refusal: Refusal) -> Result<bool> {
+        match refusal {
+            Refusal::Revoked | Refusal::InviteUsed => return Ok(true),
+            Refusal::OtherFleet | Refusal::Forged => return Ok(false),
+            Refusal::InviteExpired | Refusal::UnknownIssuer => {}
+        }
+        let (roster, next) = (self.roster(), invite.certify(self.store.key(), "spare")?);
+        let is_newer = |own: Enrolment| own.certificate.offer().issued_at < next.offer().issued_at;
+        // This node's clock may be fast.
+        let is_fresh = self.now() < next.offer().expires_at
+            || (refusal == Refusal::InviteExpired && roster.enrolment()?.is_none_or(is_newer));
+        Ok(is_fresh
+            && roster
+                .objection(next.claim.invite, next.claim.node)?
+                .is_none())
+    }
+
     /// Tries again to save an invite that is shown from memory, if there is one.
     pub fn save_enrolment(&self) -> Result<()> {
         let unsaved = self.unsaved_invite.lock().clone();

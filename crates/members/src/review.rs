@@ -85,7 +85,7 @@ impl Review {
             Err(Error::Denied(
                 "rows were written by a node that is not of this fleet",
             ))
-        } else if !history.ever_held().contains(scope) {
+        } else if !history.ever_held().contains(scope) && !history.was_disowned_in(scope) {
             Err(Error::Denied(
                 "rows were written by a node outside its scopes",
             ))

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeSet, Snapshot};
+use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeId, ScopeSet, Snapshot};
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
@@ -342,10 +342,29 @@ impl History {
             .max_by_key(|change| (change.number, change.signer))
     }
 
+    pub fn is_disowned(&self, invite: InviteId) -> bool {
+        self.states(Kind::Disowned.column(&invite))
+    }
+
+    pub fn has_disowned(&self) -> bool {
+        self.times
+            .iter()
+            .any(|(column, _)| Kind::Disowned.has(*column))
+    }
+
+    pub fn was_disowned_in(&self, scope: ScopeId) -> bool {
+        self.certificates.iter().any(|certificate| {
+            self.is_disowned(certificate.claim.invite)
+                && certificate.offer().scopes.holdings().contains(scope)
+        })
+    }
+
+    /// Not by a disowned certificate.
     pub fn ever_held(&self) -> ScopeSet {
         let granted = self
             .certificates
             .iter()
+            .filter(|certificate| !self.is_disowned(certificate.claim.invite))
             .map(|certificate| &certificate.offer().scopes);
         let all = granted.chain(self.changes.iter().map(|change| &change.scopes));
         all.fold(ScopeSet::only([]), |held, scopes| {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_members::{Invite, Lineage, Member, Membership};
+use siding_members::{Invite, Lineage, Member, Membership, Refusal};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use siding_sync::blobs::BlobConfig;
@@ -18,6 +18,7 @@ use crate::fleet::authority::Authority;
 use crate::fleet::catching_up::CatchUp;
 use crate::fleet::last_seen;
 use crate::fleet::standing::Standing;
+use crate::greeting::Rejection;
 use crate::peer::connection::Connection;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
@@ -184,11 +185,23 @@ impl Node {
         self.peers.lock().connections().cloned().collect()
     }
 
-    /// Takes up the invite of the options, now that this node is known to be shut out. Tells whether there was one.
-    pub fn join_again(&self) -> Result<bool> {
+    /// Takes up the invite of the options, if `trouble` shows that this node is shut out. Tells whether it did.
+    pub fn join_again(&self, trouble: &Trouble) -> bool {
+        let Trouble::Rejected(Rejection::Membership(refusal)) = trouble else {
+            return false;
+        };
+        self.take_up_invite(*refusal)
+            .inspect_err(|error| tracing::debug!(%error, "cannot use the invite in --join"))
+            .unwrap_or(false)
+    }
+
+    fn take_up_invite(&self, refusal: Refusal) -> Result<bool> {
         let Some((invite, name)) = &self.spare else {
             return Ok(false);
         };
+        if !self.membership.should_try(invite, refusal)? {
+            return Ok(false);
+        }
         let is_new = self.membership.join_again(invite, name)?;
         if is_new {
             tracing::info!(

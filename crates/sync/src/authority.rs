@@ -39,6 +39,23 @@ pub trait Authority: Send + Sync {
         Ok(())
     }
 
+    /// The same for one scope of a move, just before it is applied. Its signer may have been
+    /// introduced by the same batch, and so have been unknown until now.
+    fn check_late_mover(
+        &self,
+        _peer: &NodeId,
+        _signer: NodeId,
+        _scope: ScopeId,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Is given a peer's catalog items just before they are checked for applying. It may commit
+    /// statements that make some of them harmless.
+    fn disarm(&self, _peer: &NodeId, _items: &[&Item]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// The members that are not revoked, each with the scopes that it is to hold. None if they
     /// cannot be read.
     fn members(&self) -> Vec<(NodeId, ScopeSet)>;

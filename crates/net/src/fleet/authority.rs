@@ -180,6 +180,43 @@ impl siding_sync::Authority for Authority {
         Ok(())
     }
 
+    fn check_late_mover(
+        &self,
+        peer: &NodeId,
+        signer: NodeId,
+        scope: ScopeId,
+    ) -> Result<(), String> {
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
+        if own.holdings != ScopeSet::Everything || sender.writable(self.now()).contains(scope) {
+            return Ok(());
+        }
+        let roster = Roster::new(&self.store.snapshot());
+        match roster.is_disowned_in(signer, scope) {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(format!(
+                "a row's move between scopes is signed by {signer}, whose inviter's rights had lapsed \
+                 before any depot heard of it; start that node with a new invite"
+            )),
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    fn disarm(&self, peer: &NodeId, items: &[&Item]) -> Result<(), String> {
+        if items.is_empty() {
+            return Ok(());
+        }
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
+        let (roster, member) = (Roster::new(&self.store.snapshot()), |node| {
+            self.member(node)
+        });
+        let outcome = roster.disown(&self.store, items, (&own, &sender), member, self.now());
+        outcome.map_err(|error| error.to_string())
+    }
+
     fn is_standing(&self, node: &NodeId) -> bool {
         let (mut cache, _) = self.fresh_cache();
         let read = || self.members().iter().map(|(node, _)| *node).collect();

@@ -70,7 +70,14 @@ async fn greet_callee(
     let outcome = within_limits(node, &line, call(node, index, link)).await;
     if let Some(trouble) = outcome.as_ref().err().cloned() {
         let (node, peer) = (node.clone(), NodeId(line.peer_key));
-        _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
+        _ = tokio::task::spawn_blocking(move || {
+            node.note_dismissal(peer, &trouble);
+            // For a configured peer, whoever dials it sees to this.
+            if index.is_none() {
+                node.join_again(&trouble);
+            }
+        })
+        .await;
     }
     outcome
 }

@@ -10,7 +10,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use siding_members::Refusal;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
@@ -140,13 +139,11 @@ impl Dialling {
 
     async fn pause_after(&mut self, trouble: &Trouble) {
         let node = &self.node;
-        if let Trouble::Rejected(Rejection::Membership(Refusal::Revoked | Refusal::InviteUsed)) =
-            trouble
-        {
-            match node.blocking(|node| node.join_again()).await {
-                Ok(true) => return node.forget_refusals(),
-                Ok(false) => {}
-                Err(error) => tracing::debug!(%error, "cannot use the invite in --join"),
+        if let Trouble::Rejected(Rejection::Membership(_)) = trouble {
+            let trouble = trouble.clone();
+            let join = move |node: &Arc<Node>| Ok::<_, Trouble>(node.join_again(&trouble));
+            if node.blocking(join).await == Ok(true) {
+                return node.forget_refusals();
             }
         }
         node.check_join();

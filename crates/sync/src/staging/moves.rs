@@ -35,6 +35,10 @@ impl Signers {
         (self.0.len() - count_before) * Self::ENTRY_BYTES
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (NodeId, ScopeId)> {
+        self.0.iter().copied()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -193,6 +193,10 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             verdict.map_err(|why| malformed(&why))?;
         }
     }
+    for (signer, scope) in signers.iter() {
+        let verdict = authority.check_late_mover(&writer, signer, scope);
+        verdict.map_err(|why| malformed(&why))?;
+    }
     if !signers.is_empty() {
         signers
             .check(&*authority.review(&[]))
