@@ -89,7 +89,6 @@ def replace_depots(f, are_rebuilt):
     f.expect(taken == [("300000",)], f"depot-inserts: {taken}")
 
 
-@expected_failure
 @case("stuck", "STRICT-2")
 def no_serial_values_after_depots_are_rebuilt(f):
     """Each of two depots loses its folder once and joins again. New tablets, and the depots, must still get serial values."""
@@ -121,7 +120,6 @@ def enrol_many(f, founder_retires):
         tablet.stop()
 
 
-@expected_failure
 @case("stuck", "STRICT-2")
 def no_serial_values_after_the_founder_retires(f):
     """The only depot moves to a new server by an invite. The 96th to 110th tablets that it enrols must be able to insert."""

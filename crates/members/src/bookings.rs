@@ -85,10 +85,7 @@ impl Roster {
                 continue;
             }
             bookings.slots.note(slot, Use::Taken);
-            // The territory of a revoked issuer goes back to the one that it was cut from.
-            if let Slot::Territory { first, end } = booking.slot
-                && invite.cell(layout::REVOKED).is_none()
-            {
+            if let Slot::Territory { first, end } = booking.slot {
                 bookings.slots.note_territory(first..end);
             }
             if is_used {

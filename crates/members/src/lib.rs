@@ -24,6 +24,7 @@ mod namesakes;
 mod review;
 mod roster;
 mod slots;
+mod succession;
 mod terms;
 #[cfg(test)]
 mod tests;

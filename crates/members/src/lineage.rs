@@ -126,6 +126,16 @@ impl Lineage {
         }
     }
 
+    /// How this directory chooses among slots that it has inherited: far from their first owner, and
+    /// probably from any earlier heir.
+    pub(crate) fn as_heir(self) -> Self {
+        let fraction = self.id as f64 / u64::MAX as f64;
+        Self {
+            offset: 0.25 + fraction / 2.0,
+            ..self
+        }
+    }
+
     /// That of a copy of this directory.
     pub fn copied(self) -> Self {
         let distance = rand::random_range(1.0 / 3.0..2.0 / 3.0);

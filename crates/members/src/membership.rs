@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -54,8 +53,8 @@ pub struct Membership {
     /// An invite, and the name to use with it, that the disk would not take. Locked before `turn`.
     unsaved_invite: Mutex<Option<(Invite, String)>>,
     namesake_search: Mutex<Option<NamesakeSearch>>,
-    /// How many invites and nodes there were when the slots were last reviewed.
-    records_seen: AtomicU64,
+    /// The sequence of the snapshot at which the slots were last reviewed.
+    slots_reviewed_at: Mutex<Option<u64>>,
 }
 
 impl Membership {
@@ -65,7 +64,7 @@ impl Membership {
             turn: Mutex::default(),
             unsaved_invite: Mutex::default(),
             namesake_search: Mutex::default(),
-            records_seen: AtomicU64::new(0),
+            slots_reviewed_at: Mutex::default(),
         }
     }
 
@@ -293,6 +292,7 @@ impl Membership {
         let issues = terms.rights.with(&terms.scopes).members;
         let lineage = Lineage::of(&self.store)?;
         let mut slots = roster.bookings(issued_at)?.slots;
+        slots.inherit(roster.inherited_slots(own.node)?);
         let (mut change, mut invites) = (Change::default(), Vec::new());
         for _ in 0..count {
             let (fleet, slot, scopes) = (
@@ -322,12 +322,11 @@ impl Membership {
     }
 
     /// Grants the wishes for slots in this node's territory, and takes away any slot that two nodes
-    /// have. It costs nothing unless there are new invites or nodes. A folder that is still catching
+    /// have. It costs nothing unless the membership has changed. A folder that is still catching
     /// up must not call it, since it may not know what it has granted.
     pub fn review_slots(&self) -> Result<()> {
-        let snapshot = self.store.snapshot();
-        let records = snapshot.row_count(layout::INVITES) + snapshot.row_count(layout::NODES);
-        if self.records_seen.load(Ordering::Relaxed) == records {
+        let reviewed_at = *self.slots_reviewed_at.lock();
+        if reviewed_at.is_some_and(|at| !self.roster().has_changed_since(at)) {
             return Ok(());
         }
         let (_turn, roster) = (self.turn.lock(), self.roster());
@@ -336,6 +335,9 @@ impl Membership {
             .filter(|own| own.rights.members && own.shut_out.is_none())
         {
             let mut bookings = roster.bookings(self.now())?;
+            if !bookings.wishes.is_empty() {
+                bookings.slots.inherit(roster.inherited_slots(own.node)?);
+            }
             let mut change = Change::default();
             for row in bookings.newly_contested() {
                 change.state(row, layout::CONTESTED, &());
@@ -347,7 +349,7 @@ impl Membership {
             }
             self.commit(change)?;
         }
-        self.records_seen.store(records, Ordering::Relaxed);
+        *self.slots_reviewed_at.lock() = Some(roster.snapshot.sequence());
         Ok(())
     }
 

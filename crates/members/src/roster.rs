@@ -372,6 +372,15 @@ impl History {
         })
     }
 
+    pub fn has_had_right_to_invite(&self) -> bool {
+        let mut offers = self.certificates.iter().map(Certificate::offer);
+        offers.any(|offer| offer.rights.with(&offer.scopes).members)
+            || self
+                .changes
+                .iter()
+                .any(|change| change.scopes == Scopes::Everything)
+    }
+
     /// Each statement that gave the node rights, whether or not it still has them.
     pub fn warrants(self) -> impl Iterator<Item = Warrant> {
         let invited = self

@@ -17,6 +17,8 @@
 //! from where its original did (see `lineage.rs`). If two nodes get one slot all the same, the first
 //! issuer to hear of both takes it from both.
 //!
+//! The territory of an issuer that is gone passes to an heir (`succession.rs`), which uses it after its own.
+//!
 //! A node can do without a slot, while it waits or for good. It then borrows its values.
 
 use std::ops::Range;
@@ -87,6 +89,8 @@ pub(crate) struct Slots {
     uses: Vec<Use>,
     /// The narrowest territory that each slot is in. Its owner decides about the slot.
     territories: Vec<Range<u16>>,
+    /// The first slot of each territory that this node has inherited.
+    inherited: Vec<u16>,
 }
 
 impl Slots {
@@ -94,6 +98,7 @@ impl Slots {
         let mut slots = Self {
             uses: vec![Use::Free; SLOTS.into()],
             territories: vec![0..SLOTS; SLOTS.into()],
+            inherited: Vec::new(),
         };
         slots.note(0, Use::Taken);
         slots
@@ -115,6 +120,11 @@ impl Slots {
         }
     }
 
+    /// Has the territories that start with these slots count as this node's.
+    pub fn inherit(&mut self, firsts: Vec<u16>) {
+        self.inherited = firsts;
+    }
+
     /// Whether some node has the slot, or may have been given it by another issuer than the founder.
     pub fn may_be_in_use(&self, slot: u16) -> bool {
         self.use_of(slot) != Use::Free || self.owner_of(slot) != 0
@@ -128,20 +138,29 @@ impl Slots {
         self.territories[usize::from(slot)].start
     }
 
-    fn is_free_for(&self, slot: u16, own: Option<u16>) -> bool {
-        self.use_of(slot) == Use::Free && Some(self.owner_of(slot)) == own
+    /// The free slots of the territories that start with these, in order.
+    fn free_slots_of(&self, owners: &[u16]) -> Vec<u16> {
+        let is_free =
+            |slot: &u16| self.use_of(*slot) == Use::Free && owners.contains(&self.owner_of(*slot));
+        Vec::from_iter((0..SLOTS).filter(is_free))
     }
 
     /// Chooses a slot on behalf of the node in slot `own`, for a node that `issues` invites or not.
     pub fn take(&mut self, own: Option<u16>, lineage: &Lineage, issues: bool) -> Slot {
-        let mut free = Vec::from_iter((0..SLOTS).filter(|slot| self.is_free_for(*slot, own)));
+        let own_free = self.free_slots_of(own.as_slice());
+        let (inherited_free, as_heir) = (self.free_slots_of(&self.inherited), lineage.as_heir());
+        let (mut free, order) = match own_free.is_empty() {
+            true => (inherited_free.clone(), &as_heir),
+            false => (own_free.clone(), lineage),
+        };
         if free.is_empty() {
             return self.wish(own);
         }
-        start_at_offset(&mut free, lineage);
+        start_at_offset(&mut free, order);
         if issues {
-            let territory = self.whole_territory(own, lineage);
-            let territory = territory.unwrap_or_else(|| last_third(&free));
+            let territory = whole_territory(&own_free, lineage)
+                .or_else(|| whole_territory(&inherited_free, &as_heir))
+                .unwrap_or_else(|| last_third(&free));
             self.note_territory(territory.clone());
             return Slot::Territory {
                 first: territory.start,
@@ -159,18 +178,6 @@ impl Slots {
         Slot::Given(slot)
     }
 
-    /// The last of the issuer's territories of the full size in which every slot is free.
-    fn whole_territory(&self, own: Option<u16>, lineage: &Lineage) -> Option<Range<u16>> {
-        let mut free = Vec::new();
-        for first in (SLOTS % TERRITORY..SLOTS).step_by(TERRITORY.into()) {
-            if (first..first + TERRITORY).all(|slot| self.is_free_for(slot, own)) {
-                free.push(first..first + TERRITORY);
-            }
-        }
-        start_at_offset(&mut free, lineage);
-        free.pop()
-    }
-
     fn wish(&mut self, own: Option<u16>) -> Slot {
         let spare = own.and_then(|own| self.spare_slot_of_founder(own));
         match spare.or_else(|| self.least_used()) {
@@ -185,7 +192,8 @@ impl Slots {
     /// Grants a wish if that is up to the node in slot `own`, and nobody has the slot.
     pub fn confirm(&mut self, own: Option<u16>, wished: u16) -> bool {
         let is_granted = wished < SLOTS
-            && Some(self.owner_of(wished)) == own
+            && (Some(self.owner_of(wished)) == own
+                || self.inherited.contains(&self.owner_of(wished)))
             && self.use_of(wished) == Use::Wished;
         if is_granted {
             self.note(wished, Use::Taken);
@@ -217,6 +225,18 @@ impl Slots {
 fn start_at_offset<T>(list: &mut [T], lineage: &Lineage) {
     let offset = (lineage.offset * list.len() as f64) as usize;
     list.rotate_left(offset.min(list.len()));
+}
+
+/// The last territory of the full size that lies entirely in the ascending list `free`.
+fn whole_territory(free: &[u16], lineage: &Lineage) -> Option<Range<u16>> {
+    let mut whole = Vec::new();
+    for first in (SLOTS % TERRITORY..SLOTS).step_by(TERRITORY.into()) {
+        if (first..first + TERRITORY).all(|slot| free.binary_search(&slot).is_ok()) {
+            whole.push(first..first + TERRITORY);
+        }
+    }
+    start_at_offset(&mut whole, lineage);
+    whole.pop()
 }
 
 /// As much of the last third of `free` as has no gap.

@@ -16,6 +16,7 @@ mod address_set;
 mod columns;
 mod count;
 mod floors;
+mod inheritance;
 mod layout;
 mod loans;
 mod marks;
@@ -38,6 +39,7 @@ use siding_values::Result;
 
 pub(crate) use self::columns::Columns;
 pub(crate) use self::count::Position;
+use self::inheritance::Inheritance;
 use self::layout::Layout;
 use self::loans::Request;
 pub(crate) use self::loans::has_open_request;
@@ -61,6 +63,9 @@ pub(crate) struct Sequences {
     expects_peers: AtomicBool,
     /// How things stood at the last [`Self::follow_merge`].
     followed: Mutex<Option<Followed>>,
+    inheritance: Arc<Inheritance>,
+    /// What this node had inherited when it last looked at all open requests.
+    offered_inheritance: Mutex<Arc<[u16]>>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +102,8 @@ impl Sequences {
             started_alone: !Roster::new(&store.snapshot()).is_larger_than(1),
             expects_peers: AtomicBool::new(false),
             followed: Mutex::default(),
+            inheritance: Arc::default(),
+            offered_inheritance: Mutex::default(),
         }
     }
 
@@ -111,6 +118,7 @@ impl Sequences {
             subject,
             self.expects_peers.load(Ordering::Relaxed),
             column_max,
+            self.inheritance.clone(),
         )
     }
 
@@ -334,12 +342,13 @@ impl Sequences {
 
     /// Whether this node answers the request in this row at once. Other depots wait to see if it is
     /// answered, since their banks are small.
-    pub fn is_first_lender(store: &Store, key: RowKey) -> Result<bool> {
+    pub fn is_first_lender(&self, store: &Store, key: RowKey) -> Result<bool> {
         let snapshot = store.snapshot();
         let own = Roster::new(&snapshot).local().map_err(from_members)?;
         let request = Request::open_in(&snapshot.document(key).map_err(from_store)?);
         let is_named = request.is_some_and(|request| request.lender == Some(store.node()));
-        Ok(is_named || own.is_some_and(|own| own.seat == 0))
+        let is_founder = own.is_some_and(|own| own.seat == 0);
+        Ok(is_named || is_founder || self.inheritance.slots(store)?.contains(&0))
     }
 
     /// Answers the request in this row, if it is still open and this node can.
@@ -353,6 +362,22 @@ impl Sequences {
             sequence,
         };
         self.with(subject, |running| running.lend(subject, key))
+    }
+
+    /// Answers the requests that are still open, if this node has inherited banks since it last did.
+    /// Nobody may have been able to when they came, and an idle node does not ask again.
+    pub fn lend_from_new_banks(&self, store: &Store) -> Result<()> {
+        let inherited = self.inheritance.slots(store)?;
+        if inherited == *self.offered_inheritance.lock() {
+            return Ok(());
+        }
+        let snapshot = store.snapshot();
+        let catalog = StoredSchema::catalog_of(&**snapshot.schema());
+        for key in loans::open_requests(&snapshot)? {
+            self.lend(store, catalog, key)?;
+        }
+        *self.offered_inheritance.lock() = inherited;
+        Ok(())
     }
 
     /// Does what cannot wait for the next `nextval`, since the node may be offline or restarted by

@@ -255,7 +255,7 @@ impl Work {
     }
 
     fn hear_request(&self, snapshot: &Snapshot, key: RowKey) -> Result<()> {
-        if Sequences::is_first_lender(&self.store, key)? {
+        if self.sequences.is_first_lender(&self.store, key)? {
             self.sequences.lend(&self.store, snapshot.catalog(), key)?;
         } else if *snapshot.stored.holdings() == ScopeSet::Everything {
             let due = Instant::now() + Duration::from_secs(rand::random_range(STEP_IN_AFTER));
@@ -265,6 +265,7 @@ impl Work {
     }
 
     fn step_in(&self) -> Result<()> {
+        self.sequences.lend_from_new_banks(&self.store)?;
         let due = Vec::from_iter(
             self.overheard
                 .lock()

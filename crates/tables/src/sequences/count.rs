@@ -14,6 +14,7 @@ use siding_values::{Result, bail};
 
 use super::address_set::{self, AddressSet};
 use super::layout::{Address, Lane, Layout, RANK_LIMIT, Rank, steps_within};
+use super::loans::Need;
 use crate::catalog::Sequence;
 
 /// Two clones that each take `n` wide values collide with a chance of `n` in half of this.
@@ -340,27 +341,94 @@ impl Count {
         }
     }
 
+    /// What is left in a bank.
+    fn unlent(&self, terms: &Terms, bank: Lane) -> Vec<Range<Address>> {
+        let allowed = terms.layout.addresses_from(bank, terms.floor);
+        match self.share(terms) {
+            Some(share) => share.lent.gaps(allowed),
+            None => AddressSet::default().gaps(allowed),
+        }
+    }
+
+    /// Takes what a node is to be lent, from this node's own bank or from those of the `inherited`
+    /// slots. `fleet` is how many nodes there have been.
+    pub fn answer(
+        &mut self,
+        terms: &Terms,
+        generation: u32,
+        inherited: &[u16],
+        need: Need,
+        fleet: u64,
+    ) -> AddressSet {
+        let total = |bank| address_set::total(&self.unlent(terms, bank));
+        let banks = inherited.iter().filter_map(|slot| Lane::banks(*slot));
+        let others: u64 = banks.flatten().map(total).sum();
+        let own = own_bank(terms, generation).map_or(0, total);
+        let wanted = need.allowance(own + others, fleet);
+        if own / 4 >= wanted || own >= others {
+            self.lend(terms, generation, wanted)
+        } else {
+            self.lend_inherited(terms, generation, inherited, wanted)
+        }
+    }
+
     /// Takes up to `wanted` values from a bank, for another node or for this one.
     ///
     /// A copy of a directory lends from the other bank than its original, so it cannot lend again
     /// what the original lent after the copy was made. The random start is for two copies of one
     /// original, and for a copy that does not know that it is one.
     pub fn lend(&mut self, terms: &Terms, generation: u32, wanted: u64) -> AddressSet {
-        let Some(banks) = terms.slot.and_then(Lane::banks) else {
-            return AddressSet::default();
-        };
-        let bank = banks[generation as usize % 2];
-        let allowed = terms.layout.addresses_from(bank, terms.floor);
-        let lent = &mut self.share_mut(terms).lent;
-        let free = lent.gaps(allowed);
+        match own_bank(terms, generation) {
+            Some(bank) => self.lend_from(terms, bank, wanted, generation == 0),
+            None => AddressSet::default(),
+        }
+    }
+
+    /// The same from the banks of the `inherited` slots.
+    ///
+    /// Their owner may have made loans that nobody has heard of yet, most likely from the first bank of
+    /// its two. So an heir begins with the second, and a copy of the heir with the first again.
+    fn lend_inherited(
+        &mut self,
+        terms: &Terms,
+        generation: u32,
+        inherited: &[u16],
+        wanted: u64,
+    ) -> AddressSet {
+        let mut candidates = Vec::new();
+        for [mut later, mut sooner] in inherited.iter().filter_map(|slot| Lane::banks(*slot)) {
+            if generation % 2 == 1 {
+                std::mem::swap(&mut later, &mut sooner);
+            }
+            let total = |bank| address_set::total(&self.unlent(terms, bank));
+            candidates.extend([(4 * total(sooner), sooner), (total(later), later)]);
+        }
+        match candidates.into_iter().max() {
+            Some((_, bank)) => self.lend_from(terms, bank, wanted, false),
+            None => AddressSet::default(),
+        }
+    }
+
+    fn lend_from(
+        &mut self,
+        terms: &Terms,
+        bank: Lane,
+        wanted: u64,
+        starts_early: bool,
+    ) -> AddressSet {
+        let free = self.unlent(terms, bank);
         let total = address_set::total(&free);
         let count = wanted.min(total.div_ceil(4));
-        let latest_start = match generation {
-            0 => (total - count) / 4,
-            _ => total - count,
+        let latest_start = match starts_early {
+            true => (total - count) / 4,
+            false => total - count,
         };
         let loan = address_set::slice(&free, rand::random_range(0..=latest_start), count);
-        lent.insert_all(&loan);
+        self.share_mut(terms).lent.insert_all(&loan);
         loan
     }
+}
+
+fn own_bank(terms: &Terms, generation: u32) -> Option<Lane> {
+    Some(Lane::banks(terms.slot?)?[generation as usize % 2])
 }

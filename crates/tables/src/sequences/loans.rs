@@ -1,7 +1,7 @@
 //! Values from a depot's bank, for a node that is running out.
 //!
 //! The node writes a *request*, and whoever answers writes a loan into the same row. Each depot
-//! lends only what is its own, so no two need to agree, and two answers to one request do no harm.
+//! lends only what is its own or what it has inherited, so no two need to agree, and two answers to one request do no harm.
 //!
 //! The row is in one of the borrower's scopes, so it reaches the depots and the borrower's crew,
 //! and not the whole fleet. It belongs to a data directory, so two clones never share a new loan.
@@ -23,10 +23,32 @@ pub(super) struct Request {
     /// Tells it from the requests before it.
     id: u64,
     pub layout_id: u64,
-    pub wanted: u64,
+    pub need: Need,
     /// A depot that should answer at once, as the founder does. A node with no slot names its
     /// inviter, since it has nothing to live on meanwhile.
     pub lender: Option<NodeId>,
+}
+
+/// How a node stands that asks for values.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Need {
+    pub wanted: u64,
+    /// How many it has.
+    pub left: u64,
+    /// How many it has taken since it started.
+    pub taken: u64,
+}
+
+impl Need {
+    /// How many values it gets from a depot that has `free`, in a fleet that has had so many nodes.
+    ///
+    /// Most reserves are never used, and are lost with their nodes. So a node is filled up only to a
+    /// part of what is free, unless it is using values up, and the last to join still gets some.
+    pub fn allowance(self, free: u64, fleet: u64) -> u64 {
+        let ration = free.div_ceil((fleet / 6).max(4));
+        let most = ration.max(self.taken.saturating_mul(2));
+        self.wanted.min(most.saturating_sub(self.left))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +76,18 @@ pub(super) fn lent(
     Ok(values)
 }
 
+/// The rows of all requests that have not been answered.
+pub(super) fn open_requests(snapshot: &Snapshot) -> Result<Vec<RowKey>> {
+    let mut keys = Vec::new();
+    for row in snapshot.rows(LOANS).documents() {
+        let (key, document) = row.map_err(from_store)?;
+        if has_open_request(key, &document) {
+            keys.push(key);
+        }
+    }
+    Ok(keys)
+}
+
 /// Whether some depot should look at this row.
 pub(crate) fn has_open_request(key: RowKey, document: &Document) -> bool {
     key.table == LOANS && Request::open_in(document).is_some()
@@ -73,15 +107,15 @@ impl Request {
     pub fn next_in(
         document: &Document,
         layout_id: u64,
-        wanted: u64,
+        need: Need,
         lender: Option<NodeId>,
     ) -> Self {
         let open = Self::open_in(document)
-            .filter(|open| open.layout_id == layout_id && open.wanted >= wanted);
+            .filter(|open| open.layout_id == layout_id && open.need.wanted >= need.wanted);
         Self {
             id: open.map_or_else(rand::random, |open| open.id),
             layout_id,
-            wanted,
+            need,
             lender,
         }
     }

@@ -1,6 +1,7 @@
 //! One sequence during one run of a node: its count, and how far that is saved and marked.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -13,8 +14,9 @@ use super::Subject;
 use super::columns::Columns;
 use super::count::{Count, Position, Stretch, Terms};
 use super::floors::{Change, Floor, Floors, Viewpoint};
+use super::inheritance::Inheritance;
 use super::layout::{Lane, Layout};
-use super::loans::{self, Request};
+use super::loans::{self, Need, Request};
 use super::marks::{Mark, MarkKey, Run};
 use super::records::{self, LOANS, TABLET_FLOORS};
 use crate::catalog::stored::to_bytes;
@@ -44,7 +46,10 @@ const LOAN_MIN: u64 = 64;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(10);
 
-const REMEDY: &str = "Connect it to a depot, which lends it more. Or, on a depot, change the column and its sequence to bigint.";
+/// How long an heir goes by the loans that it has read. Its predecessor's last ones come in with their borrowers.
+const LOANS_FRESH_FOR: Duration = Duration::from_secs(1);
+
+const REMEDY: &str = "Connect it to a depot, which lends it more, and revoke any depot that is gone for good. Or, on a depot, change the column and its sequence to bigint.";
 
 /// A count on disk. It is ahead of all values that have been handed out.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +66,15 @@ struct Asked {
     at: Instant,
     wanted: u64,
     had_none_left: bool,
+}
+
+/// How things stood when all loans were last read.
+#[derive(Clone)]
+struct LoansRead {
+    at: Instant,
+    own_merges: u64,
+    layout_id: u64,
+    inherited: Arc<[u16]>,
 }
 
 /// What a commit takes along to other nodes, to be noted once it has succeeded.
@@ -91,6 +105,7 @@ pub(super) struct Running {
     /// `None` in no fleet, which counts as the founder does.
     member: Option<Member>,
     lineage: Lineage,
+    inheritance: Arc<Inheritance>,
     /// Whether the node is set up for peers, so that a copy cannot take itself to be alone.
     expects_peers: bool,
     /// See [`Mark::author`].
@@ -121,13 +136,17 @@ pub(super) struct Running {
     catalog_version: u64,
     read_at: u64,
     own_merges: u64,
-    /// The value of `own_merges` when this node's loans were last looked up.
-    loans_checked_at: Option<u64>,
+    loans_read: Option<LoansRead>,
 }
 
 impl Running {
     /// One that has taken nothing, and has not looked for what earlier runs took.
-    pub fn new(subject: Subject, expects_peers: bool, column_max: i64) -> Result<Self> {
+    pub fn new(
+        subject: Subject,
+        expects_peers: bool,
+        column_max: i64,
+        inheritance: Arc<Inheritance>,
+    ) -> Result<Self> {
         let own_merges = subject.store.own_merges();
         let snapshot = subject.store.snapshot();
         let lineage = Lineage::of(subject.store).map_err(from_members)?;
@@ -142,6 +161,7 @@ impl Running {
             floor_change: None,
             member,
             lineage,
+            inheritance,
             expects_peers,
             author: Mark::author(subject.store.node(), seat),
             mark_key: MarkKey::of(subject.store.key()),
@@ -165,7 +185,7 @@ impl Running {
             catalog_version: subject.catalog.version(),
             read_at: snapshot.sequence(),
             own_merges,
-            loans_checked_at: None,
+            loans_read: None,
         })
     }
 
@@ -602,7 +622,12 @@ impl Running {
         draft.skip_gate();
         let without_slot = self.member.as_ref().filter(|member| member.slot.is_none());
         let lender = without_slot.map(|member| member.inviter);
-        let request = Request::next_in(&seen, self.terms.layout_id, wanted, lender);
+        let need = Need {
+            wanted,
+            left,
+            taken: self.taken,
+        };
+        let request = Request::next_in(&seen, self.terms.layout_id, need, lender);
         request.write(key, &seen, Location::of(scope), &mut draft)?;
         subject.store.commit(draft).map_err(from_store)?;
         self.asked = Some(Asked {
@@ -611,7 +636,9 @@ impl Running {
             had_none_left: has_run_out,
         });
         // Any other depot keeps its small bank for when the founder cannot be reached.
-        if is_needed && (self.terms.is_founder() || has_run_out) {
+        let is_first_lender =
+            self.terms.is_founder() || self.inheritance.slots(subject.store)?.contains(&0);
+        if is_needed && (is_first_lender || has_run_out) {
             self.lend(subject, key)?;
         }
         Ok(())
@@ -639,13 +666,12 @@ impl Running {
         if request.layout_id != self.terms.layout_id || !holds_everything {
             return Ok(());
         }
-        if self.loans_checked_at != Some(self.own_merges) {
-            let known = loans::lent(&snapshot, oid, None, self.terms.layout_id)?;
-            self.count.share_mut(&self.terms).lent.insert_all(&known);
-            self.loans_checked_at = Some(self.own_merges);
-        }
-        let generation = self.lineage.generation;
-        let values = self.count.lend(&self.terms, generation, request.wanted);
+        let inherited = self.inheritance.slots(subject.store)?;
+        self.read_loans(&snapshot, oid, &inherited)?;
+        let (generation, fleet) = (self.lineage.generation, Roster::new(&snapshot).size());
+        let values = self
+            .count
+            .answer(&self.terms, generation, &inherited, request.need, fleet);
         if values.ranges().next().is_none() {
             return Ok(());
         }
@@ -653,6 +679,26 @@ impl Running {
         request.answer(key, &seen, values, &mut draft)?;
         self.save_with(subject, 0, draft)?;
         self.take_loans(&subject.store.snapshot(), oid)
+    }
+
+    /// Takes in the loans that other runs of this node have made, and the depots that it has inherited from.
+    fn read_loans(&mut self, snapshot: &Snapshot, oid: Oid, inherited: &Arc<[u16]>) -> Result<()> {
+        let (own_merges, layout_id) = (self.own_merges, self.terms.layout_id);
+        let is_fresh = self.loans_read.as_ref().is_some_and(|read| {
+            (read.own_merges, read.layout_id, &read.inherited) == (own_merges, layout_id, inherited)
+                && (inherited.is_empty() || read.at.elapsed() < LOANS_FRESH_FOR)
+        });
+        if !is_fresh {
+            let known = loans::lent(snapshot, oid, None, layout_id)?;
+            self.count.share_mut(&self.terms).lent.insert_all(&known);
+            self.loans_read = Some(LoansRead {
+                at: Instant::now(),
+                own_merges,
+                layout_id,
+                inherited: inherited.clone(),
+            });
+        }
+        Ok(())
     }
 
     /// Saves the count as it will be after `ahead` more values.
