@@ -26,6 +26,9 @@ use crate::signal::Signal;
 use crate::transport::{Line, Router, Transport};
 use crate::{Config, Error, Result, Strict, local};
 
+/// How many callers' hellos are judged at once. Those of members mostly wait for one fsync.
+const ADMISSIONS_MAX: usize = 16;
+
 /// What to do about a folder that is in the wrong fleet.
 pub(crate) const HOW_TO_CHANGE_FLEETS: &str = "Its rows are untouched. To join the other fleet, first save \
     any rows that you need, by starting without --join and --peer and using pg_dump; then move the folder \
@@ -93,8 +96,12 @@ pub(crate) struct Node {
     /// Turns at encoding and at decoding rows, so that a crowd of tablets does not become a crowd of threads.
     pub encoders: Semaphore,
     pub decoders: Semaphore,
+    /// Turns at judging callers' hellos.
+    pub admissions: Arc<Semaphore>,
     /// Why this node can never join, once that is known.
     pub failed_join: watch::Sender<Option<String>>,
+    /// Why this node cannot sync until it is restarted, if something that it needs has died.
+    pub breakdown: watch::Sender<Option<String>>,
     pub is_stopping: AtomicBool,
     /// When a greeting or a connection last failed, with this node damaged and the peer able to supply a new copy.
     pub full_peer_left_at: Mutex<Option<Instant>>,
@@ -171,7 +178,9 @@ impl Node {
             progress: Signal::default(),
             encoders: Semaphore::new(store.options().threads),
             decoders: Semaphore::new(store.options().threads),
+            admissions: Arc::new(Semaphore::new(ADMISSIONS_MAX)),
             failed_join: watch::Sender::new(None),
+            breakdown: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
             full_peer_left_at: Mutex::default(),
             spare: config
@@ -227,6 +236,25 @@ impl Node {
     pub fn note_failure(&self, line: &Line) {
         if self.store.is_damaged() && self.could_supply_copy(line) {
             *self.full_peer_left_at.lock() = Some(Instant::now());
+        }
+    }
+
+    /// Starts a task that the node cannot do without. If it panics, the node [breaks down](Self::break_down).
+    pub fn spawn_vital(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let (node, task) = (self.clone(), tokio::spawn(task));
+        tokio::spawn(async move {
+            if task.await.is_err_and(|error| error.is_panic()) {
+                node.break_down("one of its tasks has panicked");
+            }
+        });
+    }
+
+    /// From now on the node is not ready, and whoever runs it is told to end it.
+    pub fn break_down(&self, reason: &str) {
+        if !self.is_stopping.load(Ordering::Relaxed) {
+            let reason = format!("the node cannot sync, because {reason}; restart it");
+            tracing::error!("{reason}");
+            self.breakdown.send_replace(Some(reason));
         }
     }
 

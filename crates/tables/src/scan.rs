@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use siding_store::{Direction, Portion, Reader, RowId, TableId};
-use siding_values::{Result, Value, error};
+use siding_values::{Error, Result, Value, error};
 
 use crate::catalog::{Oid, Table};
-use crate::errors::{from_store, vanished};
+use crate::errors::{concurrent, from_store, vanished};
 use crate::keys::{self, KeyDecoder, KeyRange, Membership, OID_LEN, Span};
+use crate::large;
 use crate::layout::Decoder;
 use crate::refreshes::Refresh;
 use crate::snapshot::Snapshot;
@@ -43,6 +44,8 @@ enum Shown {
     /// Those of a materialized view's latest refresh, which has yet to be looked up.
     LatestRefresh,
     Only(Refresh),
+    /// The stored rows belong to a newer schema than the table does, so reading fails.
+    Unfit,
 }
 
 enum Source {
@@ -55,7 +58,10 @@ impl Scan {
     /// It has no rows until it is started. `columns` are the positions to decode.
     pub fn new(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let has_stored_rows = snapshot.has_stored_rows(table);
-        let shown = if has_stored_rows && table.materialized.is_some() {
+        snapshot.reader.note_use(table, &snapshot.stored);
+        let shown = if !snapshot.fits(table) {
+            Shown::Unfit
+        } else if has_stored_rows && table.materialized.is_some() {
             Shown::LatestRefresh
         } else {
             Shown::All
@@ -78,6 +84,9 @@ impl Scan {
     pub fn lazy(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let mut scan = Self::new(snapshot, table, columns);
         scan.decoder.make_lazy();
+        if !snapshot.columns_with_new_labels(table).is_empty() {
+            scan.shown = Shown::Unfit;
+        }
         scan
     }
 
@@ -159,6 +168,7 @@ impl Scan {
         let (stored, table) = (&self.snapshot.stored, &self.table);
         match (&self.source, self.index.as_deref_mut()) {
             _ if self.log.is_some() || !self.has_stored_rows => None,
+            _ if matches!(self.shown, Shown::Unfit) => None,
             (Source::Table(_), _) => Some(
                 self.rows
                     .take()
@@ -215,6 +225,7 @@ impl Scan {
     pub fn next(&mut self, row: &mut [Value]) -> Result<Option<RowId>> {
         match self.shown {
             Shown::All => self.next_of_all(row),
+            Shown::Unfit => Err(concurrent("change of the schema")),
             _ => self.next_of_latest_refresh(row),
         }
     }
@@ -435,7 +446,7 @@ impl IndexScan {
             .iter()
             .position(|candidate| candidate.oid == index)
             .ok_or_else(|| vanished(index))?;
-        let stored_signature = || snapshot.catalog().table(table.oid)?.index_signature(index);
+        let stored_table = snapshot.catalog().table(table.oid);
         let is_marked = unreadable::is_marked(&snapshot.stored, index)?;
         if is_marked && let Some(database) = &snapshot.reader.database {
             // The value may have been fetched again since the checker last looked.
@@ -444,20 +455,21 @@ impl IndexScan {
         let is_marked = is_marked || table.is_index_contested(place);
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
-        } else if !is_marked && stored_signature() == Some(table.layout.indexes[place].signature) {
+        } else if !is_marked && stored_table.is_some_and(|it| table.can_use_entries_of(it, place)) {
             let spare = is_check.then(|| snapshot.take_spare(index)).flatten();
             Entries::Stored(
                 spare
                     .unwrap_or_else(|| Box::new(snapshot.stored.entry_reader(index.to_be_bytes()))),
             )
         } else {
-            Entries::Built(
-                snapshot
-                    .reader
-                    .built
-                    .get(snapshot, table, place, is_marked)?,
-                0..0,
-            )
+            let built = &snapshot.reader.built;
+            let (entries, failure) = built.get(snapshot, table, place, is_marked)?;
+            // A constraint refuses a write only for a row that it can name. If the unreadable one
+            // turns out to clash with the write, the two are listed as after any merge.
+            match failure {
+                Some(error) if !is_check || table.is_index_contested(place) => return Err(error),
+                _ => Entries::Built(entries, 0..0),
+            }
         };
         let key_decoder = decoder
             .stored_columns()
@@ -542,6 +554,8 @@ struct Built {
     is_pinned: bool,
     from: siding_store::Snapshot,
     entries: Arc<SortedEntries>,
+    /// Why a row has no entry, if a large value of its key could not be read.
+    failure: Option<Error>,
 }
 
 impl BuiltIndexes {
@@ -556,14 +570,17 @@ impl BuiltIndexes {
         table: &Arc<Table>,
         place: usize,
         is_marked: bool,
-    ) -> Result<Arc<SortedEntries>> {
+    ) -> Result<(Arc<SortedEntries>, Option<Error>)> {
         let (stored, signature) = (&snapshot.stored, table.layout.indexes[place].signature);
         let mut all = self.0.lock();
-        // Whoever changes an index has locked the table, so once the store agrees about its schema, only merges count.
-        // Nobody has locked the table of a marked one.
+        // If no other session can have written the table since the entries were built, only merges count.
+        let locked_out_since = snapshot.reader.locked_out_since(table.oid);
         let is_current = |built: &Built| {
             built.from.sequence() == stored.sequence()
                 || !is_marked
+                    && locked_out_since
+                        .as_ref()
+                        .is_some_and(|it| it.sequence() <= built.from.sequence())
                     && built.from.last_merge() == stored.last_merge()
                     && Arc::ptr_eq(built.from.schema(), stored.schema())
         };
@@ -571,7 +588,7 @@ impl BuiltIndexes {
             |built: &Built| built.signature == signature && built.is_pinned == snapshot.is_pinned;
         all.retain(|built| !is_wanted(built) || is_current(built));
         if let Some(built) = all.iter().find(|built| is_wanted(built)) {
-            return Ok(Arc::clone(&built.entries));
+            return Ok((Arc::clone(&built.entries), built.failure.clone()));
         }
 
         let mut decoder = Decoder::new(table, &table.layout.indexes[place].inputs);
@@ -581,9 +598,16 @@ impl BuiltIndexes {
             Vec::new(),
         );
         let mut entries = SortedEntries::new();
+        let mut failure = None;
         while let Some((id, record)) = rows.advance().map_err(from_store)? {
             snapshot.reader.interrupt.check()?;
-            decoder.decode(id, &record, &mut row)?;
+            match decoder.decode(id, &record, &mut row) {
+                Err(error) if is_marked && large::is_unreadable(&error) => {
+                    failure = Some(error);
+                    continue;
+                }
+                decoded => decoded?,
+            }
             if table.indexes[place].key(&row, &mut key) != Membership::Absent {
                 keys::push_row_id(&mut key, id);
                 entries.push(key[..].into());
@@ -596,7 +620,8 @@ impl BuiltIndexes {
             is_pinned: snapshot.is_pinned,
             from: stored.clone(),
             entries: Arc::clone(&entries),
+            failure: failure.clone(),
         });
-        Ok(entries)
+        Ok((entries, failure))
     }
 }

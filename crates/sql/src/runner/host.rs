@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use siding_query::{Firing, Host, Relation};
 use siding_syntax::ast;
+use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, Transaction};
 use siding_values::{Call, Context, EnumLabel, Function, Result, Settings, Type, Value, error};
 
@@ -91,12 +92,29 @@ impl Host for Runner {
             .map_or_else(|| self.readable_relation(name), Ok)
     }
 
+    fn check_may_read(&self, relation: &Relation) -> Result<()> {
+        let is_for_all_nodes = match relation {
+            Relation::Table(table) => table.scope == ScopeRule::Global,
+            // What it reads is checked in its turn.
+            Relation::View(_) => true,
+            Relation::Virtual(it) => self.catalog().sequence(it.oid).is_some(),
+        };
+        if is_for_all_nodes {
+            return Ok(());
+        }
+        self.check_unguarded(format_args!("read \"{}\"", relation.name()))
+    }
+
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
         self.resolve_type(name)
     }
 
     fn functions(&self, name: &ast::Name) -> Result<Vec<Arc<Function>>> {
-        let found = self.functions_named(name)?;
+        let mut found = self.functions_named(name)?;
+        // A cursor's query goes on running after the code that opened it has returned.
+        if self.runs_foreign_code.get() {
+            found = found.iter().map(Function::in_stored_sql).collect();
+        }
         if let Some(confinement) = &self.confinement {
             found
                 .iter()

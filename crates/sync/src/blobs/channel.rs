@@ -245,10 +245,9 @@ impl BlobChannel {
             return Ok(Reply::of_slice(slice));
         }
 
-        let Some(reference) = Reference::find(&snapshot, id)? else {
-            return Ok(Reply::Lacks);
-        };
-        if !reference.is_attachment {
+        let reference = Reference::find(&snapshot, id)?;
+        let is_ordinary = reference.as_ref().is_some_and(|it| !it.is_attachment);
+        if is_ordinary {
             blobs.note_unsendable(id);
         }
         let priority = if read.is_background {
@@ -257,6 +256,10 @@ impl BlobChannel {
             Priority::Query
         };
         let mut state = self.exchange.state.lock();
+        // An offer that this node has passed on may be for a row that has left its scopes.
+        if reference.is_none() && !state.links.values().any(|link| link.offers.has(id)) {
+            return Ok(Reply::Lacks);
+        }
         if blobs.has(&id) {
             state.link(self.id).tell(id, News::Arrived);
             return Ok(Reply::Fetching);
@@ -279,9 +282,10 @@ impl BlobChannel {
             Relayed {
                 fetch,
                 idle_reviews,
+                is_ordinary,
             },
         );
-        state.wait_for(id, Some(&reference), waiter);
+        state.wait_for(id, reference.as_ref(), waiter);
         Ok(Reply::Fetching)
     }
 
@@ -413,6 +417,10 @@ impl BlobChannel {
             News::Progress(_) => {}
             News::Arrived => state.note_answer(blob, self.id, Answer::Has { is_here: true }),
             News::Failed => state.note_answer(blob, self.id, Answer::Lacks),
+            News::Lost => {
+                want.excuse(blob, self.peer);
+                state.note_answer(blob, self.id, Answer::Lacks);
+            }
         }
     }
 }

@@ -8,14 +8,13 @@ use std::sync::Arc;
 use siding_store::{ColumnId, Location, RowId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility};
 
-use super::commit::Sweep;
 use super::commit::SweepKind;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::conflicts::checks::Hearing;
 use crate::errors::{Violation, vanished};
 use crate::keys::{self, Membership};
-use crate::large::{ByteUse, is_unreadable};
+use crate::large::{self, ByteUse, is_unreadable};
 use crate::locks::{Mode, RowLock, Subject, TableLock, Wait};
 use crate::scopes;
 use crate::writes::{RowChanges, RowVersion, Tick, push_change};
@@ -40,6 +39,24 @@ impl Change<'_> {
             .any(|position| !old[*position].is_identical(&new[*position]))
     }
 
+    /// Fails if it changes a part of a unique or foreign key whose other part cannot be read.
+    fn require_readable_keys(&self, context: &dyn Context) -> Result<()> {
+        let Some(new) = self.new.filter(|new| new.iter().any(large::is_stand_in)) else {
+            return Ok(());
+        };
+        let indexes = self.table.indexes.iter().zip(&self.table.layout.indexes);
+        let unique_keys = indexes.filter_map(|(index, it)| index.unique.then_some(&it.inputs));
+        let foreign_keys = self.table.foreign_keys().map(|(_, key)| &key.columns);
+        for columns in unique_keys.chain(foreign_keys) {
+            if self.touches(columns) {
+                for position in columns {
+                    new[*position].lend_loaded(context)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether it changes a key that children could point to.
     pub fn touches_key(&self) -> bool {
         let mut indexes = self.table.indexes.iter().zip(&self.table.layout.indexes);
@@ -57,6 +74,36 @@ fn let_go_of_bytes(table: &Table, values: &mut [Value], stand_ins: Vec<(usize, V
             values[position] = stand_in;
         }
     }
+}
+
+/// An application that writes back what it read has not changed a large value, so `new` gets the old
+/// one. But if that is lost or damaged here, the same bytes are its repair, and must be written like
+/// any others. Returns the positions of those.
+fn reuse_large_values(
+    old: &[Value],
+    new: &mut [Value],
+    context: &dyn Context,
+) -> Result<Vec<usize>> {
+    let mut restored = Vec::new();
+    for (position, (old, new)) in old.iter().zip(new).enumerate() {
+        if !old.is_lazy() || !old.is_identical(new) {
+            continue;
+        }
+        if !large::would_restore(old, new) {
+            new.clone_from(old);
+            continue;
+        }
+        match new.load(context) {
+            Ok(bytes) => {
+                *new = bytes;
+                restored.push(position);
+            }
+            // It is another row's equal value, and the statement has no bytes either.
+            Err(error) if is_unreadable(&error) => new.clone_from(old),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(restored)
 }
 
 impl Transaction {
@@ -119,7 +166,9 @@ impl Transaction {
         {
             let newer = LockedRow::new(table, row.id, write.version, Some(write.tick))?;
             for (position, value) in values.iter_mut().enumerate().take(row.values.len()) {
-                if value.is_identical(&row.values[position]) {
+                if value.is_identical(&row.values[position])
+                    && !value.is_identical(&newer.values[position])
+                {
                     value.clone_from(&newer.values[position]);
                 }
             }
@@ -130,12 +179,7 @@ impl Transaction {
             };
         }
 
-        // An application that writes back what it read has not changed a large value.
-        for (new, old) in values.iter_mut().zip(&row.values) {
-            if old.is_lazy() && old.is_identical(new) {
-                new.clone_from(old);
-            }
-        }
+        let restored = reuse_large_values(&row.values, values, context)?;
         self.complete(table, Some(row), values, context)?;
         let change = Change {
             table,
@@ -152,12 +196,19 @@ impl Transaction {
             .layout
             .cells
             .iter()
-            .filter(|(_, position)| change.touches(&[*position]))
+            .filter(|(_, position)| change.touches(&[*position]) || restored.contains(position))
         {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
         self.lock_for_writing(change, &row.version)?;
+        change.require_readable_keys(context)?;
+        let [old, new] = [&row.values[..], values].map(large::without_stand_ins);
+        let change = Change {
+            old: Some(&old),
+            new: Some(&new),
+            ..change
+        };
         self.claim_keys(change, context)?;
         self.record(change, row.version.changed_with_blobs(changes))?;
         let_go_of_bytes(table, values, stand_ins);
@@ -177,10 +228,11 @@ impl Transaction {
                 self.delete(table, &newer)
             };
         }
+        let old = large::without_stand_ins(&row.values);
         let change = Change {
             table,
             row: row.id,
-            old: Some(&row.values),
+            old: Some(&old),
             new: None,
         };
         self.lock_for_writing(change, &row.version)?;
@@ -198,21 +250,11 @@ impl Transaction {
         self.connection
             .0
             .write(&table, |log, tick| log.truncate(tick))?;
-        let tick = self.connection.0.take_tick(0);
         self.forget_parents();
-        let seen = self.latest().stored;
-        let mut state = self.state.lock();
-        if let Some(participant) = &state.participant {
+        if let Some(participant) = &self.state.lock().participant {
             participant.footprint.lock().write(table.oid, None);
         }
-        state.sweeps.push((
-            tick,
-            Sweep {
-                table,
-                seen,
-                kind: SweepKind::Delete,
-            },
-        ));
+        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete);
         Ok(())
     }
 
@@ -246,9 +288,16 @@ impl Transaction {
         for (position, column) in table.columns.iter().enumerate() {
             if let Some(generated) = &column.generated {
                 let was_listed = || {
-                    old.is_some_and(|old| generated.bound.eval(&old.values, &NoSession).is_err())
+                    let before = old.map(|old| generated.bound.eval(&old.values, &NoSession));
+                    matches!(before, Some(Err(error)) if !is_unreadable(&error))
                 };
+                let stand_in = old.map(|old| &old.values[position]);
+                let stand_in = stand_in.filter(|it| large::is_stand_in(it));
                 values[position] = match generated.bound.eval(values, &NoSession) {
+                    Err(error) if is_unreadable(&error) => {
+                        has_kept_large_value = true;
+                        stand_in.ok_or(error)?.clone()
+                    }
                     Err(_) if was_listed() => Value::Null,
                     outcome => outcome?,
                 };
@@ -286,6 +335,10 @@ impl Transaction {
                 let Some((check, old)) = check.zip(old) else {
                     return Ok(false);
                 };
+                let is_unknown = |input: &usize| large::is_stand_in(&old.values[*input]);
+                if check.inputs.iter().any(is_unknown) {
+                    return Ok(false);
+                }
                 Hearing::new(&self.latest()).lists(check, &old.values, &old.version.seen()?)
             };
             match condition
@@ -339,7 +392,7 @@ impl Transaction {
         }
         let location = match table.scope {
             ScopeRule::Global => Some(Location::GLOBAL),
-            ScopeRule::Depots => Some(scopes::depots_location(
+            ScopeRule::Depots | ScopeRule::LOST_COLUMN => Some(scopes::depots_location(
                 &self.database().store().snapshot(),
                 table,
             )?),
@@ -408,6 +461,9 @@ impl Transaction {
         deleted: bool,
     ) -> Result<Tick> {
         version.hold_blobs(table, row)?;
+        if !self.reader.first_uses.lock().contains_key(&table.oid) {
+            self.reader.note_use(table, &self.stored());
+        }
         self.connection
             .0
             .write(table, |log, tick| log.push(row, tick, version, deleted))
