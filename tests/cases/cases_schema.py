@@ -341,7 +341,6 @@ def cascade_undoes_late_reparenting(f, trigger=True):
     f.expect(name == "Crimple" or listed(depot), f"kept-or-listed: the tablet moved the survey to Crimple, but it is under {name} and nothing is listed")
 
 
-@expected_failure
 @case("promise", "SCHEMA-12")
 def serial_to_identity_repeats_keys(f, trigger=True):
     """A depot turns a serial into an identity column and calls setval(max(id)). A tablet is then given again each key that it took offline."""

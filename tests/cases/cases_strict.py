@@ -553,3 +553,44 @@ def revoked_node_that_only_listens_takes_its_invite_up(f):
     hub.start()
     hub.rows(add_defects(10))
     f.expect(until(lambda: depot.one("SELECT count(*) FROM defects") == 10, 60, 0.5), f"delivers: {errors(depot)}")
+
+
+def replace_sequence(f, table):
+    depot, tablet = f.pair(table)
+    tablet.cut()
+    tablet.rows("INSERT INTO notes (body) SELECT 'offline' FROM generate_series(1, 3000)")
+    depot.run(["CREATE SEQUENCE fresh AS integer OWNED BY notes.id", "ALTER TABLE notes ALTER id SET DEFAULT nextval('fresh')"])
+    tablet.heal()
+    f.sync()
+    state = tablet.state("INSERT INTO notes (body) SELECT 'back' FROM generate_series(1, 100)")
+    counts = answer(tablet, "SELECT count(*), count(DISTINCT id) FROM notes")
+    f.expect(counts == [("3100", "3100")], f"serial-keys: rows and distinct keys: {counts}, after {state}")
+
+
+@case("promise", "SCHEMA-12")
+def new_default_repeats_keys(f):
+    """A column is given another sequence, with no setval. A tablet must not be given the keys that it took offline again."""
+    replace_sequence(f, "CREATE TABLE notes (id serial PRIMARY KEY, body text)")
+
+
+@case("promise", "SCHEMA-12")
+def new_default_repeats_keys_without_an_index(f):
+    """The same for a column that no index begins with."""
+    replace_sequence(f, "CREATE TABLE notes (id serial, body text, PRIMARY KEY (body, id))")
+
+
+@case("promise", "SCHEMA-12")
+def new_default_repeats_the_founders_keys(f):
+    """The same when another depot replaces the sequence, and the founder has gone on counting 1, 2, 3 meanwhile."""
+    founder = f.add("founder")
+    founder.run(["CREATE TABLE notes (id serial PRIMARY KEY)", "INSERT INTO notes DEFAULT VALUES"])
+    depot = f.add("depot", [founder])
+    f.settle()
+    depot.cut()
+    founder.rows("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 1000)")
+    depot.run(["CREATE SEQUENCE fresh AS integer OWNED BY notes.id", "ALTER TABLE notes ALTER id SET DEFAULT nextval('fresh')",
+               "SELECT setval('fresh', max(id)) FROM notes"])
+    depot.heal()
+    f.sync()
+    found = answer(founder, "INSERT INTO notes DEFAULT VALUES RETURNING id")
+    f.expect(found == [("1002",)], f"serial-keys: {found}")

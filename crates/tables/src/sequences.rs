@@ -9,6 +9,7 @@
 //! - **With fewer** there is no room for that. A directory that was restored or cloned moves away
 //!   from where its original counts, and lends from another bank. Each node also leaves `marks.rs`
 //!   with its peers, and passes over whatever a merge shows that it has used before.
+//! - **Whatever the count says,** a value of a lane that is already a key here is passed over (`held.rs`).
 //!
 //! `nextval` waits for a peer only when the node has no value left.
 
@@ -16,6 +17,7 @@ mod address_set;
 mod columns;
 mod count;
 mod floors;
+mod held;
 mod inheritance;
 mod layout;
 mod loans;
@@ -39,6 +41,8 @@ use siding_values::Result;
 
 pub(crate) use self::columns::Columns;
 pub(crate) use self::count::Position;
+use self::held::Rows;
+pub(crate) use self::held::index_on;
 use self::inheritance::Inheritance;
 use self::layout::Layout;
 use self::loans::Request;
@@ -158,6 +162,7 @@ impl Sequences {
         &self,
         subject: Subject,
         restart: Option<&Restart>,
+        rows: Rows,
     ) -> Result<(i64, Option<String>)> {
         if let Some(Restart(setting)) = restart {
             let mut setting = setting.lock();
@@ -166,13 +171,14 @@ impl Sequences {
             }
         }
         loop {
-            match self.with(subject, |running| running.next(subject))? {
+            match self.with(subject, |running| running.next(subject, rows))? {
                 Next::Value { value, warning } => {
                     if let Some(warning) = &warning {
                         tracing::warn!("{warning}");
                     }
                     return Ok((value, warning));
                 }
+                Next::Held => {}
                 Next::Wait => std::thread::sleep(LOAN_POLL),
             }
         }

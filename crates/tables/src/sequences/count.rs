@@ -136,6 +136,9 @@ impl Share {
 pub(super) struct Count {
     pub position: Position,
     pub plain: Plain,
+    /// Whether the plain count passes over keys, since the column may have had them before this node
+    /// had the sequence.
+    pub checks_plain: bool,
     /// By the layout's id. A layout can come back, as when a foreign key is dropped and made again.
     shares: BTreeMap<u64, Share>,
 }
@@ -165,6 +168,7 @@ impl Count {
                 extension: 0..0,
                 resets: 0,
             },
+            checks_plain: false,
             shares: BTreeMap::new(),
         }
     }

@@ -14,6 +14,7 @@ use super::Subject;
 use super::columns::Columns;
 use super::count::{Count, Position, Stretch, Terms};
 use super::floors::{Change, Floor, Floors, Viewpoint};
+use super::held::{HeldKeys, LOOKED_AHEAD, Rows};
 use super::inheritance::Inheritance;
 use super::layout::{Lane, Layout};
 use super::loans::{self, Need, Request};
@@ -91,6 +92,8 @@ pub(super) enum Next {
         value: i64,
         warning: Option<String>,
     },
+    /// The next value is a key already, and has been passed over.
+    Held,
     /// There is none left, but a loan may be on its way.
     Wait,
 }
@@ -116,6 +119,9 @@ pub(super) struct Running {
 
     /// The values that come next, so that they need not be looked for each time.
     stretch: Option<Stretch>,
+    /// `None` until it is needed, and after a change of the schema.
+    held: Option<HeldKeys>,
+    has_read_columns: bool,
     /// How many values this run has taken, and may take before the count must be saved again.
     taken: u64,
     saved_until: u64,
@@ -172,6 +178,8 @@ impl Running {
             },
             column_max,
             stretch: None,
+            held: None,
+            has_read_columns: false,
             taken: 0,
             saved_until: 0,
             marked_until: HashMap::default(),
@@ -223,7 +231,10 @@ impl Running {
         let is_alone = started_alone && self.may_be_alone();
         match saved {
             Some(saved) => self.count = saved.count,
-            None => self.follow_cycle(subject.sequence),
+            None => {
+                self.count.checks_plain = !is_alone;
+                self.follow_cycle(subject.sequence);
+            }
         }
 
         // A mark of a run that the saved count comes from is only further ahead, and would leave a
@@ -323,6 +334,15 @@ impl Running {
         if is_redefined {
             self.column_max = Columns::of(subject.catalog).largest_value(sequence.oid);
             self.stretch = None;
+            self.held = None;
+            self.has_read_columns = false;
+        }
+        if let Some(held) = &mut self.held
+            && snapshot.last_merge() > self.read_at
+        {
+            for table in snapshot.merged_since(self.read_at) {
+                held.note_merge(table);
+            }
         }
         if has_new_members {
             self.member = Roster::new(&snapshot).local().map_err(from_members)?;
@@ -446,13 +466,16 @@ impl Running {
         self.turn();
     }
 
-    pub fn next(&mut self, subject: Subject) -> Result<Next> {
+    pub fn next(&mut self, subject: Subject, rows: Rows) -> Result<Next> {
         let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
         let is_alone = self.is_alone(&snapshot);
         if is_alone && !sequence.cycle {
             self.extend_plain_count(sequence);
         }
         let is_shared = !is_alone && !sequence.cycle;
+        if is_shared && !self.has_read_columns && self.find_stretch() && self.is_in_lane() {
+            self.look_at_columns(subject, rows)?;
+        }
         if is_shared && !self.find_stretch() {
             self.borrow_if_low(subject, true)?;
             if !self.find_stretch() {
@@ -468,7 +491,9 @@ impl Running {
             let ahead = (self.taken / 8).clamp(SAVED_AHEAD_MIN, SAVED_AHEAD_MAX);
             self.save(subject, self.affordable(ahead, is_shared))?;
         }
+        let mut is_held = false;
         if is_shared && self.find_stretch() {
+            is_held = self.is_next_held(subject, rows)?;
             let stretch = self.stretch.as_mut().expect("it was just found");
             self.count.take(&self.terms, stretch, 1);
         } else {
@@ -478,8 +503,48 @@ impl Running {
             self.stretch = None;
         }
         self.taken += 1;
+        if is_held {
+            return Ok(Next::Held);
+        }
         let value = self.count.position.last;
         Ok(Next::Value { value, warning })
+    }
+
+    fn is_in_lane(&self) -> bool {
+        self.stretch.is_some_and(|stretch| stretch.is_in_lane())
+    }
+
+    /// A column without an index cannot be asked for each value. So it is read once, when this node
+    /// first counts in the lanes of a layout. That finds the keys of an earlier sequence or layout.
+    fn look_at_columns(&mut self, subject: Subject, rows: Rows) -> Result<()> {
+        let (held, layout) = (HeldKeys::new(subject), self.terms.layout);
+        if !layout.is_wide() && !self.is_in_use() {
+            let (lane, share) = (self.terms.lane(), self.count.share_mut(&self.terms));
+            held.visit_unindexed(rows, |key| {
+                if let Some((found_in, address)) = layout.address_at(layout.rank(key))
+                    && (Some(found_in) == lane || share.borrowed.contains(address))
+                {
+                    share.marked.insert(address..address + 1);
+                }
+            })?;
+            self.turn();
+        }
+        self.has_read_columns = true;
+        Ok(())
+    }
+
+    /// Whether the first value of the stretch is a key already, and is to be passed over.
+    fn is_next_held(&mut self, subject: Subject, rows: Rows) -> Result<bool> {
+        let Some(stretch) = self
+            .stretch
+            .filter(|it| it.is_in_lane() || self.count.checks_plain)
+        else {
+            return Ok(false);
+        };
+        let layout = self.terms.layout;
+        let last = stretch.first + i128::from(stretch.count.min(LOOKED_AHEAD) - 1) * layout.step;
+        let held = self.held.get_or_insert_with(|| HeldKeys::new(subject));
+        held.contains(layout.value(stretch.first), layout.value(last), rows)
     }
 
     /// Tells whether there is a value left.

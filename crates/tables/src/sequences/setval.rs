@@ -242,11 +242,13 @@ impl Running {
             self.change_floor(sequence, change);
         }
 
+        let goes_back = next < self.count.plain.position.next_rank(&self.terms.layout);
         if sequence.cycle || (self.terms.is_founder() && !setting.is_handed_out && may_bind_others)
         {
             self.count.position = position;
             self.count.plain.position = position;
             self.count.plain.extension = 0..0;
+            self.count.checks_plain &= !goes_back;
             self.count.plain.resets = self.count.plain.resets.saturating_add(1);
             if !sequence.cycle && next >= self.terms.layout.plain_end {
                 let limit = self.first_rank_in_use(next, &snapshot)?;

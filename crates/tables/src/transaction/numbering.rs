@@ -9,7 +9,7 @@ use super::Transaction;
 use crate::catalog::{Oid, Sequence, TEMPORARY_SCHEMA, Table};
 use crate::errors::vanished;
 use crate::keys::KeyRange;
-use crate::sequences::{Columns, Keys, Position, Restart, Subject};
+use crate::sequences::{Columns, Keys, Position, Restart, Subject, index_on};
 use crate::snapshot::Snapshot;
 
 impl Transaction {
@@ -17,7 +17,11 @@ impl Transaction {
     pub fn next_value(&self, sequence: Oid) -> Result<i64> {
         let value = self.with_sequence(sequence, Position::advance, |subject| {
             let restart = self.restart_of(sequence);
-            let (value, warning) = self.database().sequences.next(subject, restart.as_ref())?;
+            let rows = || self.overlay(subject.store.snapshot());
+            let (value, warning) =
+                self.database()
+                    .sequences
+                    .next(subject, restart.as_ref(), &rows)?;
             self.note_use(sequence, warning);
             Ok(value)
         })?;
@@ -165,10 +169,7 @@ impl Keys for ColumnKeys<'_> {
         };
         let mut furthest = None;
         for &(table, position) in &self.columns {
-            let index = table.indexes.iter().find(|index| {
-                let first = index.keys.first().and_then(|part| part.position());
-                index.predicate.is_none() && first == Some(position)
-            });
+            let index = index_on(table, position);
             let mut scan = match index {
                 Some(index) => {
                     let is_backward = self.is_ascending != index.keys[0].descending;
