@@ -156,7 +156,6 @@ def insert_after_restore(f, calls_setval):
     f.expect(not refused, f"inserts: after catching up, {len(refused)} of 50 inserts failed with {set(refused)}")
 
 
-@expected_failure
 @case("promise", "STRICT-3")
 def setval_after_a_restore_repeats_keys(f):
     """The only depot is restored and calls setval(max(id)) before its tablets are back. Its bigserial must not repeat their rows' keys."""
@@ -169,7 +168,6 @@ def restore_without_setval_repeats_nothing(f):
     insert_after_restore(f, calls_setval=False)
 
 
-@expected_failure
 @case("promise", "STRICT-7")
 def restored_founder_repeats_bigserial_keys(f):
     """The only depot is restored, and the day's migration is run again. Its bigserial must not repeat the keys that tablets bring back."""

@@ -39,6 +39,8 @@ pub struct Lineage {
     /// Where this directory starts in a list of free slots, as a fraction of its length. It is 0 at
     /// first, and far from the original's in each copy.
     pub(crate) offset: f64,
+    /// Whether this is a copy that may have yet to hear of something that its original did.
+    pub may_lack_work: bool,
 }
 
 /// What is kept in the store.
@@ -74,6 +76,17 @@ impl Lineage {
         let _updating = UPDATING.lock();
         let (lineage, _) = Self::find(store)?;
         lineage.record(store)
+    }
+
+    /// Records that a copy has heard what there is to hear of its original.
+    pub(crate) fn note_caught_up(store: &Store) -> Result<()> {
+        let _updating = UPDATING.lock();
+        let (lineage, _) = Self::find(store)?;
+        let caught_up = Self {
+            may_lack_work: false,
+            ..lineage
+        };
+        caught_up.record(store)
     }
 
     /// Also tells whether that is what the store has.
@@ -123,6 +136,7 @@ impl Lineage {
             id: rand::random(),
             generation: 0,
             offset: 0.0,
+            may_lack_work: false,
         }
     }
 
@@ -143,6 +157,7 @@ impl Lineage {
             id: rand::random(),
             generation: self.generation.wrapping_add(1),
             offset: (self.offset + distance).fract(),
+            may_lack_work: true,
         }
     }
 }

@@ -30,6 +30,9 @@ const SPARE_ENROLMENT: &str = "enrolment";
 const SMALL_FLEET_NODES: u64 = 100;
 const NAMESAKE_SEARCH_PAUSE: Duration = Duration::from_secs(30);
 
+/// In seconds. A crew is back by then.
+const ABSENCE: u64 = 8 * 86_400;
+
 /// The latest search for this node's namesakes.
 struct NamesakeSearch {
     at: Instant,
@@ -56,16 +59,22 @@ pub struct Membership {
     namesake_search: Mutex<Option<NamesakeSearch>>,
     /// The sequence of the snapshot at which the slots were last reviewed.
     slots_reviewed_at: Mutex<Option<u64>>,
+    /// While this folder may lack its original's work: whom it has caught up with, and since when.
+    heard: Mutex<Option<(BTreeSet<NodeId>, u64)>>,
 }
 
 impl Membership {
     pub fn new(store: Arc<Store>) -> Self {
         Self {
-            store,
             turn: Mutex::default(),
             unsaved_invite: Mutex::default(),
             namesake_search: Mutex::default(),
             slots_reviewed_at: Mutex::default(),
+            heard: Mutex::new(Some((
+                BTreeSet::new(),
+                (store.options().clock)() / 1_000_000,
+            ))),
+            store,
         }
     }
 
@@ -362,6 +371,36 @@ impl Membership {
             self.commit(change)?;
         }
         *self.slots_reviewed_at.lock() = Some(roster.snapshot.sequence());
+        Ok(())
+    }
+
+    /// Takes in that this node has all that these peers have.
+    ///
+    /// A restored folder [may lack work](Lineage::may_lack_work) that only an absent tablet has. That
+    /// ends once it has heard from another depot or from every member, or has run for as long as a crew is away.
+    pub fn note_caught_up(&self, peers: &[NodeId]) -> Result<()> {
+        let mut state = self.heard.lock();
+        let Some((heard, since)) = &mut *state else {
+            return Ok(());
+        };
+        let is_overdue = !heard.is_empty() && self.now() > since.saturating_add(ABSENCE);
+        if !is_overdue && peers.iter().all(|peer| heard.contains(peer)) {
+            return Ok(());
+        }
+        if Lineage::of(&self.store)?.may_lack_work {
+            heard.extend(peers);
+            let mut others = self.roster().members()?;
+            others.retain(|it| it.shut_out.is_none() && it.node != self.store.node());
+            let is_heard = |member: &Member| heard.contains(&member.node);
+            let has_heard_depot = others
+                .iter()
+                .any(|it| it.holdings == ScopeSet::Everything && is_heard(it));
+            if !is_overdue && !has_heard_depot && !others.iter().all(is_heard) {
+                return Ok(());
+            }
+            Lineage::note_caught_up(&self.store)?;
+        }
+        *state = None;
         Ok(())
     }
 

@@ -221,7 +221,8 @@ impl Sequences {
         position: Position,
         keys: &dyn Keys,
     ) -> Result<Restart> {
-        let setting = self.plan(subject, position, keys)?;
+        let mut setting = self.plan(subject, position, keys)?;
+        setting.is_restart = true;
         if !self.counts_privately(subject, position)? {
             self.with(subject, |running| {
                 running.move_on(position);

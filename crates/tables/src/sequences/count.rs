@@ -108,7 +108,7 @@ pub(super) struct Plain {
     pub position: Position,
     /// Ranks beyond the plain count's own that it may use too. The floor keeps other nodes off them.
     pub extension: Range<Rank>,
-    /// How often `setval` has moved it, which makes earlier marks void.
+    /// How often `setval` has moved it back, which makes earlier marks void.
     pub resets: u64,
 }
 

@@ -207,7 +207,9 @@ impl Running {
             draft.delete_local(&key);
             subject.store.commit(draft).map_err(from_store)?;
         }
-        if self.lineage.generation > 0 && !self.terms.is_founder() {
+        // So may the original of a restored founder have done, whose rows are with an absent tablet.
+        let may_be_repeated = self.lineage.may_lack_work && !self.is_alone(&snapshot);
+        if self.lineage.generation > 0 && (!self.terms.is_founder() || may_be_repeated) {
             self.move_away(subject.sequence);
         }
         Ok(())
@@ -232,7 +234,7 @@ impl Running {
         match saved {
             Some(saved) => self.count = saved.count,
             None => {
-                self.count.checks_plain = !is_alone;
+                self.count.checks_plain = !self.is_alone(&snapshot);
                 self.follow_cycle(subject.sequence);
             }
         }
@@ -268,6 +270,13 @@ impl Running {
     fn may_be_alone(&self) -> bool {
         let is_suspect = self.expects_peers && self.lineage.generation > 0;
         self.terms.is_founder() && !(is_suspect && self.terms.layout.is_wide())
+    }
+
+    /// Whether the founder has left its plain count, because another run may have gone on in it.
+    pub fn has_left_plain_count(&self, snapshot: &Snapshot) -> bool {
+        (self.has_moved_away || self.lineage.generation > 0)
+            && self.count.position != self.count.plain.position
+            && !self.is_alone(snapshot)
     }
 
     /// Whether this node both may hold every scope and does.

@@ -16,7 +16,7 @@
 
 use std::ops::Range;
 
-use siding_members::Roster;
+use siding_members::{Lineage, Roster};
 use siding_store::{ScopeSet, Snapshot};
 use siding_values::Result;
 
@@ -49,6 +49,9 @@ pub(super) struct Setting {
     is_handed_out: bool,
     /// Whether the caller goes on where it was, rather than above the value.
     stays: bool,
+    /// Whether the value is the greatest key, or the one after it.
+    is_greatest_key: bool,
+    pub is_restart: bool,
 }
 
 /// Tells the values that nodes have handed out from those that an application chose.
@@ -144,6 +147,8 @@ impl Setting {
             keys: Floor::NONE,
             is_handed_out: false,
             stays: false,
+            is_greatest_key: false,
+            is_restart: false,
         };
         if subject.sequence.cycle {
             return Ok(setting);
@@ -161,6 +166,7 @@ impl Setting {
         let furthest = furthest_key(RANK_LIMIT, &|_| true)?;
         let is_greatest_key =
             furthest.is_some_and(|key| (key..=key + layout.step).contains(&value));
+        setting.is_greatest_key = is_greatest_key;
         let is_partial = !running.is_depot(&snapshot);
         let is_key = furthest.map_or(is_partial, |key| value <= key + layout.step);
         setting.is_handed_out = is_handed_out(value, is_key)
@@ -242,14 +248,21 @@ impl Running {
             self.change_floor(sequence, change);
         }
 
-        let goes_back = next < self.count.plain.position.next_rank(&self.terms.layout);
-        if sequence.cycle || (self.terms.is_founder() && !setting.is_handed_out && may_bind_others)
-        {
+        let counts_on = self.terms.is_founder()
+            && !setting.is_handed_out
+            && may_bind_others
+            && !self.must_stay_away(subject, setting)?;
+        if sequence.cycle || counts_on {
+            // `setval(max(id))` asks for no key twice, so the marks of other runs must still count.
+            let goes_back = next < self.count.plain.position.next_rank(&self.terms.layout)
+                && (setting.is_restart || !setting.is_greatest_key);
             self.count.position = position;
             self.count.plain.position = position;
             self.count.plain.extension = 0..0;
             self.count.checks_plain &= !goes_back;
-            self.count.plain.resets = self.count.plain.resets.saturating_add(1);
+            if goes_back || sequence.cycle {
+                self.count.plain.resets = self.count.plain.resets.saturating_add(1);
+            }
             if !sequence.cycle && next >= self.terms.layout.plain_end {
                 let limit = self.first_rank_in_use(next, &snapshot)?;
                 self.extend_to(sequence, next..limit);
@@ -263,6 +276,26 @@ impl Running {
         self.turn();
         let stretch = self.count.next_stretch(&self.terms);
         Ok(sequence.cycle || self.is_alone(&snapshot) || stretch.is_none_or(|it| it.first == next))
+    }
+
+    /// Whether `setval` must not put the founder back into the plain count that it has left.
+    ///
+    /// A founder is restored with the keys up to 100, and its tablets have those up to 1,100. To call
+    /// `setval(max(id))` then is a common habit, and does not ask for those keys again. A lower value does.
+    fn must_stay_away(&self, subject: Subject, setting: Setting) -> Result<bool> {
+        if setting.is_restart || !self.has_left_plain_count(&subject.store.snapshot()) {
+            return Ok(false);
+        }
+        let layout = &self.terms.layout;
+        let next = setting.position.next_rank(layout);
+        let reached = self.count.plain.position.next_rank(layout);
+        if setting.is_greatest_key && next <= reached + layout.step {
+            return Ok(true);
+        }
+        Ok(next >= reached
+            && Lineage::of(subject.store)
+                .map_err(from_members)?
+                .may_lack_work)
     }
 
     /// Has this node go on above `position`, if it is not there yet.
