@@ -206,7 +206,6 @@ def inserts_offline(f, tablet):
     f.expect(found == [], f"inserts-offline: {found}")
 
 
-@expected_failure
 @case("promise", "STRICT-8")
 def loan_is_lost_with_a_scope(f):
     """A tablet that lives on borrowed values is moved to another region, goes offline and restarts. It must still insert."""
@@ -218,7 +217,6 @@ def loan_is_lost_with_a_scope(f):
     inserts_offline(f, tablet)
 
 
-@expected_failure
 @case("promise", "STRICT-8")
 def loan_is_lost_in_a_copy(f):
     """The same for one whose folder is put back from a copy in the field."""

@@ -419,14 +419,16 @@ impl Sequences {
                 sequence,
             };
             // Most sequences need nothing, and finding that out should not take their marks.
-            if has_met_itself
-                || self.loaded(sequence.oid).is_some()
-                || self.unused(subject, &columns)?.is_low(subject, &snapshot)
-            {
+            let is_concerned = has_met_itself || self.loaded(sequence.oid).is_some() || {
+                let unused = self.unused(subject, &columns)?;
+                unused.is_low(subject, &snapshot) || unused.has_borrowed(subject, &snapshot)?
+            };
+            if is_concerned {
                 self.with(subject, |running| {
                     if has_met_itself {
                         running.save_if_it_has_moved(subject)?;
                     }
+                    running.save_new_loans(subject)?;
                     running.borrow_if_low(subject, false)
                 })?;
             }

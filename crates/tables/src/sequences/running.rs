@@ -131,6 +131,7 @@ pub(super) struct Running {
     turns: u64,
     saved_at_turn: u64,
     asked: Option<Asked>,
+    has_unsaved_loan: bool,
     warn_below: u64,
     has_moved_away: bool,
     /// Whether the next value from a wide lane is one that another run could come to as well.
@@ -186,6 +187,7 @@ impl Running {
             turns: 0,
             saved_at_turn: 0,
             asked: None,
+            has_unsaved_loan: false,
             warn_below: u64::MAX,
             has_moved_away: false,
             owes_leap: true,
@@ -461,6 +463,7 @@ impl Running {
         if all != *borrowed {
             *borrowed = all;
             self.asked = None;
+            self.has_unsaved_loan = true;
             self.warn_below = u64::MAX;
             self.turn();
         }
@@ -800,6 +803,7 @@ impl Running {
         subject.store.commit(draft).map_err(from_store)?;
         self.saved_until = self.taken + ahead;
         self.saved_at_turn = self.turns;
+        self.has_unsaved_loan = false;
         self.note_stored(change);
         Ok(())
     }
@@ -821,6 +825,22 @@ impl Running {
             self.save(subject, 0)?;
         }
         Ok(())
+    }
+
+    /// Saves the count if a loan has come. The loan's row goes with its scope, and a copy of this
+    /// directory does not look for it.
+    pub fn save_new_loans(&mut self, subject: Subject) -> Result<()> {
+        if self.has_unsaved_loan {
+            self.save(subject, 0)?;
+        }
+        Ok(())
+    }
+
+    /// Whether anything has been lent to this directory.
+    pub fn has_borrowed(&self, subject: Subject, snapshot: &Snapshot) -> Result<bool> {
+        let (oid, directory) = (subject.sequence.oid, Some(self.lineage.id));
+        let lent = loans::lent(snapshot, oid, directory, self.terms.layout_id)?;
+        Ok(lent.ranges().next().is_some())
     }
 
     pub fn is_saved_ahead(&self) -> bool {
