@@ -236,7 +236,6 @@ def loan_outlasts_a_restart(f):
     inserts_offline(f, tablet)
 
 
-@expected_failure
 @case("stuck", "STRICT-9")
 def smallint_reference_stops_all_inserts(f):
     """A new table refers by a smallint to a serial that has passed 32,767. As in PostgreSQL, the parent must go on taking rows."""

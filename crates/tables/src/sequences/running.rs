@@ -940,7 +940,12 @@ impl Running {
 }
 
 fn terms(sequence: &Sequence, column_max: i64, member: Option<&Member>, floors: Floors) -> Terms {
-    let layout = Layout::new(sequence, column_max, floors.highest().set_to);
+    let Floor { set_to, narrow, .. } = floors.highest();
+    let mut layout = Layout::new(sequence, column_max, set_to);
+    // A `smallint` has come to refer to a sequence that is past 2^15 already. Its inserts must go on.
+    if column_max <= i16::MAX.into() && narrow >= layout.end {
+        layout = Layout::new(sequence, i32::MAX.into(), set_to);
+    }
     Terms {
         layout,
         layout_id: layout.id(),
