@@ -247,7 +247,6 @@ def smallint_reference_stops_all_inserts(f):
         f.expect(until(lambda: not node.state(insert), 10, 1), f"inserts: {node.name}: {answer(node, insert)}")
 
 
-@expected_failure
 @case("promise", "STRICT-10")
 def restored_tablet_repeats_a_week_of_keys(f):
     """A tablet is restored from a backup that is 48,000 inserts old, a week of 20 a minute, and works offline. Its keys must be new."""

@@ -20,6 +20,9 @@ use crate::catalog::Sequence;
 /// Two clones that each take `n` wide values collide with a chance of `n` in half of this.
 const LEAP_MAX: u64 = 1 << 31;
 
+/// An ordinary slot's share of a `serial`. A third of it is more than a crew inserts in a week.
+const SMALL_SHARE_MAX: u64 = 1 << 18;
+
 /// Where a sequence stands, as PostgreSQL has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Position {
@@ -307,7 +310,7 @@ impl Count {
         let total = address_set::total(&all);
         ahead.extend(all);
         // A small share is soon used up, so there the distance is as long as it can safely be.
-        let farthest = (total / 8).max(total.min(4096) * 2 / 3);
+        let farthest = (total / 8).max(total.min(SMALL_SHARE_MAX) * 2 / 3);
         let distance = rand::random_range(farthest / 2..=farthest);
         if let Some(target) = address_set::slice(&ahead, distance, 1).ranges().next() {
             self.position = Position::before(layout.locate(target.start).0, layout);

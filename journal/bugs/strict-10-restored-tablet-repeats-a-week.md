@@ -1,0 +1,15 @@
+# STRICT-10: a restored tablet repeated its keys for certain
+
+**How it showed.** A tablet was restored from a backup that was 48,000 inserts old. All the keys that it then took offline were repeats.
+
+**Cause.** A copy jumped by a sixteenth to an eighth of its share, which for an ordinary slot is 16,000 to 33,000 values.
+
+**Fix.** In a share of that size it jumps by one to two thirds. It goes back for the values that it has passed over, so none is wasted.
+
+**Test.** The case `restored_tablet_repeats_a_week_of_keys`.
+
+**Cost.** None.
+
+**What is left.** With 32 bits, a copy that is offline can still repeat values: if its original took more than the jump, if two copies of one backup jump to the
+same part, or if it is a snapshot of the whole disk and so does not know that it is a copy. It cannot know of those rows, and they are listed as `unique`. Once it has them, it
+passes over their keys.
