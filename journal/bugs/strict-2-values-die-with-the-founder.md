@@ -19,3 +19,4 @@ than 250,000 once the banks are running low, and when only a small depot can be 
 **What is left.** An heir may lend values that its predecessor lent and never synced. It starts in the bank that a first owner does not use, so that takes a
 predecessor that was itself restored or an heir, and bad luck. Such keys are listed as `unique`. A depot that is gone under a name that nobody has taken keeps its
 territory until it is revoked.
+In the test of a fleet's life, with 6,000 enrolments, the last tablets go offline with about 17,000 values, which is less than a busy week. A node that is using them gets more.

@@ -1,5 +1,7 @@
 //! The layout and the count, without stores: for every slot, and in a model of a fleet.
 
+mod fleet_life;
+
 use std::collections::{HashMap, HashSet};
 
 use rand::prelude::*;
