@@ -70,6 +70,10 @@ impl Roster {
             let Some(slot) = booking.slot.number() else {
                 continue;
             };
+            if invite.cell(layout::DISOWNED).is_some() {
+                bookings.slots.note(slot, Use::Taken);
+                continue;
+            }
             let is_used = invite.columns().any(|cell| Kind::Claim.has(cell.column));
             if booking.expires_at < now && !is_used {
                 bookings.slots.note(slot, Use::Lapsed);
@@ -81,10 +85,7 @@ impl Roster {
                 continue;
             }
             bookings.slots.note(slot, Use::Taken);
-            // The territory of a revoked issuer goes back to the one that it was cut from.
-            if let Slot::Territory { first, end } = booking.slot
-                && invite.cell(layout::REVOKED).is_none()
-            {
+            if let Slot::Territory { first, end } = booking.slot {
                 bookings.slots.note_territory(first..end);
             }
             if is_used {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -32,6 +31,9 @@ const SPARE_ENROLMENT: &str = "enrolment";
 const SMALL_FLEET_NODES: u64 = 100;
 const NAMESAKE_SEARCH_PAUSE: Duration = Duration::from_secs(30);
 
+/// In seconds. A crew is back by then.
+const ABSENCE: u64 = 8 * 86_400;
+
 /// The latest search for this node's namesakes.
 struct NamesakeSearch {
     at: Instant,
@@ -56,21 +58,27 @@ pub struct Membership {
     /// An invite, and the name to use with it, that the disk would not take. Locked before `turn`.
     unsaved_invite: Mutex<Option<(Invite, String)>>,
     namesake_search: Mutex<Option<NamesakeSearch>>,
-    /// How many invites and nodes there were when the slots were last reviewed.
-    records_seen: AtomicU64,
     /// The sequence of the snapshot in which revoked invites were last counted, and how many there were.
     revocations_seen: Mutex<(u64, usize)>,
+    /// The sequence of the snapshot at which the slots were last reviewed.
+    slots_reviewed_at: Mutex<Option<u64>>,
+    /// While this folder may lack its original's work: whom it has caught up with, and since when.
+    heard: Mutex<Option<(BTreeSet<NodeId>, u64)>>,
 }
 
 impl Membership {
     pub fn new(store: Arc<Store>) -> Self {
         Self {
-            store,
             turn: Mutex::default(),
             unsaved_invite: Mutex::default(),
             namesake_search: Mutex::default(),
-            records_seen: AtomicU64::new(0),
             revocations_seen: Mutex::default(),
+            slots_reviewed_at: Mutex::default(),
+            heard: Mutex::new(Some((
+                BTreeSet::new(),
+                (store.options().clock)() / 1_000_000,
+            ))),
+            store,
         }
     }
 
@@ -186,6 +194,27 @@ impl Membership {
         }
     }
 
+    /// Whether a node that a peer has refused for this reason should show `invite` instead.
+    ///
+    /// A peer that has yet to hear of this node's issuer or witness refuses a good enrolment too, so
+    /// that is given up only for an invite that is likely to work.
+    pub fn should_try(&self, invite: &Invite, refusal: Refusal) -> Result<bool> {
+        match refusal {
+            Refusal::Revoked | Refusal::InviteUsed => return Ok(true),
+            Refusal::OtherFleet | Refusal::Forged => return Ok(false),
+            Refusal::InviteExpired | Refusal::UnknownIssuer => {}
+        }
+        let (roster, next) = (self.roster(), invite.certify(self.store.key(), "spare")?);
+        let is_newer = |own: Enrolment| own.certificate.offer().issued_at < next.offer().issued_at;
+        // This node's clock may be fast.
+        let is_fresh = self.now() < next.offer().expires_at
+            || (refusal == Refusal::InviteExpired && roster.enrolment()?.is_none_or(is_newer));
+        Ok(is_fresh
+            && roster
+                .objection(next.claim.invite, next.claim.node)?
+                .is_none())
+    }
+
     /// Tries again to save an invite that is shown from memory, if there is one.
     pub fn save_enrolment(&self) -> Result<()> {
         let unsaved = self.unsaved_invite.lock().clone();
@@ -291,6 +320,7 @@ impl Membership {
         let issues = terms.rights.with(&terms.scopes).members;
         let lineage = Lineage::of(&self.store)?;
         let mut slots = roster.bookings(issued_at)?.slots;
+        slots.inherit(roster.inherited_slots(own.node)?);
         let (mut change, mut invites) = (Change::default(), Vec::new());
         for _ in 0..count {
             let (fleet, slot, scopes) = (
@@ -320,12 +350,11 @@ impl Membership {
     }
 
     /// Grants the wishes for slots in this node's territory, and takes away any slot that two nodes
-    /// have. It costs nothing unless there are new invites or nodes. A folder that is still catching
+    /// have. It costs nothing unless the membership has changed. A folder that is still catching
     /// up must not call it, since it may not know what it has granted.
     pub fn review_slots(&self) -> Result<()> {
-        let snapshot = self.store.snapshot();
-        let records = snapshot.row_count(layout::INVITES) + snapshot.row_count(layout::NODES);
-        if self.records_seen.load(Ordering::Relaxed) == records {
+        let reviewed_at = *self.slots_reviewed_at.lock();
+        if reviewed_at.is_some_and(|at| !self.roster().has_changed_since(at)) {
             return Ok(());
         }
         let (_turn, roster) = (self.turn.lock(), self.roster());
@@ -334,6 +363,9 @@ impl Membership {
             .filter(|own| own.rights.members && own.shut_out.is_none())
         {
             let mut bookings = roster.bookings(self.now())?;
+            if !bookings.wishes.is_empty() {
+                bookings.slots.inherit(roster.inherited_slots(own.node)?);
+            }
             let mut change = Change::default();
             for row in bookings.newly_contested() {
                 change.state(row, layout::CONTESTED, &());
@@ -345,7 +377,37 @@ impl Membership {
             }
             self.commit(change)?;
         }
-        self.records_seen.store(records, Ordering::Relaxed);
+        *self.slots_reviewed_at.lock() = Some(roster.snapshot.sequence());
+        Ok(())
+    }
+
+    /// Takes in that this node has all that these peers have.
+    ///
+    /// A restored folder [may lack work](Lineage::may_lack_work) that only an absent tablet has. That
+    /// ends once it has heard from another depot or from every member, or has run for as long as a crew is away.
+    pub fn note_caught_up(&self, peers: &[NodeId]) -> Result<()> {
+        let mut state = self.heard.lock();
+        let Some((heard, since)) = &mut *state else {
+            return Ok(());
+        };
+        let is_overdue = !heard.is_empty() && self.now() > since.saturating_add(ABSENCE);
+        if !is_overdue && peers.iter().all(|peer| heard.contains(peer)) {
+            return Ok(());
+        }
+        if Lineage::of(&self.store)?.may_lack_work {
+            heard.extend(peers);
+            let mut others = self.roster().members()?;
+            others.retain(|it| it.shut_out.is_none() && it.node != self.store.node());
+            let is_heard = |member: &Member| heard.contains(&member.node);
+            let has_heard_depot = others
+                .iter()
+                .any(|it| it.holdings == ScopeSet::Everything && is_heard(it));
+            if !is_overdue && !has_heard_depot && !others.iter().all(is_heard) {
+                return Ok(());
+            }
+            Lineage::note_caught_up(&self.store)?;
+        }
+        *state = None;
         Ok(())
     }
 

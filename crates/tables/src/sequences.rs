@@ -9,6 +9,7 @@
 //! - **With fewer** there is no room for that. A directory that was restored or cloned moves away
 //!   from where its original counts, and lends from another bank. Each node also leaves `marks.rs`
 //!   with its peers, and passes over whatever a merge shows that it has used before.
+//! - **Whatever the count says,** a value of a lane that is already a key here is passed over (`held.rs`).
 //!
 //! `nextval` waits for a peer only when the node has no value left.
 
@@ -16,6 +17,8 @@ mod address_set;
 mod columns;
 mod count;
 mod floors;
+mod held;
+mod inheritance;
 mod layout;
 mod loans;
 mod marks;
@@ -38,6 +41,9 @@ use siding_values::Result;
 
 pub(crate) use self::columns::Columns;
 pub(crate) use self::count::Position;
+use self::held::Rows;
+pub(crate) use self::held::index_on;
+use self::inheritance::Inheritance;
 use self::layout::Layout;
 use self::loans::Request;
 pub(crate) use self::loans::has_open_request;
@@ -61,6 +67,9 @@ pub(crate) struct Sequences {
     expects_peers: AtomicBool,
     /// How things stood at the last [`Self::follow_merge`].
     followed: Mutex<Option<Followed>>,
+    inheritance: Arc<Inheritance>,
+    /// What this node had inherited when it last looked at all open requests.
+    offered_inheritance: Mutex<Arc<[u16]>>,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +106,8 @@ impl Sequences {
             started_alone: !Roster::new(&store.snapshot()).is_larger_than(1),
             expects_peers: AtomicBool::new(false),
             followed: Mutex::default(),
+            inheritance: Arc::default(),
+            offered_inheritance: Mutex::default(),
         }
     }
 
@@ -111,6 +122,7 @@ impl Sequences {
             subject,
             self.expects_peers.load(Ordering::Relaxed),
             column_max,
+            self.inheritance.clone(),
         )
     }
 
@@ -150,6 +162,7 @@ impl Sequences {
         &self,
         subject: Subject,
         restart: Option<&Restart>,
+        rows: Rows,
     ) -> Result<(i64, Option<String>)> {
         if let Some(Restart(setting)) = restart {
             let mut setting = setting.lock();
@@ -158,13 +171,14 @@ impl Sequences {
             }
         }
         loop {
-            match self.with(subject, |running| running.next(subject))? {
+            match self.with(subject, |running| running.next(subject, rows))? {
                 Next::Value { value, warning } => {
                     if let Some(warning) = &warning {
                         tracing::warn!("{warning}");
                     }
                     return Ok((value, warning));
                 }
+                Next::Held => {}
                 Next::Wait => std::thread::sleep(LOAN_POLL),
             }
         }
@@ -207,7 +221,8 @@ impl Sequences {
         position: Position,
         keys: &dyn Keys,
     ) -> Result<Restart> {
-        let setting = self.plan(subject, position, keys)?;
+        let mut setting = self.plan(subject, position, keys)?;
+        setting.is_restart = true;
         if !self.counts_privately(subject, position)? {
             self.with(subject, |running| {
                 running.move_on(position);
@@ -334,12 +349,13 @@ impl Sequences {
 
     /// Whether this node answers the request in this row at once. Other depots wait to see if it is
     /// answered, since their banks are small.
-    pub fn is_first_lender(store: &Store, key: RowKey) -> Result<bool> {
+    pub fn is_first_lender(&self, store: &Store, key: RowKey) -> Result<bool> {
         let snapshot = store.snapshot();
         let own = Roster::new(&snapshot).local().map_err(from_members)?;
         let request = Request::open_in(&snapshot.document(key).map_err(from_store)?);
         let is_named = request.is_some_and(|request| request.lender == Some(store.node()));
-        Ok(is_named || own.is_some_and(|own| own.seat == 0))
+        let is_founder = own.is_some_and(|own| own.seat == 0);
+        Ok(is_named || is_founder || self.inheritance.slots(store)?.contains(&0))
     }
 
     /// Answers the request in this row, if it is still open and this node can.
@@ -353,6 +369,22 @@ impl Sequences {
             sequence,
         };
         self.with(subject, |running| running.lend(subject, key))
+    }
+
+    /// Answers the requests that are still open, if this node has inherited banks since it last did.
+    /// Nobody may have been able to when they came, and an idle node does not ask again.
+    pub fn lend_from_new_banks(&self, store: &Store) -> Result<()> {
+        let inherited = self.inheritance.slots(store)?;
+        if inherited == *self.offered_inheritance.lock() {
+            return Ok(());
+        }
+        let snapshot = store.snapshot();
+        let catalog = StoredSchema::catalog_of(&**snapshot.schema());
+        for key in loans::open_requests(&snapshot)? {
+            self.lend(store, catalog, key)?;
+        }
+        *self.offered_inheritance.lock() = inherited;
+        Ok(())
     }
 
     /// Does what cannot wait for the next `nextval`, since the node may be offline or restarted by
@@ -387,14 +419,16 @@ impl Sequences {
                 sequence,
             };
             // Most sequences need nothing, and finding that out should not take their marks.
-            if has_met_itself
-                || self.loaded(sequence.oid).is_some()
-                || self.unused(subject, &columns)?.is_low(subject, &snapshot)
-            {
+            let is_concerned = has_met_itself || self.loaded(sequence.oid).is_some() || {
+                let unused = self.unused(subject, &columns)?;
+                unused.is_low(subject, &snapshot) || unused.has_borrowed(subject, &snapshot)?
+            };
+            if is_concerned {
                 self.with(subject, |running| {
                     if has_met_itself {
                         running.save_if_it_has_moved(subject)?;
                     }
+                    running.save_new_loans(subject)?;
                     running.borrow_if_low(subject, false)
                 })?;
             }
