@@ -66,7 +66,6 @@ def fill(disk):
             pass
 
 
-@expected_failure
 @case("stuck", "KNOWN-7")
 def full_tablet_never_reaches_depot(f):
     """Fault seed 60703. A full tablet has delivered all that a depot wants, and reached_depot() stays false."""

@@ -163,7 +163,6 @@ def writing_other_bytes_over_a_lost_attachment_works(f):
     repair_lost_attachment(f, key=2)
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_counts_a_keeper_that_is_gone(f):
     """The depot that signed for some photographs is lost and revoked. reached_depot() is true as soon as the other has their rows."""
@@ -185,7 +184,6 @@ def reached_depot_counts_a_keeper_that_is_gone(f):
     f.expect((n := local(second)) == 5, f"reached_depot: true while the only depot had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     """The keeper is restored to before some photographs. A tablet behind a regional depot goes on saying that they have reached it."""
@@ -208,7 +206,6 @@ def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     f.expect((n := local(depot)) == 5, f"reached_depot: true while the only keeper had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def revoked_depot_says_its_attachments_have_reached_a_depot(f):
     """A depot is retired while another has only the rows of its photographs. reached_depot() is true there, so its disk is wiped."""

@@ -229,7 +229,6 @@ def only_a_mate_has_it(f, mates_scopes):
              f"reached_depot: true, with {answer(tablet, 'SELECT on_no_depot FROM siding.unsynced')} on no depot, and the depot has {depot.rows('TABLE defects')}")
 
 
-@expected_failure
 @case("promise", "PROM-3")
 def reached_depot_counts_a_mates_tablet(f):
     """D7: two tablets are in a tunnel, and one holds a region more. reached_depot() must stay false on the other."""
@@ -259,7 +258,6 @@ def restored_depot_lacks_the_edit(f, is_delivered_first):
     f.expect(has_it or not says[0] and says[1], f"reached_depot: it and on_no_depot are {says}, and the depot lacks the edit. The tablet knows: {errors(tablet)}")
 
 
-@expected_failure
 @case("loss", "PROM-3")
 def reached_depot_stays_true_after_restore(f):
     """D7, D53: the only depot is restored, and holds a tablet's batch back. The tablet must not say that its only copy is on a depot."""
@@ -272,7 +270,6 @@ def control_reached_depot_of_undelivered_edit(f):
     restored_depot_lacks_the_edit(f, False)
 
 
-@expected_failure
 @case("promise", "PROM-3")
 def reached_depot_forgets_returned_commits(f):
     """D7: a tablet's folder is put back, and a mate returns its later commit. No depot has that, so reached_depot() must be false."""

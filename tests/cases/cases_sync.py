@@ -333,7 +333,6 @@ def old_folder_gives_up_on_a_working_link(f):
     f.expect(got == [("3",)], f"catches-up-first: its first answer is {got}, and it had committed 3")
 
 
-@expected_failure
 @case("wrong", "SYNC-14")
 def reached_depot_is_false_for_ever(f):
     """A crew is moved to another region, and hands its last work to its old regional depot. reached_depot() never becomes true again."""

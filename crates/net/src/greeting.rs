@@ -17,6 +17,7 @@ use siding_store::NodeId;
 use siding_sync::Progress;
 
 use crate::LastSeen;
+use crate::fleet::delivery::{Enquiry, Statement};
 
 /// The version of all that peers say to each other, sync's frames included.
 pub const VERSION: u16 = 3;
@@ -86,6 +87,11 @@ pub enum Notice {
     LastSeenTable(Vec<(NodeId, LastSeen)>),
     /// How much has arrived of the large batch that the receiver is sending, if there is one.
     Arrived(Option<Progress>),
+    /// For the depots, with how often it may still be passed on.
+    Enquiry(Enquiry, u8),
+    /// The enquiry with this id stands no longer.
+    Withdrawal(u64),
+    Statement(Statement),
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

@@ -280,21 +280,16 @@ impl Network {
         if reached == Reached::Depot && holds_everything && self.shut_out().is_none() {
             return None;
         }
-        // A wait for sync can end just before its connection takes note.
-        self.node
-            .connections()
-            .iter()
-            .for_each(|connection| self.node.note_delivery(connection));
-        self.node.store.unsynced(reached)
+        self.node.unsynced(reached)
     }
 
     /// This node's own attachments that no depot has, if there are any.
     pub fn undelivered(&self) -> Result<Option<Undelivered>> {
-        if *self.node.store.snapshot().holdings() == ScopeSet::Everything
-            && self.shut_out().is_none()
-        {
+        let is_shut_out = self.shut_out().is_some();
+        if *self.node.store.snapshot().holdings() == ScopeSet::Everything && !is_shut_out {
             return Ok(None);
         }
+        self.node.replica.blobs().set_shut_out(is_shut_out);
         Ok(self.node.replica.blobs().undelivered(Instant::now())?)
     }
 

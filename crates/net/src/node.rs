@@ -16,6 +16,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::error::Trouble;
 use crate::fleet::authority::Authority;
 use crate::fleet::catching_up::CatchUp;
+use crate::fleet::delivery::Deliveries;
 use crate::fleet::last_seen;
 use crate::fleet::standing::Standing;
 use crate::peer::connection::Connection;
@@ -45,6 +46,8 @@ pub(crate) struct Wakers {
     pub blobs: Notify,
     /// There may be something that a resting link has not carried.
     pub resting: Notify,
+    /// There may be something to ask depots about this node's commits, or to answer.
+    pub deliveries: Notify,
     /// A connection has come or gone.
     pub sightings: Notify,
     /// A connection has come or gone, or answers again.
@@ -63,6 +66,7 @@ impl Wakers {
             &self.review,
             &self.collection,
             &self.resting,
+            &self.deliveries,
         ]
         .into_iter()
         .for_each(Notify::notify_one);
@@ -79,6 +83,7 @@ pub(crate) struct Node {
     pub peers: Mutex<Peers>,
     pub catch_up: CatchUp,
     pub standing: Standing,
+    pub deliveries: Deliveries,
     pub dialling: Schedule,
     /// The routers of the two UDP sockets.
     pub listening: Arc<Router>,
@@ -164,6 +169,7 @@ impl Node {
             calling: Router::new(true, Transport::Udp),
             catch_up,
             standing,
+            deliveries: Deliveries::default(),
             listens: config.listen.is_some(),
             strict: config.strict,
             wakers,

@@ -48,6 +48,13 @@ pub trait Authority: Send + Sync {
         self.members().iter().any(|(member, _)| member == node)
     }
 
+    /// Whether a node is revoked or replaced, so that nothing is safe for being there. Unlike
+    /// [`is_standing`](Self::is_standing), it goes by a peer's credential if the roster has yet to
+    /// list that peer.
+    fn has_left(&self, node: &NodeId) -> bool {
+        !self.is_standing(node)
+    }
+
     /// Is given all unapplied catalog items while a batch is held back. If they take a scope from
     /// this node, its [rights](Self::rights) must say so now: the peers no longer send that scope,
     /// so the batch waits for it to be given up. Tells whether those rights have changed.

@@ -96,6 +96,7 @@ pub struct Exchange {
 }
 
 struct State {
+    node: NodeId,
     blobs: Arc<Blobs>,
     role: Role,
     links: BTreeMap<LinkId, Link>,
@@ -111,6 +112,10 @@ struct State {
     full_until: Option<Instant>,
     /// Nor is it while the disk is nearly full, so that rows still fit.
     is_nearly_full: bool,
+    /// A node that is shut out of its fleet is no keeper.
+    is_shut_out: bool,
+    /// The keepers that have been restored, and whose receipts are yet to be taken back.
+    doubted_keepers: BTreeSet<NodeId>,
     wake_tender: Wake,
 }
 
@@ -123,6 +128,8 @@ enum Event {
         from: NodeId,
         had_row: bool,
     },
+    /// Another keeper has told this one that it has the blob.
+    Copied(BlobId, NodeId),
     /// The blob has failed a check.
     Damaged(BlobId),
     /// A client used the blob at this time, in microseconds since 1970.
@@ -140,6 +147,7 @@ impl Exchange {
         wake_rows: Arc<dyn Fn() + Send + Sync>,
     ) -> Arc<Self> {
         let state = State {
+            node: store.node(),
             blobs: store.blobs().clone(),
             role: Role {
                 listens: config.listens,
@@ -153,6 +161,8 @@ impl Exchange {
             counter: store.writers()[0].0 >> 1,
             full_until: None,
             is_nearly_full: false,
+            is_shut_out: false,
+            doubted_keepers: BTreeSet::new(),
             wake_tender: Box::new(|| {}),
         };
         let exchange = Arc::new(Self {
@@ -187,6 +197,22 @@ impl Exchange {
             ..state.role
         };
         state.set_role(role);
+    }
+
+    /// Whether this node is shut out of its fleet, so that nothing is safe for being here.
+    pub fn set_shut_out(&self, is_shut_out: bool) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.is_shut_out, is_shut_out) != is_shut_out {
+            (state.wake_tender)();
+        }
+    }
+
+    /// Takes in that a node's folder is older than what it once had. What it has signed for is
+    /// offered again.
+    pub fn doubt_keeper(&self, keeper: NodeId) {
+        let mut state = self.state.lock();
+        state.doubted_keepers.insert(keeper);
+        (state.wake_tender)();
     }
 
     /// Takes in that a blob has failed a check, and has it fetched again if it belongs here.

@@ -72,6 +72,13 @@ pub(crate) struct Schedule {
 }
 
 impl Replica {
+    /// Takes in that `peer` lacks commits of this node's that it was seen to have.
+    pub fn note_loss(&self, peer: NodeId) {
+        self.blobs.doubt_keeper(peer);
+        // Or a restart would bring back the belief. On a disk that takes no writes, the next save does it.
+        _ = self.store.save_tally();
+    }
+
     /// Picks up the transfers that the last run left. `wake` is called, from any thread and perhaps
     /// with locks held, when sessions or [`Replica::next_apply_task`] may have something new to do.
     pub fn open(

@@ -186,6 +186,15 @@ impl siding_sync::Authority for Authority {
         cache.standing.get_or_insert_with(read).contains(node)
     }
 
+    fn has_left(&self, node: &NodeId) -> bool {
+        if self.is_standing(node) {
+            return false;
+        }
+        let listed = Roster::new(&self.store.snapshot()).member(*node);
+        let is_newcomer = matches!(listed, Ok(None)) && self.rights(node).is_some();
+        !is_newcomer
+    }
+
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {
         let roster = Roster::new(&self.store.snapshot());
         let members = roster

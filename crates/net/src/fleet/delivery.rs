@@ -1,37 +1,416 @@
-//! Telling the store how far this node's commits have come.
+//! Which depots have this node's commits.
+//!
+//! A peer's own sync tells the store what that peer has. A node that is connected to no depot that holds everything
+//! also sends an *enquiry* through its peers, and so does one that has given up a scope, since no sync tells of that any
+//! more. An enquiry names the node's own lanes. Each depot that it reaches signs a *statement* of its heads there.
+//!
+//! ```text
+//! tablet               regional depot, or mate               depot
+//!   Enquiry ------------------> passes it on ------------------>
+//!           <------------------ passes it back <------------------ Statement, and another whenever those heads move
+//! ```
+//!
+//! An enquiry stands until it is withdrawn or a connection on its way ends. So a depot that comes back restored is asked
+//! again at once, and its statement takes back what the earlier one said. Each enquiry has a random id, so that no node
+//! on the way can answer it with an old statement.
 
-use siding_store::{Reached, ScopeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use siding_store::{
+    FleetId, NodeId, Reached, ScopeId, ScopeSet, Seq, Signature, Snapshot, Unsynced, WriterId,
+};
+use siding_sync::Authority;
+use tokio::sync::Notify;
+
+use crate::Result;
+use crate::error::Trouble;
+use crate::greeting::{Notice, encode};
 use crate::node::Node;
 use crate::peer::connection::Connection;
 
+/// How often an enquiry is passed on at most.
+const MAX_HOPS: u8 = 4;
+/// So many lanes fit in a notice. A node has about one for each scope and each run in which it wrote there.
+const MOST_LANES: usize = 8192;
+/// Bounds what one peer can make this node hold. A regional depot passes on the enquiries of all its tablets.
+const MOST_LANES_OF_A_PEER: usize = 1 << 17;
+/// What an enquiry counts for besides its lanes.
+const ENQUIRY_WEIGHT: usize = 32;
+/// The same for the statements that answer one enquiry.
+const MOST_STATEMENTS: usize = 256;
+/// The pause after each review, so that a busy depot signs one statement for many commits.
+const REVIEW_PAUSE: Duration = Duration::from_millis(100);
+
+/// Where are your heads in these lanes of mine?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enquiry {
+    id: u64,
+    asker: NodeId,
+    lanes: Vec<(ScopeId, WriterId)>,
+    /// Or any tablet could follow the work of another region.
+    signature: Signature,
+}
+
+/// A depot's answer to an [`Enquiry`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    enquiry: u64,
+    depot: NodeId,
+    /// The depot's run, and the sequence of its snapshot. Those of two runs cannot be put in order.
+    run: u64,
+    sequence: u64,
+    positions: Vec<Seq>,
+    signature: Signature,
+}
+
+impl Enquiry {
+    fn message(fleet: FleetId, id: u64, lanes: &[(ScopeId, WriterId)]) -> [u8; 32] {
+        blake3::derive_key("siding delivery enquiry", &encode(&(fleet.0, id, lanes)))
+    }
+
+    /// What a statement signs: the whole enquiry, so that it cannot be passed off as the answer to another.
+    fn answer(&self, fleet: FleetId, run: u64, sequence: u64, positions: &[Seq]) -> [u8; 32] {
+        let content = encode(&(fleet.0, self, run, sequence, positions));
+        blake3::derive_key("siding delivery statement", &content)
+    }
+
+    fn positions_in(&self, snapshot: &Snapshot) -> Result<Vec<Seq>> {
+        let mut positions = Vec::new();
+        for (scope, writer) in &self.lanes {
+            let head = snapshot.head(*scope, *writer)?;
+            let own = head.filter(|head| head.origin.node == self.asker);
+            positions.push(own.map_or(0, |head| head.position));
+        }
+        Ok(positions)
+    }
+}
+
+/// An enquiry with the newest statement of each depot's run.
+struct Correspondence {
+    enquiry: Arc<Enquiry>,
+    statements: BTreeMap<(NodeId, u64), Statement>,
+}
+
+/// This node's own enquiry.
+struct OwnEnquiry {
+    id: u64,
+    only_given_up: bool,
+    /// The depots that were connected when it was made. Sync may since have shown later heads of theirs, or earlier
+    /// ones, so when they change it is made anew.
+    connected_depots: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Deliveries {
+    /// Taken before a connection's [`Lane`].
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    own: Option<OwnEnquiry>,
+    /// By the enquiry's id, this node's own included.
+    open: BTreeMap<u64, Correspondence>,
+}
+
+/// One connection's share of the enquiries.
+#[derive(Default)]
+pub(crate) struct Lane {
+    state: Mutex<LaneState>,
+    has_notices: Notify,
+}
+
+#[derive(Default)]
+struct LaneState {
+    /// The enquiries that the peer has sent, and those that it has been sent, each with its hops left.
+    theirs: BTreeMap<u64, u8>,
+    ours: BTreeMap<u64, u8>,
+    their_weight: usize,
+    /// The sequence of the last statement that the peer was sent, by enquiry, depot and run.
+    told: BTreeMap<(u64, NodeId, u64), u64>,
+    unsent: VecDeque<Notice>,
+}
+
+impl Lane {
+    /// Waits until there is something to send.
+    pub async fn next_notice(&self) -> Notice {
+        loop {
+            let next = self.state.lock().unsent.pop_front();
+            if let Some(notice) = next {
+                return notice;
+            }
+            self.has_notices.notified().await;
+        }
+    }
+}
+
+/// Keeps the enquiries and statements in line with the store and the connections, for ever.
+pub(crate) async fn keep_enquiring(node: Arc<Node>) {
+    loop {
+        node.wakers.deliveries.notified().await;
+        if let Err(error) = node.blocking(|node| node.review_enquiries()).await {
+            tracing::debug!(%error, "could not answer what peers have asked about their commits");
+        }
+        tokio::time::sleep(REVIEW_PAUSE).await;
+    }
+}
+
 impl Node {
-    /// Takes in what a peer has confirmed.
-    pub fn note_delivery(&self, connection: &Connection) {
-        if let Some((sequence, scopes)) = connection.session.peer_applied() {
-            let reached = if self.is_depot(connection) {
-                Reached::Depot
-            } else {
-                Reached::Peer
-            };
-            self.store.note_synced(sequence, &scopes, reached);
+    /// The clients' commits that no node of that kind, and in good standing, was last seen to have.
+    pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
+        self.store.unsynced(&|peer| {
+            (reached == Reached::Peer || self.is_depot(peer)) && !self.authority.has_left(&peer)
+        })
+    }
+
+    /// Nothing marks a node as a depot. A regional one differs from a crew mate's tablet only in that it may invite.
+    fn is_depot(&self, node: NodeId) -> bool {
+        self.authority.member(node).is_some_and(|member| {
+            member.shut_out.is_none()
+                && (member.holdings == ScopeSet::Everything || member.rights.members)
+        })
+    }
+
+    pub fn holds_everything(&self, node: NodeId) -> bool {
+        let member = self.authority.member(node);
+        member.is_some_and(|member| member.holdings == ScopeSet::Everything)
+    }
+
+    pub fn hear_enquiry(
+        &self,
+        connection: &Connection,
+        enquiry: Enquiry,
+        hops_left: u8,
+    ) -> Result<(), Trouble> {
+        let message = Enquiry::message(self.store.fleet(), enquiry.id, &enquiry.lanes);
+        if enquiry.lanes.len() > MOST_LANES || !enquiry.signature.is_by(enquiry.asker, &message) {
+            return Err(Trouble::Failed("the peer sent a forged enquiry".to_owned()));
+        }
+        let mut state = self.deliveries.state.lock();
+        let mut lane = connection.deliveries.state.lock();
+        let id = enquiry.id;
+        if !lane.theirs.contains_key(&id) {
+            if lane.their_weight > MOST_LANES_OF_A_PEER {
+                return Ok(());
+            }
+            lane.their_weight += ENQUIRY_WEIGHT + enquiry.lanes.len();
+        }
+        lane.theirs.insert(id, hops_left.min(MAX_HOPS));
+        state.open.entry(id).or_insert_with(|| Correspondence {
+            enquiry: Arc::new(enquiry),
+            statements: BTreeMap::new(),
+        });
+        self.wakers.deliveries.notify_one();
+        Ok(())
+    }
+
+    pub fn hear_withdrawal(&self, connection: &Connection, id: u64) {
+        let state = self.deliveries.state.lock();
+        let mut lane = connection.deliveries.state.lock();
+        if lane.theirs.remove(&id).is_some() {
+            let lanes = state.open.get(&id).map_or(0, |it| it.enquiry.lanes.len());
+            lane.their_weight = lane.their_weight.saturating_sub(ENQUIRY_WEIGHT + lanes);
+            lane.told.retain(|(enquiry, ..), _| *enquiry != id);
+            self.wakers.deliveries.notify_one();
         }
     }
 
-    /// Nothing marks a node as a depot. A regional one differs from a crew mate's tablet in that it may invite, or in that
-    /// it is called by nodes that hold less.
-    fn is_depot(&self, connection: &Connection) -> bool {
-        let Some((own, peer)) = self
-            .authority
-            .member(self.id)
-            .zip(self.authority.member(connection.peer))
-        else {
-            return false;
+    /// One that is not as it should be is ignored: the peer may only have passed it on.
+    pub fn hear_statement(&self, statement: Statement) {
+        let Statement {
+            depot,
+            run,
+            sequence,
+            ref positions,
+            ..
+        } = statement;
+        let state = &mut *self.deliveries.state.lock();
+        let Some(open) = state.open.get_mut(&statement.enquiry) else {
+            return;
         };
-        let holds_more =
-            peer.holdings != own.holdings && peer.holdings.union(&own.holdings) == peer.holdings;
-        peer.holdings == ScopeSet::Everything
-            || peer.rights.members
-            || (holds_more && connection.line.is_named)
+        let is_news = match open.statements.get(&(depot, run)) {
+            Some(known) => known.sequence < sequence,
+            None => open.statements.len() < MOST_STATEMENTS,
+        };
+        let message = open
+            .enquiry
+            .answer(self.store.fleet(), run, sequence, positions);
+        // A depot that this node has yet to hear of counts once it has.
+        let may_be_depot = self.authority.member(depot).is_none() || self.is_depot(depot);
+        if !is_news || !may_be_depot || !statement.signature.is_by(depot, &message) {
+            return;
+        }
+        self.wakers.deliveries.notify_one();
+        if let Some(own) = state.own.as_ref().filter(|it| it.id == statement.enquiry) {
+            let other_runs = open.statements.values();
+            let other_runs = other_runs.filter(|it| it.depot == depot && it.run != run);
+            let other_runs = Vec::from_iter(other_runs);
+            // Either run may be the later one, so only what both have is believed until a new enquiry is answered.
+            let mut heads = BTreeMap::new();
+            for (index, (lane, position)) in open.enquiry.lanes.iter().zip(positions).enumerate() {
+                let others = other_runs.iter().filter_map(|it| it.positions.get(index));
+                heads.insert(*lane, *others.fold(position, Ord::min));
+            }
+            let only_given_up = own.only_given_up || own.connected_depots.contains(&depot);
+            if self.store.note_heads(depot, &heads, only_given_up) {
+                self.replica.note_loss(depot);
+            }
+            if !other_runs.is_empty() {
+                state.own = None;
+            }
+        }
+        open.statements.insert((depot, run), statement);
+    }
+
+    fn review_enquiries(&self) -> Result<()> {
+        let connections = self.connections();
+        let state = &mut *self.deliveries.state.lock();
+        // A depot answers for itself, and is where an enquiry ends.
+        let is_end = self.holds_everything(self.id);
+        let mut full_depots = BTreeSet::new();
+        if !is_end {
+            let peers = connections.iter().filter(|it| !it.line.is_silent());
+            full_depots.extend(peers.map(|connection| connection.peer));
+            full_depots.retain(|peer| self.holds_everything(*peer));
+            self.renew_own_enquiry(state, &connections, !full_depots.is_empty());
+        }
+
+        // The enquiries that stand, each with the most hops that it has left and the peer that it came from.
+        let mut standing = BTreeMap::<u64, (u8, NodeId)>::new();
+        let kept = Vec::from_iter(self.peers.lock().kept_connections().cloned());
+        for connection in &kept {
+            for (id, hops_left) in &connection.deliveries.state.lock().theirs {
+                let best = standing.entry(*id).or_insert((*hops_left, connection.peer));
+                *best = (*hops_left, connection.peer).max(*best);
+            }
+        }
+        if let Some(own) = state.own.as_ref().filter(|_| !is_end) {
+            standing.insert(own.id, (MAX_HOPS + 1, self.id));
+        }
+        state.open.retain(|id, _| standing.contains_key(id));
+        if !state.open.is_empty() && self.is_depot(self.id) && self.shut_out().is_none() {
+            self.make_statements(state)?;
+        }
+
+        for connection in &connections {
+            let mut lane = connection.deliveries.state.lock();
+            // A peer that reads slowly gets only the newest of what has piled up.
+            if !lane.unsent.is_empty() {
+                self.wakers.deliveries.notify_one();
+                continue;
+            }
+            let leads_to_depot = full_depots.is_empty() || full_depots.contains(&connection.peer);
+            let mut due = BTreeMap::new();
+            for (id, (hops_left, from)) in &standing {
+                if !is_end && leads_to_depot && *hops_left > 0 && *from != connection.peer {
+                    due.insert(*id, hops_left - 1);
+                }
+            }
+            lane.catch_up(due, &state.open);
+            if !lane.unsent.is_empty() {
+                connection.deliveries.has_notices.notify_one();
+            }
+        }
+        Ok(())
+    }
+
+    fn renew_own_enquiry(
+        &self,
+        state: &mut State,
+        connections: &[Arc<Connection>],
+        only_given_up: bool,
+    ) {
+        let lanes = self.store.own_lanes(only_given_up).into_iter();
+        let lanes = Vec::from_iter(lanes.take(MOST_LANES));
+        if lanes.is_empty() {
+            state.own = None;
+            return;
+        }
+        let peers = connections.iter().map(|connection| connection.peer);
+        let connected_depots = BTreeSet::from_iter(peers.filter(|peer| self.is_depot(*peer)));
+        if let Some(own) = &state.own
+            && (own.only_given_up, &own.connected_depots) == (only_given_up, &connected_depots)
+            && state.open[&own.id].enquiry.lanes == lanes
+        {
+            return;
+        }
+        let id = rand::random();
+        let message = Enquiry::message(self.store.fleet(), id, &lanes);
+        let enquiry = Arc::new(Enquiry {
+            id,
+            asker: self.id,
+            lanes,
+            signature: self.store.key().sign(&message),
+        });
+        let statements = BTreeMap::new();
+        let correspondence = Correspondence {
+            enquiry,
+            statements,
+        };
+        state.open.insert(id, correspondence);
+        state.own = Some(OwnEnquiry {
+            id,
+            only_given_up,
+            connected_depots,
+        });
+    }
+
+    /// A depot's part: answers each enquiry whose heads have moved.
+    fn make_statements(&self, state: &mut State) -> Result<()> {
+        let (snapshot, run) = (self.store.snapshot(), self.catch_up.run.id);
+        let sequence = snapshot.sequence();
+        for (id, open) in &mut state.open {
+            if open.enquiry.asker == self.id {
+                continue;
+            }
+            let positions = open.enquiry.positions_in(&snapshot)?;
+            let known = open.statements.get(&(self.id, run));
+            if known.is_some_and(|known| known.positions == positions) {
+                continue;
+            }
+            let message = open
+                .enquiry
+                .answer(self.store.fleet(), run, sequence, &positions);
+            let statement = Statement {
+                enquiry: *id,
+                depot: self.id,
+                run,
+                sequence,
+                positions,
+                signature: self.store.key().sign(&message),
+            };
+            open.statements.insert((self.id, run), statement);
+        }
+        Ok(())
+    }
+}
+
+impl LaneState {
+    /// Queues what the peer has yet to hear: that the enquiries `due` stand and no others, and the answers to its own.
+    fn catch_up(&mut self, due: BTreeMap<u64, u8>, open: &BTreeMap<u64, Correspondence>) {
+        for id in self.ours.keys().filter(|id| !due.contains_key(id)) {
+            self.unsent.push_back(Notice::Withdrawal(*id));
+        }
+        for (id, hops_left) in &due {
+            if self.ours.get(id) != Some(hops_left)
+                && let Some(open) = open.get(id)
+            {
+                let enquiry = Enquiry::clone(&open.enquiry);
+                self.unsent.push_back(Notice::Enquiry(enquiry, *hops_left));
+            }
+        }
+        self.ours = due;
+        for open in self.theirs.keys().filter_map(|id| open.get(id)) {
+            for statement in open.statements.values() {
+                let key = (statement.enquiry, statement.depot, statement.run);
+                if self.told.insert(key, statement.sequence) != Some(statement.sequence) {
+                    self.unsent.push_back(Notice::Statement(statement.clone()));
+                }
+            }
+        }
     }
 }

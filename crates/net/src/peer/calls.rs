@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
 use crate::greeting::{
-    Hello, LARGEST_FRAME, Notice, Rejection, decode_opening, encode, encode_opening,
+    Hello, LARGEST_FRAME, Notice, Rejection, Run, decode_opening, encode, encode_opening,
 };
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::peer::connection::{self, Connection, Opened};
@@ -319,6 +319,11 @@ impl Node {
             .is_none_or(|last| last.number < hello.run.number)
         {
             local::write_if_possible(&self.store, &local::run_key(peer), &hello.run)?;
+        }
+        // A count of starts that has gone back tells of a restore before any comparison does.
+        let is_old = |last: Run| last.number >= hello.run.number && last != hello.run;
+        if reply.your_last_run.is_some_and(is_old) {
+            self.replica.blobs().doubt_keeper(peer);
         }
         let skew = (hello.clock as i64)
             .saturating_sub(now as i64)

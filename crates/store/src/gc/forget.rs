@@ -45,8 +45,7 @@ impl Store {
     /// The caller has made sure that another node has all that `delivered` shows of those scopes. If they hold more by
     /// now, nothing is dropped and the error is [`Error::ScopeChanged`].
     pub fn drop_scopes(&self, keep: &ScopeSet, delivered: &Snapshot) -> Result<()> {
-        // After a crash, no peer could confirm the commits in these scopes a second time.
-        self.save_tally()?;
+        self.close_trails(keep)?;
         let mut publisher = Publisher::begin(&self.shared, Size::Large);
         let basis = publisher.staged.basis.clone();
         let mut changes = Changes::new(&self.shared);

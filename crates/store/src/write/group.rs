@@ -214,11 +214,12 @@ fn write_together(
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
+        let reach = placer.end_transaction(&now, now.holdings())?;
         outcomes.push(Ok(Some(Receipt {
-            reach: placer.end_transaction(&now, now.holdings())?,
+            reach: reach.clone(),
             sequence: facts.sequence,
         })));
-        accepted.push(terms);
+        accepted.push((terms, reach));
     }
     if accepted.is_empty() {
         return Ok(outcomes);

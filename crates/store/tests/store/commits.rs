@@ -225,10 +225,11 @@ fn commits_in_a_scope_that_was_handed_over_stay_delivered_after_a_crash() {
     let node = Node::new(ScopeSet::only([kept, lost]), 512);
     node.insert(Location::of(lost), 1);
     let (store, delivered) = (&node.store, node.store.snapshot());
-    store.note_synced(delivered.sequence(), delivered.holdings(), Reached::Depot);
+    let depot = store.note_comparison(NodeId([1; 32]), delivered.holdings(), &Default::default());
+    store.note_synced(&depot, delivered.sequence(), delivered.holdings());
     store
         .drop_scopes(&ScopeSet::only([kept]), &delivered)
         .unwrap();
     drop(delivered);
-    assert_eq!(node.restart().store.unsynced(Reached::Depot), None);
+    assert_eq!(node.restart().store.unsynced(&|_| true), None);
 }

@@ -108,6 +108,9 @@ impl BlobChannel {
                 let mut state = self.exchange.state.lock();
                 state.end_searches(blob, self.id);
                 state.note_answer(blob, self.id, Answer::Has { is_here });
+                if is_here && state.role.is_keeper && state.link(self.id).role.is_keeper {
+                    state.note(Event::Copied(blob, self.peer));
+                }
                 // The want may have been put off for lack of room.
                 if state.link(self.id).role.is_keeper && !state.wants.contains_key(&blob) {
                     state.link(self.id).new_offers.insert(blob);
@@ -141,8 +144,8 @@ impl BlobChannel {
         let is_allowed = self.may_read(blob, &snapshot, &Vec::new)?;
         let reference = Reference::find(&snapshot, blob)?;
         let mut state = self.exchange.state.lock();
-        if state.link(self.id).role.is_keeper && ask.hops_left == MAX_HOPS {
-            state.note_lack(blob, self.peer);
+        if let Some(keeper) = ask.keeper.filter(|_| is_allowed) {
+            state.note_lack(blob, keeper);
         }
         let is_allowed = is_allowed && !(ask.is_background && state.role.is_rows_only);
         if is_allowed && state.blobs.has(&blob) {

@@ -58,6 +58,8 @@ pub(super) struct Ask {
     pub search: u64,
     pub hops_left: u8,
     pub is_background: bool,
+    /// The node that first asked, if it is a keeper. The author takes its receipt back.
+    pub keeper: Option<NodeId>,
 }
 
 /// Asks for one slice. Each gets one [`Data::Reply`].
@@ -77,9 +79,11 @@ pub(super) struct Offer {
     pub blob: BlobId,
     /// Of the write. A row can get the same value twice, and a keeper may free it in between.
     pub version: Version,
-    /// Where that write was, if its scope has been dropped, so that its author cannot tell when it
-    /// is overwritten.
-    pub dropped_at: Option<Dependency>,
+    /// Where that write is, so that a keeper can say that it has been overwritten. Its author cannot
+    /// tell by itself if it has dropped the scope, or if its disk is full.
+    pub written_at: Option<Dependency>,
+    /// Whether its scope has been dropped.
+    pub is_orphan: bool,
     /// The keeper that has given a receipt, if it is a second one that is wanted.
     pub first_keeper: Option<NodeId>,
     pub hops_left: u8,

@@ -75,6 +75,8 @@ enum Cause {
         from: NodeId,
         had_row: bool,
     },
+    /// This other keeper has it.
+    Copied(NodeId),
     Other,
 }
 
@@ -97,11 +99,15 @@ impl Exchange {
             chores.reviewed_at = Some(now);
             self.review(&mut chores, now)?;
         }
-        let is_any_in_use = self.evict()?;
+        if chores.scan == Scan::Done && (is_due || !self.state.lock().doubted_keepers.is_empty()) {
+            self.review_keepers();
+        }
+        let is_keeper = self.state.lock().role.is_keeper;
+        let is_any_in_use = !is_keeper && self.evict()?;
         self.look_at_disk();
 
         let mut state = self.state.lock();
-        let needs_room = state.custody.total_bytes > self.attachment_limit();
+        let needs_room = !is_keeper && state.custody.total_bytes > self.attachment_limit();
         state.make_offers(needs_room);
         let may_offer_in_vain =
             !state.links.is_empty() && !chores.rewritten.is_disjoint(&state.custody.owed);
@@ -153,9 +159,10 @@ impl Exchange {
     /// Deals with all events, and takes a step of the scan.
     pub(super) fn examine_news(&self, chores: &mut Chores) -> Result<()> {
         let holds_everything = self.scopes_of(&self.store.node()) == ScopeSet::Everything;
-        let is_keeper = holds_everything && self.config.attachment_bytes.is_none();
         let awaits_salvage = self.store.needs_salvage();
         let mut state = self.state.lock();
+        let is_keeper =
+            holds_everything && self.config.attachment_bytes.is_none() && !state.is_shut_out;
         if std::mem::replace(&mut chores.awaits_salvage, awaits_salvage) && !awaits_salvage {
             chores.scan = Scan::Due;
             (state.wake_tender)();
@@ -192,6 +199,7 @@ impl Exchange {
                     self.examine(chores, pin.id(), Cause::Arrived { from, had_row })?;
                     arrivals.push(pin);
                 }
+                Event::Copied(id, keeper) => self.examine(chores, id, Cause::Copied(keeper))?,
                 Event::Damaged(id) => self.examine(chores, id, Cause::Other)?,
                 Event::Used(id, used_at) => {
                     let custody = &mut self.state.lock().custody;
@@ -284,11 +292,17 @@ impl Exchange {
             Some(reference) if reference.is_attachment && !is_keeper => {
                 self.record_for(reference, known, is_here, cause)
             }
+            Some(reference) if reference.is_attachment => {
+                self.keepers_record_for(reference, known, cause)
+            }
             Some(_) => None,
             None => known.filter(|record| record.dropped_at.is_some() && is_here),
         };
         if record.is_some() || known.is_some() {
             state.custody.set(id, record);
+        }
+        if let Some(reference) = reference.filter(|_| record.is_some()) {
+            state.custody.dots.insert(id, reference.dot);
         }
         if record.is_some() && reference.is_some_and(|it| it.has_older_write) {
             chores.rewritten.insert(id);
@@ -355,6 +369,28 @@ impl Exchange {
             chores.writes.delete(key);
         }
         Ok(arrival.is_some())
+    }
+
+    /// A keeper records only which other keeper has an attachment of its own. It needs to know that
+    /// if it is ever shut out, and can then ask nobody.
+    fn keepers_record_for(
+        &self,
+        reference: &Reference,
+        known: Option<Record>,
+        cause: Cause,
+    ) -> Option<Record> {
+        let known = known.filter(|record| record.version == reference.version);
+        let keeper = match (cause, known.map(|record| record.stage)) {
+            (Cause::Copied(keeper), _) | (_, Some(Stage::Reached(keeper))) => keeper,
+            _ => return None,
+        };
+        (reference.author == Some(self.store.node())).then(|| Record {
+            version: reference.version,
+            stage: Stage::Reached(keeper),
+            commit: Some(0),
+            dropped_at: None,
+            used_at: self.wall_clock(),
+        })
     }
 
     /// The record that an attachment should have on a node that is no keeper.
@@ -497,7 +533,7 @@ impl Exchange {
                 relayed.idle_reviews < RELAY_LIFE_REVIEWS
             });
             for offer in link.offers.all() {
-                if has_new_backup || offer.dropped_at.is_some() {
+                if has_new_backup || offer.first_keeper.is_none() || offer.is_orphan {
                     offered.push(offer.blob);
                 }
             }
@@ -517,6 +553,9 @@ impl Exchange {
                 state.meet(id);
             }
         }
+        // One that is wanted is examined when it arrives. Any other may have been overwritten
+        // before its row came, and no event tells of that.
+        offered.retain(|id| state.role.is_keeper && !state.wants.contains_key(id));
         offered
     }
 

@@ -255,6 +255,7 @@ impl State {
                     search: want.search,
                     hops_left: MAX_HOPS,
                     is_background,
+                    keeper: self.role.is_keeper.then_some(self.node),
                 }));
             }
         }

@@ -1,0 +1,22 @@
+# PROM-3: `reached_depot()` was true for work that no depot had
+
+**How it showed.** It stayed true after the only depot was restored. It counted a mate's tablet that held one region more. It forgot
+commits that a mate returned to a folder which had been put back.
+
+**Cause.** The count of unsynced commits only ever went down, and did not remember who had cleared it. Any called peer with more scopes
+passed for a depot.
+
+**Fix.** The store keeps, for each peer, how far that peer was last seen to have this node's commits (`store/src/write/unsynced.rs`).
+Each comparison of heads moves that mark back if the peer has lost something. The answer is worked out when it is asked for, from the
+marks of the nodes that are depots in good standing then. Own writes that come back in a merge count too. A depot is a node that holds
+everything or may invite. Behind any other peer, the node sends a signed enquiry, which depots answer with signed statements of their
+heads for as long as it stands (`net/src/fleet/delivery.rs`).
+
+**Tests.** The three cases `reached_depot_*` of `cases_promises.py`, and those of `cases_delivery.py`.
+
+**Cost.** The disk format of the count changes, and the peers' protocol has three new notices. Each commit writes about 100 bytes more.
+Behind a regional depot that may not invite, the answer now waits until a depot has the work. A node that is connected to no depot
+that holds everything gets a statement of about 130 bytes from each depot that it can reach, up to ten times a second while it commits.
+
+**What is left.** Old commits are counted in stretches, so a count that has been taken back can be too high. Returned writes count as
+one commit. A depot that is restored while this node cannot reach it is believed until the node hears of that.
