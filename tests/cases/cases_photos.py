@@ -511,7 +511,6 @@ def read_old_snapshots(f, *tablet_flags):
     f.expect(not failures, f"snapshot: {len(failures)} of 200 open transactions have lost their value: {failures[:1]}")
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def strict_commits_free_values_under_open_snapshots(f):
     """A strict tablet rewrites a large value quickly. Its depot deletes files that open transactions there still need."""
@@ -524,7 +523,6 @@ def ordinary_commits_leave_values_to_open_snapshots(f):
     read_old_snapshots(f)
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def refused_strict_commit_frees_a_value_under_an_open_snapshot(f):
     """The same without a race: a strict commit that would put an old value back is refused, and the depot deletes that value."""

@@ -29,6 +29,19 @@ impl Blobs {
         snapshots.push(snapshot.downgrade());
     }
 
+    /// Whether any snapshot that is still in use refers to the blob.
+    pub fn is_in_any_snapshot(&self, id: &BlobId) -> Result<bool> {
+        let tracked = self.snapshots.lock();
+        let snapshots = Vec::from_iter(tracked.iter().filter_map(|it| it.upgrade()));
+        drop(tracked);
+        for snapshot in snapshots {
+            if snapshot.refers_to(id)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Tells whether it removed the file.
     fn remove_unless_needed(&self, id: BlobId, form: Form) -> Result<bool> {
         if self.fetcher().is_some_and(|fetcher| fetcher.must_keep(id)) {
@@ -38,13 +51,8 @@ impl Blobs {
         if pins.contains_key(&id) || self.is_kept(&id) {
             return Ok(false);
         }
-        let tracked = self.snapshots.lock();
-        let snapshots = Vec::from_iter(tracked.iter().filter_map(|it| it.upgrade()));
-        drop(tracked);
-        for snapshot in snapshots {
-            if snapshot.refers_to(&id)? {
-                return Ok(false);
-            }
+        if self.is_in_any_snapshot(&id)? {
+            return Ok(false);
         }
         remove_if_present(&self.path(&id, form))?;
         self.not_yet_durable.lock().remove(&id);

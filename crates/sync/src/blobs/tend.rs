@@ -213,7 +213,10 @@ impl Exchange {
                     chores.writes.delete(records::key(ARRIVED, id));
                     let is_unused = || {
                         let snapshot = self.store.snapshot();
-                        snapshot.refers_to(&id).is_ok_and(|it| !it)
+                        self.store
+                            .blobs()
+                            .is_in_any_snapshot(&id)
+                            .is_ok_and(|it| !it)
                             && records::is_held(&snapshot, id).is_ok_and(|it| !it)
                             && matches!(snapshot.local(&records::key(CUSTODY, id)), Ok(None))
                     };
