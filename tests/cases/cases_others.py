@@ -45,7 +45,6 @@ def restored_depot_without_duplicate_parent(f):
     repair_then_restore(f, has_duplicate=False)
 
 
-@expected_failure
 @case("promise", "OTHER-2")
 def strict_node_accepts_setval_while_cut_off(f):
     """setval changes what every node's nextval gives, so a strict node that reaches no peer must refuse it."""

@@ -277,7 +277,6 @@ def restored_tablet_repeats_a_week_of_keys(f):
 # Strict mode
 
 
-@expected_failure
 @case("promise", "STRICT-4")
 def strict_retry_is_acknowledged_without_peers(f):
     """A strict UPDATE ends in doubt, and the client sends it again while the link is still down. Success must mean that the peer shows it."""
@@ -288,7 +287,6 @@ def strict_retry_is_acknowledged_without_peers(f):
     f.expect(state or shown == "closed", f"strict: the commit succeeded, and the required peer shows '{shown}'")
 
 
-@expected_failure
 @case("promise", "STRICT-4")
 def strict_update_of_relayed_value_skips_peers(f):
     """A cut-off strict depot writes the value that a tablet has just brought it. Success must mean that its peer shows that value."""
@@ -338,7 +336,6 @@ def load_behind_a_quorum(f, lag):
             client.join()
 
 
-@expected_failure
 @case("stuck", "STRICT-5")
 def strict_peer_that_lags_is_cut_off(f):
     """A bulk load puts a peer outside the quorum 20,000 strict commits behind. Once its link is fast it must catch up, while commits go on."""
@@ -367,7 +364,6 @@ def unconfirmed_commit_is_dropped_for_a_restored_writer(f):
     f.expect(is_kept, "durable: the only copy of a committed transaction was thrown away")
 
 
-@expected_failure
 @case("wrong", "STRICT-12")
 def unconfirmed_commit_notifies_nobody(f):
     """A transaction that gets 08007 is committed and visible, so its NOTIFY must be delivered."""

@@ -132,7 +132,6 @@ def halves_at_two_depots_never_meet(f):
     comes_to(f, "converges", a, "SELECT note FROM defects ORDER BY id", [("mended",), ("b",)])
 
 
-@expected_failure
 @case("loss", "SYNC-2")
 def strict_peer_is_never_dialled_again(f):
     """A depot's address leads to the other depot for a while. A strict node never dials it again, and acknowledges commits that it lacks."""
@@ -281,7 +280,6 @@ def new_scope_stops_downloads(f):
     comes_to(f, "receives", tablet, "SELECT note FROM defects WHERE id = 3", [("urgent",)])
 
 
-@expected_failure
 @case("wrong", "SYNC-7")
 def emptied_depot_answers_after_one_tablet(f):
     """A depot that has no --peer is replaced. It answers as soon as one tablet has called, while the other depot's copy is still arriving."""
@@ -299,7 +297,6 @@ def emptied_depot_answers_after_one_tablet(f):
     f.expect(got == [("100002",)], f"catches-up-first: its first answer is {got}, and b has 100002")
 
 
-@expected_failure
 @case("wrong", "SYNC-8")
 def restored_tablet_answers_without_its_new_scope(f):
     """A tablet is restored to before it was moved to another region. It answers from its old rows, before its own later commits are back."""
@@ -317,7 +314,6 @@ def restored_tablet_answers_without_its_new_scope(f):
     f.expect(got == [("100000",)], f"catches-up-first: its first answer is {got}, and it had committed 100000")
 
 
-@expected_failure
 @case("wrong", "SYNC-8")
 def old_folder_gives_up_on_a_working_link(f):
     """A restored node answers from its old rows after 30 s, although its peer is connected and is sending at the link's full speed."""
@@ -371,7 +367,6 @@ def overtaking_lists_conflicts_that_never_were(f):
     f.expect(not listed(depot), f"no-false-conflict: {listed(depot)}")
 
 
-@expected_failure
 @case("stuck", "SYNC-16")
 def rejoined_depot_waits_for_itself(f):
     """A revoked depot joins again, with its own address among its peers. wait_for_sync() is then false until it is restarted."""

@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_syntax::ast;
 use siding_tables::catalog::Sources;
-use siding_tables::{Oid, Snapshot, Wait};
+use siding_tables::{Oid, Snapshot, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
@@ -156,6 +156,13 @@ impl Prepared {
             }
         }
         sources
+    }
+
+    /// The tables that the statement inserts into, updates or deletes from.
+    pub fn targets(&self) -> impl Iterator<Item = Oid> {
+        let locks = self.bound.uses.locks.iter();
+        let written = locks.filter(|(_, mode)| *mode == TableLock::RowExclusive);
+        written.map(|(relation, _)| *relation)
     }
 
     /// Takes the statement's table locks. False if the catalog, or what the node holds, has

@@ -46,6 +46,10 @@ impl Runner {
             Written::AlterRole { .. } | Written::SetDefault { role: Some(_), .. }
         ) {
             self.check_may_write(&tag)?;
+            if !matches!(statement, Written::CreateTable(create) if create.persistence == ast::Persistence::Temporary)
+            {
+                self.transaction.note_schema_attempt();
+            }
         }
         match statement {
             Written::CreateTable(create) => self.create_table(create),

@@ -205,7 +205,10 @@ impl Logins {
         }
         // Before the lock is taken, since a check may wait for a transaction that wants it.
         transaction.set_constraints(None, false)?;
+        let began = std::time::Instant::now();
         let _writing = self.writing.lock();
+        // Or a strict node would refuse such transactions one after another, each at its own time-out.
+        transaction.note_wait(began.elapsed());
         let mut roles = Roles::clone(&self.roles());
         for mut change in changes {
             if roles.get(&change.name).map(Role::terms) != change.before.as_ref().map(Role::terms) {

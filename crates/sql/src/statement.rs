@@ -341,6 +341,9 @@ impl Runner {
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
         if plan.writes() {
+            for table in plan.targets() {
+                self.transaction.note_write_attempt(table);
+            }
             self.check_may_write(command_name(plan.command()))
         } else {
             Ok(())

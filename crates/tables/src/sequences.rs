@@ -33,7 +33,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use siding_members::Roster;
-use siding_store::{RowKey, Store, WriteSet};
+use siding_store::{Attempt, RowKey, Store, WriteSet};
 use siding_values::Result;
 
 pub(crate) use self::columns::Columns;
@@ -189,15 +189,39 @@ impl Sequences {
         keys: &dyn Keys,
     ) -> Result<Option<String>> {
         let setting = self.plan(subject, position, keys)?;
+        let confirmed = self.pass_gate(subject, setting)?;
         let is_exact = self.with(subject, |running| {
             let is_exact = running.set(subject, setting)?;
             running.save(subject, 0)?;
             Ok(is_exact)
         })?;
+        confirmed?;
         let (value, name) = (position.last, &subject.sequence.name);
         Ok((!is_exact).then(|| {
             format!("the values after {value} of sequence \"{name}\" belong to another node, so this one skips them")
         }))
+    }
+
+    /// On a strict node, commits what `setting` means for other nodes as any write is committed, before anything
+    /// changes here. No lock is held meanwhile, so `nextval` goes on. The inner error is that of a commit which has
+    /// happened and was not confirmed.
+    fn pass_gate(&self, subject: Subject, setting: Setting) -> Result<Result<()>> {
+        let snapshot = subject.store.snapshot();
+        let committed = StoredSchema::catalog_of(&**snapshot.schema());
+        // The floor of a sequence that is being created goes with that transaction.
+        if !subject.store.has_gate() || committed.sequence(subject.sequence.oid).is_none() {
+            return Ok(Ok(()));
+        }
+        let mut after = self.with(subject, |running| Ok(running.clone()))?;
+        after.set(subject, setting)?;
+        let mut draft = subject.store.draft(&snapshot);
+        draft.attempt = Some(Attempt::Rows);
+        after.put_floor(subject.sequence, &snapshot, &mut draft)?;
+        match subject.store.commit(draft) {
+            Ok(_) => Ok(Ok(())),
+            Err(error @ siding_store::Error::Unconfirmed(_)) => Ok(Err(from_store(error))),
+            Err(error) => Err(from_store(error)),
+        }
     }
 
     /// RESTART, or a `setval` that follows one in its transaction.

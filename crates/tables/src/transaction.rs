@@ -109,6 +109,8 @@ struct State {
     locked_cells: siding_store::DotSet,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
+    /// What it has set out to write, if this node is strict.
+    attempt: Option<siding_store::Attempt>,
     warnings: Vec<String>,
 }
 

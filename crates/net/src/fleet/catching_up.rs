@@ -7,17 +7,19 @@
 //!   already seen, with another run's id.
 //! - Sync finds that a peer has writes of this very node that the folder lacks.
 //!
-//! An old folder catches up with that peer first. If nobody answers, or that peer goes away again, the node answers from
+//! An old folder catches up first, with every peer that is sending. If nobody answers, or the peers go away again, the node answers from
 //! what it has, because working offline is its job. Only a strict node waits on for its peers.
 //!
 //! An emptied node has a new key, so nobody remembers it. It knows itself by its name, and waits for strict callers too.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use siding_store::{NodeId, ScopeSet, Store};
+use siding_sync::Authority;
 use tokio::sync::watch;
 
 use crate::error::Trouble;
@@ -40,6 +42,10 @@ const LONGEST_CALL: Duration = Duration::from_secs(2);
 const RETURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it waits for one that is connected and sends nothing, which may be stuck or lying.
 const STALL_PATIENCE: Duration = Duration::from_secs(30);
+/// So many bytes on a connection are progress. An idle one takes many minutes over them, and the slowest link seconds.
+const LEAST_PROGRESS_BYTES: u64 = 8 << 10;
+/// After this node has given a scope up, its sessions may take this long to show that their batches are held no more.
+const SCOPE_CHANGE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a connected peer has to say whether it has writes that this folder lost, besides three round trips. It may
 /// not know until it has sent all that it owes, and a node that is merely a week behind must not wait for that.
 const VERDICT_PATIENCE: Duration = Duration::from_millis(500);
@@ -74,6 +80,10 @@ struct State {
     /// When catching up last got further, and the rows that had then come.
     advanced_at: Option<Instant>,
     rows_received: u64,
+    /// The bytes that had crossed each source's connection when it last got further.
+    bytes_moved: BTreeMap<NodeId, u64>,
+    /// When this node last held a scope that it is to give up.
+    held_more_at: Option<Instant>,
     /// The peers that know of a later state than this folder's, and that it has not caught up with.
     ahead: Vec<NodeId>,
 }
@@ -99,6 +109,8 @@ impl CatchUp {
             waiting: Some("it is starting".to_owned()),
             advanced_at: None,
             rows_received: 0,
+            bytes_moved: BTreeMap::new(),
+            held_more_at: None,
             ahead: Vec::new(),
         };
         let run = Run {
@@ -163,33 +175,27 @@ pub fn note_restored(store: &Store) -> Result<()> {
     )
 }
 
-impl State {
-    /// Whether this folder is known to lack something that it once had and that `connection` is bringing.
-    fn is_source(&self, connection: &Connection) -> bool {
-        let status = connection.status();
-        // After a restart in the middle of catching up, it is no longer known which peer was ahead.
-        let is_ahead =
-            self.ahead.contains(&connection.peer) || (self.saved.behind && self.ahead.is_empty());
-        !status.caught_up
-            && !connection.peer_joining
-            && (is_ahead || status.returns_own_writes == Some(true))
-    }
+/// The connections to peers that have a copy of their own, by whether this node has caught up with them.
+#[derive(Default)]
+struct Suppliers<'a> {
+    done: Vec<&'a Connection>,
+    sending: Vec<&'a Connection>,
+}
 
+impl State {
     /// Says how far catching up has come, or `None` if there is none to wait for.
-    fn follow_sources(
-        &mut self,
-        connections: &[Arc<Connection>],
-        is_read_only: bool,
-    ) -> Option<String> {
-        let sources = Vec::from_iter(
-            connections
-                .iter()
-                .filter(|connection| self.is_source(connection)),
-        );
-        let done = connections
-            .iter()
-            .filter(|connection| connection.status().caught_up && !connection.peer_joining);
-        let done = Vec::from_iter(done.map(|connection| connection.peer));
+    fn follow_sources(&mut self, suppliers: &Suppliers, is_read_only: bool) -> Option<String> {
+        // Once a folder is known to be old, any peer may have what it lost, also one that has never met it.
+        let is_old = self.waiting.is_some() && (self.was_old || self.saved.behind);
+        let is_source = |connection: &&Connection| {
+            // After a restart in the middle of catching up, it is no longer known which peer was ahead.
+            is_old
+                || self.ahead.contains(&connection.peer)
+                || (self.saved.behind && self.ahead.is_empty())
+                || connection.status().returns_own_writes == Some(true)
+        };
+        let sources = Vec::from_iter(suppliers.sending.iter().copied().filter(is_source));
+        let done = Vec::from_iter(suppliers.done.iter().map(|connection| connection.peer));
         self.ahead.retain(|peer| !done.contains(peer));
         self.saved.behind =
             !sources.is_empty() || !self.ahead.is_empty() || (self.saved.behind && done.is_empty());
@@ -203,9 +209,18 @@ impl State {
             .iter()
             .filter_map(|status| status.receiving)
             .any(|it| it.done == it.total);
-        if !sources.is_empty()
-            && (rows > self.rows_received || is_merging || self.advanced_at.is_none())
-        {
+        // Large values are no rows, one frame can take minutes, and a scope may have to be handed over first.
+        let mut has_moved_bytes = false;
+        for source in &sources {
+            let reading = source.line.reading();
+            let bytes = reading.bytes_received + reading.bytes_sent;
+            let known = self.bytes_moved.get(&source.peer);
+            if known.is_none_or(|known| known.abs_diff(bytes) >= LEAST_PROGRESS_BYTES) {
+                self.bytes_moved.insert(source.peer, bytes);
+                has_moved_bytes = true;
+            }
+        }
+        if !sources.is_empty() && (rows > self.rows_received || is_merging || has_moved_bytes) {
             self.advanced_at = Some(Instant::now());
         }
         self.rows_received = rows;
@@ -240,8 +255,9 @@ impl Node {
             return Ok(());
         }
         let (connections, was_behind) = (self.connections(), state.saved.behind);
+        let suppliers = self.suppliers(&mut state, &connections);
         let has_copy = !state.has_first_copy
-            && self.has_whole_copy(&connections)?
+            && self.has_whole_copy(&suppliers)?
             && !self.awaits_better_copy(&mut state);
         if has_copy && self.store.needs_salvage() {
             // In case the node stops before it has handed over what the salvage takes back.
@@ -262,7 +278,7 @@ impl Node {
             state.was_old |= self.listens && self.has_namesake()?;
             self.catch_up.joined.send_replace(true);
         }
-        let progress = state.follow_sources(&connections, self.store.is_read_only());
+        let progress = state.follow_sources(&suppliers, self.store.is_read_only());
         state.was_old |= was_behind || state.saved.behind;
         if state.saved.behind != was_behind {
             local::write_if_possible(&self.store, local::SELF, &state.saved)?;
@@ -288,13 +304,51 @@ impl Node {
         Ok(())
     }
 
-    /// Whether the peers that this node has caught up with hold all of its scopes, or are all the peers that it has.
-    fn has_whole_copy(&self, connections: &[Arc<Connection>]) -> Result<bool> {
-        let done = connections
-            .iter()
-            .filter(|connection| !connection.peer_joining && connection.status().caught_up);
-        let done =
-            Vec::from_iter(done.filter_map(|connection| self.authority.member(connection.peer)));
+    /// Catching up with a peer ends when only held-back batches remain. But a batch that is held until this node has
+    /// handed a scope over will be applied in a moment, and one that grants a scope is followed by that scope's rows.
+    fn suppliers<'a>(
+        &self,
+        state: &mut State,
+        connections: &'a [Arc<Connection>],
+    ) -> Suppliers<'a> {
+        // In this order, so that the scopes are no older than what the sessions say.
+        let statuses = Vec::from_iter(connections.iter().map(|it| it.status()));
+        let held = self.store.snapshot().holdings().clone();
+        let own = self.authority.member(self.id);
+        let due = own.map_or_else(|| held.clone(), |own| own.holdings.clone());
+        if due.union(&held) != due && !self.has_stranded_scopes() {
+            state.held_more_at = Some(Instant::now());
+        }
+        let is_handing_over = state
+            .held_more_at
+            .is_some_and(|at| at.elapsed() < SCOPE_CHANGE_PATIENCE);
+
+        let mut suppliers = Suppliers::default();
+        for (connection, status) in connections.iter().zip(statuses) {
+            if connection.peer_joining {
+                continue;
+            }
+            let peer = self.authority.member(connection.peer);
+            let has_scope_to_send =
+                peer.is_some_and(|it| held.union(&due.intersection(&it.holdings)) != held);
+            let is_done = if status.holding_back {
+                !is_handing_over
+            } else {
+                status.has_applied && !has_scope_to_send
+            };
+            if is_done {
+                suppliers.done.push(connection);
+            } else {
+                suppliers.sending.push(connection);
+            }
+        }
+        suppliers
+    }
+
+    /// Whether the peers that this node has caught up with hold all of its scopes, or are all that it can hope for.
+    fn has_whole_copy(&self, suppliers: &Suppliers) -> Result<bool> {
+        let done = suppliers.done.iter();
+        let done = Vec::from_iter(done.filter_map(|it| self.authority.member(it.peer)));
         let Some(own) = self
             .membership
             .roster()
@@ -306,11 +360,28 @@ impl Node {
         let offered = done
             .iter()
             .fold(ScopeSet::only([]), |all, peer| all.union(&peer.holdings));
-        let is_done =
-            |dial: &Dial| dial.is_itself() || done.iter().any(|peer| dial.node == Some(peer.node));
+        // A batch that is held back has brought no scope.
+        let copied = offered.intersection(self.store.snapshot().holdings());
+        if copied.union(&own.holdings) == copied {
+            return Ok(true);
+        }
         // A salvage vouches for all that the damaged database covered, so a copy of a part would leave holes.
-        let will_do = || !self.store.needs_salvage() && self.peers.lock().dials.iter().all(is_done);
-        Ok(offered.union(&own.holdings) == offered || will_do())
+        if self.store.needs_salvage() || !suppliers.sending.is_empty() {
+            return Ok(false);
+        }
+        let peers = self.peers.lock();
+        let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
+        let dialled = Vec::from_iter(dials.map(|dial| dial.node));
+        drop(peers);
+        if !dialled.is_empty() {
+            let is_done = |node: &Option<NodeId>| done.iter().any(|peer| *node == Some(peer.node));
+            return Ok(dialled.iter().all(is_done));
+        }
+        // A node that calls nobody waits to be called by one that has all of its scopes, if the fleet has any.
+        let has_all = |(node, scopes): &(NodeId, ScopeSet)| {
+            *node != self.id && scopes.union(&own.holdings) == *scopes
+        };
+        Ok(!self.may_yet_be_called() && !self.authority.members().iter().any(has_all))
     }
 
     /// Whether a salvage has brought back a scope that this node is no longer to hold. That scope

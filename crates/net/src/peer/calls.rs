@@ -378,11 +378,12 @@ impl Node {
     }
 
     pub fn forget_refusals(&self) {
-        self.peers
-            .lock()
-            .dials
-            .iter_mut()
-            .for_each(|dial| dial.trouble = None);
+        for dial in &mut self.peers.lock().dials {
+            // Nothing dials this node's own address again, so that could not be found out anew.
+            if !dial.is_itself() {
+                dial.trouble = None;
+            }
+        }
     }
 
     /// Gives up if this node is the only one of its fleet, and all its peers are of another. Then it

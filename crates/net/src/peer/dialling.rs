@@ -4,6 +4,10 @@
 //! TCP as [`fallback`](super::fallback) decides. A silent connection is kept meanwhile, and whichever
 //! answers first is used. So an outage costs no handshake, and a peer that has restarted no time-out.
 //!
+//! An address stands for the node that last answered there, however that node is connected. But addresses
+//! move. So one is dialled even beside such a connection, until it has answered, and again and again for as
+//! long as two addresses seem to lead to one node.
+//!
 //! A call that is refused, or a connection that fails, is likely to meet the same again. The pause
 //! after it grows with the time for which that has been so.
 
@@ -11,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use siding_members::Refusal;
+use siding_store::NodeId;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
@@ -21,7 +26,7 @@ use crate::peer::connection::Connection;
 use crate::peer::fallback::{Answer, Paths};
 use crate::peer::udp::UdpPath;
 use crate::platform::NetworkChanges;
-use crate::transport::{Link, OtherFleet};
+use crate::transport::{Link, OtherFleet, Transport};
 
 const PAUSE_AFTER_CLOSE: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_DUPLICATE: Duration = Duration::from_millis(400);
@@ -32,6 +37,10 @@ const LEAST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 /// For what a person has to mend. A call costs about 7 kB, so this makes 5 MB a day.
 const LONGEST_PAUSE_WHEN_SHUT_OUT: Duration = Duration::from_secs(120);
+/// Between calls that ask who answers at an address which may only be a second name of another.
+const LONGEST_PAUSE_WHEN_DOUBLED: Duration = Duration::from_secs(1800);
+/// An answer at an address this long before a connection began still shows who is there.
+const RECENT_ANSWER: Duration = Duration::from_secs(5);
 /// A connection that has lasted this long shows that the trouble before it was over.
 const SOUND_CONNECTION: Duration = Duration::from_secs(30);
 /// The pauses between acting on changes of the network, while those keep coming.
@@ -46,6 +55,7 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, udp: UdpPath, paths: Paths, i
         paths,
         index,
         troubled_since: None,
+        answered_at: None,
     };
     loop {
         node.dialling.until_paused(false).await;
@@ -64,6 +74,8 @@ struct Dialling {
     index: usize,
     /// Since when calls have been refused, or connections have failed.
     troubled_since: Option<Instant>,
+    /// When a handshake at this very address was last answered.
+    answered_at: Option<Instant>,
 }
 
 impl Dialling {
@@ -78,7 +90,10 @@ impl Dialling {
             };
             let outcome = match link {
                 None => continue,
-                Some(Ok(link)) => greet(&self.node, self.index, link).await,
+                Some(Ok(link)) => {
+                    self.answered_at = Some(Instant::now());
+                    greet(&self.node, self.index, link).await
+                }
                 Some(Err(OtherFleet)) => {
                     self.node.note_call(self.index, Some(OtherFleet.into()));
                     Err(OtherFleet.into())
@@ -97,7 +112,7 @@ impl Dialling {
         let trouble = tokio::select! {
             trouble = connection.ended() => Some(trouble),
             () = connection.line.until_silent() => None,
-            link = self.paths.return_to_udp(&connection.line, &self.udp) => return Some(link),
+            link = self.find_better(&connection) => return Some(link),
         };
         if connection.age() > SOUND_CONNECTION {
             self.troubled_since = None;
@@ -112,8 +127,52 @@ impl Dialling {
         None
     }
 
+    /// Finds a link to another node at this address, or a better one to the same node.
+    async fn find_better(&mut self, connection: &Connection) -> Link {
+        let mut doubted_since = None;
+        loop {
+            let is_checked = self
+                .answered_at
+                .is_some_and(|at| at.elapsed() < connection.age() + RECENT_ANSWER);
+            if is_checked && !self.node.is_doubled(self.index) {
+                doubted_since = None;
+                tokio::select! {
+                    link = self.paths.return_to_udp(&connection.line, &self.udp) => return link,
+                    () = self.node.until_doubled(self.index) => {}
+                }
+            }
+            // A strict node refuses commits meanwhile, so it must find out soon.
+            let longest = if self.node.strict.is_some() {
+                LONGEST_PAUSE
+            } else {
+                LONGEST_PAUSE_WHEN_DOUBLED
+            };
+            let lasted = doubted_since.get_or_insert_with(Instant::now).elapsed();
+            let pause = lasted.mul_f64(PAUSE_SHARE).clamp(LEAST_PAUSE, longest);
+            _ = timeout(pause, self.node.dialling.hurried().changed()).await;
+
+            let by_udp = async { Some(self.udp.dial().await) };
+            let answer = self.paths.dial(by_udp, std::future::pending()).await;
+            self.node.peers.lock().dials[self.index].greeting = false;
+            match answer {
+                Some(Ok(link)) => {
+                    self.answered_at = Some(Instant::now());
+                    let returns_to_udp = connection.line.dialled
+                        && connection.line.transport != Transport::Udp
+                        && link.line.transport == Transport::Udp;
+                    if self.node.has_moved(self.index, &link) || returns_to_udp {
+                        return link;
+                    }
+                    link.line.close();
+                }
+                // It is no way to this fleet, and the node that was there is connected anyway.
+                Some(Err(OtherFleet)) | None => {}
+            }
+        }
+    }
+
     /// Dials until there is a new link, or until some connection to the peer answers.
-    async fn dial(&self) -> Option<Answer> {
+    async fn dial(&mut self) -> Option<Answer> {
         let by_udp = async {
             tokio::select! {
                 link = self.udp.dial() => Some(link),
@@ -121,10 +180,12 @@ impl Dialling {
             }
         };
         let link = self.paths.dial(by_udp, self.until_answering()).await;
-        if self.node.answering_connection(self.index).is_none() {
+        let has_moved = matches!(&link, Some(Ok(link)) if self.node.has_moved(self.index, link));
+        if has_moved || self.node.answering_connection(self.index).is_none() {
             return link;
         }
         if let Some(Ok(needless)) = link {
+            self.answered_at = Some(Instant::now());
             needless.line.close();
         }
         self.node.note_call(self.index, None);
@@ -204,6 +265,28 @@ impl Node {
         let peers = self.peers.lock();
         let connection = peers.connection_for(&peers.dials[index]);
         connection.filter(|it| !it.line.is_silent()).cloned()
+    }
+
+    /// Whether `link` shows that the address numbered `index` leads to another node than it did. The address then
+    /// stands for none until that one has been greeted.
+    fn has_moved(&self, index: usize, link: &Link) -> bool {
+        let known = &mut self.peers.lock().dials[index].node;
+        let former = known.take_if(|known| *known != NodeId(link.line.peer_key));
+        former.is_some()
+    }
+
+    /// Whether the node that last answered at the address numbered `index` did so at another too.
+    fn is_doubled(&self, index: usize) -> bool {
+        let dials = &self.peers.lock().dials;
+        let node = dials[index].node;
+        node.is_some() && dials.iter().filter(|dial| dial.node == node).count() > 1
+    }
+
+    async fn until_doubled(&self, index: usize) {
+        let mut changes = self.wakers.contacts.subscribe();
+        while !self.is_doubled(index) {
+            _ = changes.changed().await;
+        }
     }
 
     /// Dials every absent peer at once, and asks the others whether they are still to be reached.

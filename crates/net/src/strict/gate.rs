@@ -1,10 +1,13 @@
 //! Holds a commit back, on the thread of its session, for as long as strict mode says.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use siding_store::{Admission, CommitHook, Error, NodeId, Proposal, Receipt, Result};
+use siding_store::{
+    Admission, Attempt, CommitHook, Error, NodeId, Proposal, Receipt, Result, Snapshot, Unchanged,
+};
 use siding_sync::strict::{Commit, Count, Required};
 
 use crate::Strict;
@@ -50,7 +53,7 @@ impl CommitHook for StrictGate {
             answers,
         };
         // Otherwise each of the writers of one row would wait out the time-outs of all those before it.
-        if !proposal.waited.is_zero() && !waiter.are_peers_heard(self.strict.quorum) {
+        if !proposal.waited.is_zero() && !are_peers_heard(&waiter.node, self.strict.quorum) {
             waiter.commit.hurry(proposal.waited);
         }
         match waiter.wait()? {
@@ -60,6 +63,103 @@ impl CommitHook for StrictGate {
             ))),
         }
     }
+
+    /// There is nothing for the peers to store, so sync's own acknowledgements are waited for.
+    fn admit_unchanged(&self, unchanged: &Unchanged) -> Result<()> {
+        let node = self
+            .node
+            .upgrade()
+            .ok_or_else(|| Error::Refused("the node is stopping".to_owned()))?;
+        let (began, snapshot) = (Instant::now(), node.store.snapshot());
+        loop {
+            let seen = node.progress.count();
+            let Some(missing) = self.peers_lacking(&node, &snapshot, unchanged) else {
+                return Ok(());
+            };
+            let is_stopping = node.is_stopping.load(Ordering::Relaxed);
+            let mut waited = began.elapsed();
+            if !are_peers_heard(&node, self.strict.quorum) {
+                waited += unchanged.waited;
+            }
+            if is_stopping || waited >= self.strict.time_to_store() {
+                return Err(Error::Refused(format!(
+                    "strict mode refused the commit: it changes nothing here, but its result is not known to be on {missing}"
+                )));
+            }
+            node.progress.wait(seen, RETRY_INTERVAL);
+        }
+    }
+}
+
+impl StrictGate {
+    /// Names the peers that are not known to show `snapshot`, unless enough others do.
+    fn peers_lacking(
+        &self,
+        node: &Node,
+        snapshot: &Snapshot,
+        unchanged: &Unchanged,
+    ) -> Option<String> {
+        let mut required = Vec::new();
+        let peers = node.peers.lock();
+        for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
+            let connection = peers.connection_for(dial).cloned();
+            required.push((dial.address.clone(), dial.node, connection));
+        }
+        drop(peers);
+        let needed = self.strict.quorum.unwrap_or(required.len()).max(1);
+        let member = |peer: Option<NodeId>| node.authority.member(peer?);
+        let holds_all = |peer| {
+            let own = snapshot.holdings();
+            member(peer).is_some_and(|it| it.holdings.intersection(own) == *own)
+        };
+        // A DELETE that finds no row does not know in which scope that row was. So where there are enough peers with
+        // all of this node's scopes, only those count.
+        let needs_all = unchanged.scopes.is_empty()
+            && unchanged.attempt == Attempt::Rows
+            && required.iter().filter(|it| holds_all(it.1)).count() >= needed;
+
+        let (mut showing, mut missing) = (BTreeSet::new(), Vec::new());
+        for (address, peer, connection) in required {
+            let Some(member) = member(peer).filter(|it| it.shut_out.is_none()) else {
+                missing.push(address);
+                continue;
+            };
+            let fits = unchanged
+                .scopes
+                .iter()
+                .all(|it| member.holdings.contains(*it))
+                && (!needs_all || holds_all(peer));
+            let has_applied = connection.is_some_and(|it| {
+                it.peer_has_joined.load(Ordering::Relaxed)
+                    && !it.line.is_silent()
+                    && it.status().peer_applied >= Some(snapshot.sequence())
+            });
+            // An application that makes sure of its tables at each start must be able to start offline.
+            let is_old_schema = unchanged.attempt == Attempt::Schema
+                && node.store.unsynced(&|it| it == member.node).is_none();
+            if fits && (has_applied || is_old_schema) {
+                showing.insert(member.node);
+            } else {
+                missing.push(format!("{} ({address})", member.name));
+            }
+        }
+        if missing.is_empty() {
+            missing.push("enough different peers".to_owned());
+        }
+        (showing.len() < needed).then(|| missing.join(", "))
+    }
+}
+
+/// Whether enough of the configured peers have been heard from lately.
+fn are_peers_heard(node: &Node, quorum: Option<usize>) -> bool {
+    let peers = node.peers.lock();
+    let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
+    let heard = dials.clone().filter(|dial| {
+        peers
+            .connection_for(dial)
+            .is_some_and(|it| !it.line.is_silent())
+    });
+    heard.count() >= quorum.unwrap_or(dials.count())
 }
 
 struct Waiter {
@@ -97,18 +197,6 @@ impl Waiter {
                 }
             }
         }
-    }
-
-    /// Whether enough of the configured peers have been heard from lately.
-    fn are_peers_heard(&self, quorum: Option<usize>) -> bool {
-        let peers = self.node.peers.lock();
-        let dials = peers.dials.iter().filter(|dial| !dial.is_itself());
-        let heard = dials.clone().filter(|dial| {
-            peers
-                .connection_for(dial)
-                .is_some_and(|it| !it.line.is_silent())
-        });
-        heard.count() >= quorum.unwrap_or(dials.count())
     }
 
     fn required_peers(&self) -> (Vec<String>, Vec<Required>) {

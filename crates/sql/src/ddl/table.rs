@@ -294,6 +294,9 @@ impl Runner {
     ) -> Result<()> {
         self.check_may_write("TRUNCATE TABLE")?;
         let tables = self.tables_to_truncate(names, cascade)?;
+        for table in &tables {
+            self.transaction.note_write_attempt(table.oid);
+        }
         tables
             .iter()
             .try_for_each(|table| self.check_not_in_use(table, "TRUNCATE"))?;

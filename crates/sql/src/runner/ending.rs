@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use siding_syntax::ast::OnCommit;
-use siding_values::{Result, bail};
+use siding_values::{Result, SqlState, bail};
 
 use super::Runner;
 use crate::memory::Budget;
@@ -123,15 +123,18 @@ impl Runner {
         self.hold_cursors()?;
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
-        self.engine()
-            .logins
-            .commit(&self.transaction, self.role_changes())?;
+        let logins = &self.engine().logins;
+        let outcome = match logins.commit(&self.transaction, self.role_changes()) {
+            // Strict mode's peers have not confirmed it, but it is committed.
+            Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Err(error),
+            outcome => Ok(outcome?),
+        };
         self.first_portal.set(u64::MAX);
         self.session
             .values
             .replace(Rc::clone(&self.lasting_values.borrow()));
         self.apply_effects();
-        Ok(())
+        outcome
     }
 
     fn clear_temporary_tables(&self) -> Result<()> {

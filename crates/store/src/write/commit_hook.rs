@@ -15,6 +15,28 @@ pub trait CommitHook: Send + Sync {
     /// Called before a commit that writes rows. An error, which should be [`Error::Refused`](crate::Error::Refused),
     /// ends the commit with nothing written.
     fn admit(&self, proposal: &Proposal) -> Result<Box<dyn Admission>>;
+
+    /// Called instead for a transaction that set out to write, and found nothing to change. Its result is what this
+    /// node showed already, which others may still lack. An error ends it in the same way.
+    fn admit_unchanged(&self, _unchanged: &Unchanged) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// What a transaction set out to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Attempt {
+    Schema,
+    Rows,
+}
+
+/// A transaction that has changed nothing.
+pub struct Unchanged<'a> {
+    pub attempt: Attempt,
+    /// Of the rows that it updated to the values which they had.
+    pub scopes: &'a BTreeSet<ScopeId>,
+    /// As in a [`Proposal`].
+    pub waited: Duration,
 }
 
 /// Leave to commit. If the commit then fails, this is dropped without being confirmed.
@@ -39,6 +61,8 @@ pub struct Proposal {
     pub version: Version,
     /// How long it has waited for other transactions, which may themselves have been at the gate.
     pub waited: Duration,
+    /// Of the rows that it updated to the values which they had.
+    pub touched_scopes: BTreeSet<ScopeId>,
     pub(crate) size: Size,
     pub(crate) changes_schema: bool,
     pub(crate) terms: Terms,

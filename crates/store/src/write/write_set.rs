@@ -18,8 +18,8 @@ use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey, ScopeId,
-    ScopeSet, Snapshot, TableId, Version,
+    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey,
+    ScopeId, ScopeSet, Snapshot, TableId, Version,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -72,6 +72,10 @@ pub struct WriteSet {
     pub(crate) is_gated: bool,
     /// How long the transaction has waited for others, for the [`CommitHook`](crate::CommitHook) to know.
     pub waited: Duration,
+    /// For the hook too: what the transaction set out to write, even if it changed nothing.
+    pub attempt: Option<Attempt>,
+    /// And the scopes of the rows that it updated to the values which they had.
+    pub touched_scopes: BTreeSet<ScopeId>,
     /// The newest snapshot when the draft was begun.
     pub(crate) drafted_at: Snapshot,
     /// Whether rows were collected before that, while the transaction ran.
@@ -101,6 +105,8 @@ impl WriteSet {
             moved: Vec::new(),
             checked_at,
             is_gated: true,
+            attempt: None,
+            touched_scopes: BTreeSet::new(),
             waited,
             drafted_at,
             is_thinned,

@@ -33,6 +33,13 @@ pub struct Strict {
     pub timeout: Duration,
 }
 
+impl Strict {
+    /// How long the peers have to store a transaction before it is refused.
+    pub fn time_to_store(&self) -> Duration {
+        self.timeout.mul_f64(STORED_BY)
+    }
+}
+
 impl Default for Strict {
     fn default() -> Self {
         Self {
@@ -122,7 +129,7 @@ impl Commit {
             before: coordinator.replica.store.snapshot(),
         };
         let (scopes, deadline) = (
-            proposal.scopes().clone(),
+            proposal.scopes() | &proposal.touched_scopes,
             now + strict.timeout.mul_f64(STORED_BY),
         );
         Ok(Self {
@@ -164,17 +171,13 @@ impl Commit {
         let missed =
             Vec::from_iter((0..peers.len()).filter(|index| vote_of(&peers[*index]).is_none()));
         let distinct = BTreeSet::from_iter(peers.iter().filter_map(vote_of)).len();
-        let is_enough = self
-            .strict
-            .quorum
-            .map_or(missed.is_empty() && distinct > 0, |quorum| {
-                distinct >= quorum
-            });
+        // Two addresses that lead to one node are one copy.
+        let needed = self.strict.quorum.unwrap_or(peers.len());
+        let is_enough = distinct >= needed.max(1);
         if is_storing && !is_enough {
             let has_no_room = |node| without_room.contains(&node);
             let mut full = missed.clone();
             full.retain(|index| peers[*index].node.is_some_and(has_no_room));
-            let needed = self.strict.quorum.unwrap_or(peers.len());
             if !full.is_empty() && peers.len() - full.len() < needed {
                 return Ok(Count::Missed(full));
             }

@@ -18,9 +18,9 @@ use crate::replica::Replica;
 use crate::session::Session;
 use crate::session::questions::Ticket;
 
-/// More than any node has sessions, each with one commit at a time.
+/// A peer outside the quorum can lag by this many commits. It takes no more copies until it has caught up.
 const MOST_OPEN: usize = 16_384;
-const MOST_CONDITIONS: usize = 1 << 20;
+const MOST_CONDITIONS: u64 = 1 << 20;
 
 /// What the participant waits for before its next step with a transaction.
 #[derive(Default)]
@@ -104,7 +104,23 @@ impl Participant {
         let store = self.replica().store.clone();
         let (mut write_set, mut ended) = (store.draft(&store.snapshot()), Vec::new());
         let mut being_stored = BTreeSet::new();
+        let has_room = self.is_within(1);
         for Request(request) in requests {
+            let is_full = !has_room || self.open.len() >= MOST_OPEN;
+            match request {
+                Message::Part { id, number, .. }
+                    if !self.open.contains_key(&id) && (is_full || number > 0) =>
+                {
+                    continue;
+                }
+                // Its parts were turned away.
+                Message::Prepare { id, .. } if !self.open.contains_key(&id) => {
+                    self.channel.send(Message::NoRoom { id });
+                    continue;
+                }
+                Message::Confirm { id, .. } if is_full && !self.open.contains_key(&id) => continue,
+                _ => {}
+            }
             if let Message::Part { id, .. } | Message::Prepare { id, .. } = request {
                 if self.open.get(&id).is_some_and(|open| open.is_lost) {
                     continue;
@@ -113,7 +129,9 @@ impl Participant {
             }
             self.receive(request, session, &mut write_set, &mut ended)?;
         }
-        self.check_limits()?;
+        if !self.is_within(2) {
+            return Err(malformed("too much is undecided; see siding.in_doubt"));
+        }
         match store.commit(write_set) {
             Ok(_) => {}
             Err(error) if error.is_bad_disk() => self.give_up(being_stored),
@@ -255,19 +273,17 @@ impl Participant {
         Ok(())
     }
 
-    fn check_limits(&self) -> Result<()> {
+    /// Whether the open transactions take no more than so many `halves` of what they may. New ones
+    /// are turned away at one half, so only a writer that breaks the rules comes to two.
+    fn is_within(&self, halves: u64) -> bool {
         let conditions = self.open.values().map(|open| match &open.wait {
             Wait::Before(needs) | Wait::Reach(needs) | Wait::Sync(_, needs) => needs.len(),
             Wait::Writer | Wait::Room => 0,
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
-        if self.open.len() > MOST_OPEN
-            || conditions.sum::<usize>() > MOST_CONDITIONS
-            || bytes > self.replica().config().staging_bytes_per_peer
-        {
-            return Err(malformed("too much is undecided; see siding.in_doubt"));
-        }
-        Ok(())
+        let most_bytes = self.replica().config().staging_bytes_per_peer;
+        conditions.sum::<usize>() as u64 <= MOST_CONDITIONS / 2 * halves
+            && bytes <= most_bytes / 2 * halves
     }
 
     fn answer(&mut self, session: &Session, ended: &mut Vec<Version>) -> Result<()> {

@@ -684,6 +684,18 @@ impl Running {
         Ok(())
     }
 
+    /// Adds to a draft the change of the floor that other nodes have yet to be told of.
+    pub fn put_floor(
+        &self,
+        sequence: &Sequence,
+        snapshot: &Snapshot,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        self.floor_change.map_or(Ok(()), |change| {
+            change.write(snapshot, sequence, self.viewpoint(sequence), draft)
+        })
+    }
+
     /// Adds the count to a draft just as it stands. It must not change until that is committed.
     pub fn put_exactly(
         &mut self,

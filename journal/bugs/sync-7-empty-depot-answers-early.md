@@ -1,0 +1,12 @@
+# SYNC-7: an empty depot answered before its first copy was in
+
+**How it showed.** A replaced depot with no `--peer` counted 0 of 100,002 rows once one tablet had called.
+
+**Cause.** "Every address has answered" was true when there were none, and a batch that was held back counted as a copy.
+
+**Fix.** A first copy is whole when applied batches have brought all of the node's scopes. Less will do only while no peer is sending, and
+then only if every `--peer` has been caught up with, or, with no `--peer`, if no member holds all of the node's scopes.
+
+**Tests.** The case `emptied_depot_answers_after_one_tablet`.
+
+**Cost.** An empty depot with no `--peer` answers nobody until another depot has called it.
