@@ -46,7 +46,6 @@ def mate_leaves_in_a_large_value(f, size):
     f.agree([depot, tablet], ["SELECT count(*) FROM orders"]) or f.note(errors(depot))
 
 
-@expected_failure
 @case("stuck", "PROM-1")
 def absent_mates_value_stops_the_depot(f):
     """B11, D30: a mate goes away while its 3 MB value is crossing. The tablet must still take the depot's rows."""
@@ -71,7 +70,6 @@ def depot_restored_after_delete(f, born_in):
     f.agree([depot, tablet], ["SELECT * FROM defects"]) or f.note(errors(depot))
 
 
-@expected_failure
 @case("stuck", "PROM-4")
 def lost_delete_of_moved_row_holds_tablet(f):
     """B11, D20: a depot deletes one row of region 1 that once was in region 3, and is restored. No client wrote across scopes, so sync must go on."""
@@ -100,21 +98,18 @@ def read_twice_across(f, migration):
     f.expect(after == before, f"snapshot: it read {before} and then {after}; the depot has {depot.rows(query)}")
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def snapshot_shows_half_a_migration(f):
     """B9, B10: a peer's transaction converts speeds and rewrites their unit. An open snapshot reads 161 mph, which never was."""
     read_twice_across(f, TO_KMH)
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def snapshot_reads_rewritten_column_as_null(f):
     """B9, B10: a peer rewrites a column with USING. An open snapshot reads it as NULL."""
     read_twice_across(f, TO_TEXT)
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def snapshot_reads_swapped_table_as_empty(f):
     """B9, B10: a peer replaces a table by a copy, in one transaction. An open snapshot that had read it now finds it empty."""
@@ -127,7 +122,6 @@ def control_snapshot_across_plain_update(f):
     read_twice_across(f, ["UPDATE limits SET speed = speed * 1.609, unit = 'km/h'"])
 
 
-@expected_failure
 @case("wrong", "PROM-2")
 def statement_shows_half_a_migration(f):
     """B9, B10: the same within one READ COMMITTED statement, which calls a STABLE function."""
@@ -139,7 +133,6 @@ def statement_shows_half_a_migration(f):
     f.expect(str(rows).startswith("ERROR 40001") or all(row[0] == row[1] for row in rows), f"snapshot: one statement read {rows}")
 
 
-@expected_failure
 @case("loss", "PROM-2")
 def dump_loses_rows_to_a_peers_migration(f):
     """B9, B10: another depot's migration arrives during pg_dump. The dump must have the table's rows, or fail."""
@@ -177,7 +170,6 @@ def transaction_on_a_moved_row(f, through_mate):
     f.agree([depot, reader], [query])
 
 
-@expected_failure
 @case("wrong", "PROM-5")
 def moved_row_brings_half_a_transaction(f):
     """B10: one UPDATE closes two defects, of which one has been handed to another region. A tablet that has both shows only one closed."""
@@ -203,7 +195,6 @@ def scope_taken_while_away(f, moves):
     f.expect(not until(lambda: listed(depot), 8), f"listed: nobody's update was lost, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "PROM-6")
 def handover_lists_update_that_delete_saw(f):
     """D16, D23: a tablet that wrote nothing gives up a scope. A deleted and collected row must not come back as update_delete."""

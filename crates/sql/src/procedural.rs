@@ -34,14 +34,19 @@ use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results};
 
-/// The bodies that a session has parsed, by function and trigger, since their plans differ by table.
+/// The bodies that a session has parsed, by function and trigger, since their plans differ by table, and by
+/// whether they ran as [foreign code](crate::authors).
 #[derive(Default)]
 pub struct RoutineCache {
-    bodies: RefCell<BTreeMap<(Oid, Oid), Cached<Function, Body>>>,
+    bodies: RefCell<BTreeMap<BodyKey, Cached<Function, Body>>>,
+    /// Whether each function is [the session's own](Runner::is_own_function).
+    owned: RefCell<BTreeMap<Oid, (Arc<Function>, bool)>>,
     /// The schema for which `bodies` was last used.
     catalog_version: Cell<u64>,
     conditions: trigger::Conditions,
 }
+
+type BodyKey = (Oid, Oid, bool);
 
 /// What was made from a definition, and is good for as long as the definition stays the same.
 type Cached<Definition, Made> = (Arc<Definition>, Rc<Made>);
@@ -75,9 +80,27 @@ pub fn is_output(parameter: &Parameter) -> bool {
     )
 }
 
+fn is_input(parameter: &Parameter) -> bool {
+    !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+}
+
+/// Of one item for each parameter that is passed, those that the body is given. What CALL passes for an OUT parameter
+/// only holds its place.
+fn inputs_among<T: Clone>(routine: &Routine, passed: &[T]) -> Vec<T> {
+    let parameters = routine
+        .parameters
+        .iter()
+        .filter(|parameter| is_passed(routine, parameter));
+    parameters
+        .zip(passed)
+        .filter(|(parameter, _)| is_input(parameter))
+        .map(|(_, item)| item.clone())
+        .collect()
+}
+
 /// Whether a caller passes a value for it. CALL has a place for every parameter.
 fn is_passed(routine: &Routine, parameter: &Parameter) -> bool {
-    routine.is_procedure || !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
+    routine.is_procedure || is_input(parameter)
 }
 
 /// CALL, as the query that reads the procedure like a function.
@@ -262,24 +285,45 @@ impl Runner {
     }
 
     /// A stored type as it is now: a table's row type changes with the table.
-    fn current(&self, ty: &Type) -> Type {
+    pub fn current(&self, ty: &Type) -> Type {
         ty.definition()
             .and_then(|_| self.type_by_oid(ty.oid()))
             .unwrap_or_else(|| ty.clone())
     }
 
-    fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
-        let RoutineCache {
-            bodies,
-            catalog_version,
-            ..
-        } = &self.session.routines;
+    fn routine_cache(&self) -> &RoutineCache {
+        let cache = &self.session.routines;
         // Each plan keeps the schema that it was made for, and its function may be gone.
         let version = self.catalog().version();
-        if catalog_version.replace(version) != version {
-            bodies.take();
+        if cache.catalog_version.replace(version) != version {
+            cache.bodies.take();
+            cache.owned.take();
         }
-        if let Some((known, body)) = bodies.borrow().get(&(function.oid, trigger))
+        cache
+    }
+
+    /// Whether `function` is to run as [foreign code](crate::authors) for this call.
+    fn is_foreign(&self, function: &Arc<Function>, call: &Call) -> Result<bool> {
+        if self.runs_foreign_code.get() || call.function.is_in_stored_sql {
+            return Ok(true);
+        }
+        let owned = &self.routine_cache().owned;
+        if let Some((known, is_own)) = owned.borrow().get(&function.oid)
+            && Arc::ptr_eq(known, function)
+        {
+            return Ok(!is_own);
+        }
+        let is_own = self.is_own_function(function)?;
+        owned
+            .borrow_mut()
+            .insert(function.oid, (Arc::clone(function), is_own));
+        Ok(!is_own)
+    }
+
+    fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
+        let bodies = &self.routine_cache().bodies;
+        let key = (function.oid, trigger, self.runs_foreign_code.get());
+        if let Some((known, body)) = bodies.borrow().get(&key)
             && (Arc::ptr_eq(known, function) || known == function)
         {
             return Ok(Rc::clone(body));
@@ -302,10 +346,9 @@ impl Runner {
                 )?)
             }
         });
-        bodies.borrow_mut().insert(
-            (function.oid, trigger),
-            (Arc::clone(function), Rc::clone(&body)),
-        );
+        bodies
+            .borrow_mut()
+            .insert(key, (Arc::clone(function), Rc::clone(&body)));
         Ok(body)
     }
 
@@ -320,7 +363,11 @@ impl Runner {
     /// For CREATE FUNCTION: finds what mistakes can be found without running the body.
     pub fn check_body(&self, function: &Arc<Function>) -> Result<()> {
         let checked = self.body(function, 0).and_then(|body| match &*body {
-            Body::Sql(script) => script.check(self, &self.signature(function)?),
+            Body::Sql(script) => {
+                let mut signature = self.signature(function)?;
+                signature.arguments = inputs_among(&function.routine, &signature.arguments);
+                script.check(self, &signature)
+            }
             Body::Procedural(_) => Ok(()),
         });
         checked.map_err(Error::without_position)
@@ -351,8 +398,9 @@ impl Runner {
         let outcome = self.triggers.hiding_transition_tables(run);
         self.depth.set(self.depth.get() - 1);
         self.is_atomic.set(was_atomic);
-        self.in_stable_function.set(was_stable);
-        if snapshot.is_some() {
+        let is_stable = self.in_stable_function.replace(was_stable);
+        // If the statement had no snapshot yet, it keeps the one that a stable function took for it.
+        if snapshot.is_some() || !is_stable {
             self.current_snapshot.replace(snapshot);
         }
         let value = outcome.map_err(Error::without_position)?;
@@ -380,6 +428,11 @@ impl Runner {
             return body(call);
         }
         let function = self.stored_function(call.function.oid)?;
+        let is_foreign = self.is_foreign(&function, call)?;
+        self.foreign_if(is_foreign, || self.call_routine(&function, call))
+    }
+
+    fn call_routine(&self, function: &Arc<Function>, call: &Call) -> Result<Value> {
         let routine = &function.routine;
         if routine.returns.is(&Type::TRIGGER) {
             bail!(
@@ -408,7 +461,13 @@ impl Runner {
         for argument in call.values {
             self.hold(argument, LARGE_VARIABLE_BYTES)?;
         }
-        self.nested(Some(routine), || match &*self.body(&function, 0)? {
+        self.nested(Some(routine), || match &*self.body(function, 0)? {
+            Body::Sql(script) if routine.is_procedure => script.run(
+                self,
+                &inputs_among(routine, &types),
+                &inputs_among(routine, call.values),
+                wanted,
+            ),
             Body::Sql(script) => script.run(self, &types, call.values, wanted),
             Body::Procedural(program) => {
                 let mut frame = Frame::new(
@@ -435,7 +494,14 @@ impl Runner {
                     };
                     let passed = is_passed(routine, parameter)
                         .then(|| arguments.next())
-                        .flatten();
+                        .flatten()
+                        .map(|(value, ty)| {
+                            if is_input(parameter) {
+                                (value, ty)
+                            } else {
+                                (Value::Null, ty)
+                            }
+                        });
                     frame.give(
                         slot,
                         passed.unwrap_or((Value::Null, declared)),

@@ -46,12 +46,16 @@ pub struct Runner {
     /// How many functions, triggers and DO blocks are running.
     pub depth: Cell<usize>,
     pub statement_started_at: Cell<i64>,
-    /// The snapshot of the innermost running statement.
+    /// Whether anything has read or run, after which a read-only transaction stays so.
+    pub has_queried: Cell<bool>,
+    /// The snapshot of the innermost running statement. One that is no query takes it when a stable function first reads.
     pub current_snapshot: RefCell<Option<Snapshot>>,
     /// Whether a function that is not volatile is running. It reads its caller's snapshot, and may not write.
     pub in_stable_function: Cell<bool>,
     /// Whether something is running that its transaction must outlast: a function, a trigger or a block with handlers.
     pub is_atomic: Cell<bool>,
+    /// Whether code is running that someone other than the session's login [may have written](crate::authors).
+    pub runs_foreign_code: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
@@ -62,6 +66,9 @@ pub struct Runner {
     /// The labels that this transaction has added to enums.
     pub new_labels: RefCell<Vec<Oid>>,
     pub confinement: Option<Confinement>,
+    /// Whether it evaluates, with no client, a default that a node with scopes could have written. That
+    /// may use sequences and read unscoped tables, and so cannot show that node any other scope.
+    pub is_guarded: bool,
     /// Set if it has no client, and then in the place of its connection's interrupt.
     pub step_limit: Option<StepLimit>,
     started_at: Cell<i64>,
@@ -96,15 +103,19 @@ impl Runner {
             in_block: Cell::new(false),
             depth: Cell::new(0),
             statement_started_at: Cell::new(now),
+            has_queried: Cell::new(false),
             current_snapshot: RefCell::new(None),
             in_stable_function: Cell::new(false),
             is_atomic: Cell::new(false),
+            // With no client, all that runs is the schema's.
+            runs_foreign_code: Cell::new(session.activity.process_id == 0),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             writing: RefCell::default(),
             literals: RefCell::default(),
             new_labels: RefCell::default(),
             confinement: None,
+            is_guarded: false,
             step_limit: None,
             started_at: Cell::new(now),
             stack_base: stack_position(),
@@ -131,6 +142,7 @@ impl Runner {
 
     /// What a statement that starts now reads.
     pub fn snapshot(&self) -> Snapshot {
+        self.has_queried.set(true);
         let mut current = self.current_snapshot.borrow_mut();
         match &*current {
             Some(snapshot) if self.in_stable_function.get() => snapshot.clone(),
@@ -138,13 +150,20 @@ impl Runner {
         }
     }
 
-    /// Goes on with a query that was put aside, so that the stable functions which it calls read what it reads.
-    pub fn resuming<T>(&self, snapshot: Option<Snapshot>, work: impl FnOnce() -> T) -> T {
-        let outer = self.current_snapshot.replace(snapshot);
-        let outcome = work();
-        if outer.is_some() {
-            self.current_snapshot.replace(outer);
+    /// Before any statement: the stable functions that it calls must see all that earlier statements wrote.
+    ///
+    /// A stable function's own statements go on reading its caller's snapshot.
+    pub fn forget_snapshot(&self) {
+        if !self.in_stable_function.get() {
+            self.current_snapshot.take();
         }
+    }
+
+    /// Goes on with a query, so that the stable functions which it calls read what it reads, whatever has run in between.
+    pub fn resuming<T>(&self, snapshot: &mut Option<Snapshot>, work: impl FnOnce() -> T) -> T {
+        std::mem::swap(snapshot, &mut self.current_snapshot.borrow_mut());
+        let outcome = work();
+        std::mem::swap(snapshot, &mut self.current_snapshot.borrow_mut());
         outcome
     }
 
@@ -176,6 +195,10 @@ impl Runner {
             }
         }
         self.transaction.set_replica(values.is_replica);
+        self.session
+            .connection
+            .interrupt()
+            .set_lock_timeout(values.lock_timeout);
         self.values.replace(values);
     }
 
@@ -229,7 +252,7 @@ impl Runner {
             read_only: given.read_only.unwrap_or(old.read_only),
             deferrable: given.deferrable.unwrap_or(old.deferrable),
         };
-        if old.read_only && !new.read_only && self.current_snapshot.borrow().is_some() {
+        if old.read_only && !new.read_only && self.has_queried.get() {
             bail!(
                 ACTIVE_SQL_TRANSACTION,
                 "transaction read-write mode must be set before any query"
@@ -250,6 +273,7 @@ impl Runner {
                 "{command} is not allowed in a non-volatile function"
             );
         }
+        self.check_unguarded(format_args!("run {command}"))?;
         self.check_may_change_sequence(command)
     }
 

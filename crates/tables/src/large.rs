@@ -7,12 +7,14 @@
 //!
 //! A reference is read as a [`Value::Large`], which costs no I/O. The bytes are read at once only if
 //! the schema's own machinery is sure to want them, so that a failure to read them is an error of the
-//! statement and is never taken for a NULL key or a broken check. [`ByteUse`] says when that is.
+//! statement and is never taken for a NULL key or a broken check. [`ByteUse`] says when that is. A
+//! query gets a [`stand_in`] instead of that error, so that the rest of the row can still be used.
 
 use std::any::Any;
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use siding_store::{BlobPin, BlobRef, Blobs, RowId, RowKey, StagedBlob, TableId};
+use siding_store::{BlobId, BlobPin, BlobRef, Blobs, RowId, RowKey, StagedBlob, TableId};
 use siding_values::{BlobSource, Context, Error, Expr, LargeValue, NoSession, Result, Type, Value};
 use siding_values::{SqlState, cell, error};
 
@@ -191,7 +193,7 @@ impl Source {
         source.downcast_ref().expect("only scans make large values")
     }
 
-    fn unreadable(&self, id: &siding_store::BlobId, reason: &str) -> Error {
+    fn unreadable(&self, id: &BlobId, reason: &str) -> Error {
         let row = Value::Uuid(id.row.row.0.to_be_bytes()).to_text(&Type::UUID, &NoSession);
         let state = if self.blobs.is_damaged(id) {
             "is damaged"
@@ -244,6 +246,69 @@ pub(crate) fn is_unreadable(error: &Error) -> bool {
         SqlState::IO_ERROR,
     ];
     states.contains(&error.state)
+}
+
+/// The source of a value that could not be read, or computed from one that could not.
+#[derive(Debug)]
+struct Unreadable(Error);
+
+impl BlobSource for Unreadable {
+    fn read(&self, _: &dyn Context) -> Result<Vec<u8>> {
+        Err(self.0.clone())
+    }
+}
+
+/// Stands for the value of `column` in a row, which could not be read. It gives `error` if it is
+/// used, and is identical only to another stand-in for the same value.
+pub(crate) fn stand_in(row: RowId, column: &Column, error: Error) -> Value {
+    let name = [&row.0.to_be_bytes()[..], &column.oid.to_be_bytes()].concat();
+    let large = LargeValue {
+        tag: NO_TAG,
+        length: 0,
+        hash: blake3::hash(&name).into(),
+        data_type: column.data_type.clone(),
+        source: Box::new(Unreadable(error)),
+    };
+    large.into()
+}
+
+/// Whether a value is a [`stand_in`].
+pub(crate) fn is_stand_in(value: &Value) -> bool {
+    matches!(value, Value::Large(large) if (&*large.source as &dyn Any).is::<Unreadable>())
+}
+
+/// The row with NULL for each [`stand_in`], from which keys can be made.
+pub(crate) fn without_stand_ins(row: &[Value]) -> Cow<'_, [Value]> {
+    let mut known = Cow::Borrowed(row);
+    for (position, value) in row.iter().enumerate() {
+        if is_stand_in(value) {
+            known.to_mut()[position] = Value::Null;
+        }
+    }
+    known
+}
+
+/// Whether `new`, which is identical to the row's large value `old`, brings bytes that this node has
+/// no sound copy of.
+pub(crate) fn would_restore(old: &Value, new: &Value) -> bool {
+    let Some((blobs, id)) = stored_blob(old) else {
+        return false;
+    };
+    let is_same_blob = stored_blob(new).is_some_and(|(_, other)| other == id);
+    !is_same_blob && !blobs.verify(&id).unwrap_or(false)
+}
+
+/// The committed blob that a lazy value is read from.
+fn stored_blob(value: &Value) -> Option<(&Blobs, BlobId)> {
+    let Value::Large(large) = value else {
+        return None;
+    };
+    let source: &dyn Any = &*large.source;
+    let source = source.downcast_ref::<Source>()?;
+    match &*source.blob {
+        HeldBlob::Staged(_) => None,
+        HeldBlob::Stored(pin) => Some((&source.blobs, pin.id())),
+    }
 }
 
 /// Whether a large value can be read without a peer.

@@ -225,7 +225,11 @@ fn commits_in_a_scope_that_was_handed_over_stay_delivered_after_a_crash() {
     let node = Node::new(ScopeSet::only([kept, lost]), 512);
     node.insert(Location::of(lost), 1);
     let (store, delivered) = (&node.store, node.store.snapshot());
-    let depot = store.note_comparison(NodeId([1; 32]), delivered.holdings(), &Default::default());
+    let depot = store.note_comparison(
+        siding_store::NodeId([1; 32]),
+        delivered.holdings(),
+        &Default::default(),
+    );
     store.note_synced(&depot, delivered.sequence(), delivered.holdings());
     store
         .drop_scopes(&ScopeSet::only([kept]), &delivered)
