@@ -269,22 +269,35 @@ fn plan(index: usize, style: Style) -> (Member, Vec<usize>) {
         }
         _ => {
             let number = index - ORIGINAL;
-            let (regions, depots) = ([1, 2, 1][number % 3], [2, 1][number % 2]);
+            let regions = [1, 2, 1][number % 3];
             let regions = (0..regions)
                 .map(|step| (number / 2 + step) as u32 % REGIONS)
                 .collect();
-            let mut peers = Vec::from_iter((0..depots).map(|step| (number + step + 1) % DEPOTS));
+            let mut peers = depots_of(index);
             peers.extend(has_mate(index - 1).then_some(index - 1));
+            // A mate passes on the word of its own depots.
+            let mut depots = depots_of(index);
+            if has_mate(index - 1) {
+                depots.extend(depots_of(index - 1));
+            } else if has_mate(index) {
+                depots.extend(depots_of(index + 1));
+            }
             (
                 Member {
                     regions,
-                    depots: peers.clone(),
+                    depots,
                     ..member(format!("tablet-{number}"))
                 },
                 peers,
             )
         }
     }
+}
+
+/// The depots that a tablet dials.
+fn depots_of(index: usize) -> Vec<usize> {
+    let number = index - ORIGINAL;
+    Vec::from_iter((0..[2, 1][number % 2]).map(|step| (number + step + 1) % DEPOTS))
 }
 
 /// Whether the next tablet dials this one. That has only one of its two regions, and so carries halves of transactions
