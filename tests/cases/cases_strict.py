@@ -348,7 +348,6 @@ def strict_peer_that_lags_less_catches_up(f):
     load_behind_a_quorum(f, lag=5000)
 
 
-@expected_failure
 @case("loss", "STRICT-11")
 def unconfirmed_commit_is_dropped_for_a_restored_writer(f):
     """A commit gets 08007, 'do not run it again', and its writer is restored. The peer must show it or keep it in doubt."""

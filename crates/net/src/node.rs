@@ -164,11 +164,15 @@ impl Node {
             Instant::now(),
         )?;
 
+        let clerk = Coordinator::new(replica.clone());
+        // A directory that cannot record what it is counts as a new one.
+        clerk.set_directory(Lineage::of(&store).map_or_else(|_| rand::random(), |it| it.id));
+
         Ok(Self {
             id: store.node(),
             membership,
             authority,
-            clerk: Coordinator::new(replica.clone()),
+            clerk,
             replica,
             peers: Mutex::new(peers),
             dialling: Schedule::load(&store, catch_up.is_joining())?,

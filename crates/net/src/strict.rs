@@ -170,7 +170,8 @@ impl Node {
         else {
             return Ok(false);
         };
-        if self.peers.lock().connection_to(copy.writer).is_some() {
+        let is_connected = self.peers.lock().connection_to(copy.writer).is_some();
+        if is_connected && !self.clerk.is_forgotten(&copy) {
             return Err(Error::Unsettled(
                 "its writer is connected, and will settle it by itself",
             ));

@@ -31,12 +31,12 @@ mod prepared;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use siding_store::{BlobId, Dependency, Document, NodeId, RowKey, Version};
+use siding_store::{BlobId, Dependency, Document, NodeId, RowKey, Version, WriterId};
 
 pub use channel::Channel;
 use channel::Channels;
@@ -114,6 +114,13 @@ pub enum Message {
         /// The transaction.
         id: Version,
     },
+
+    /// From the writer, in place of `Decided`: my folder is a copy that has no record of it. It may
+    /// have been committed, so keep it in doubt unless sync brings it.
+    Forgotten {
+        /// The transaction.
+        id: Version,
+    },
 }
 
 impl Message {
@@ -132,6 +139,10 @@ pub struct Coordinator {
     undecided: Mutex<HashMap<Version, Votes>>,
     /// How often a participant has ended with prepared transactions in its care.
     desertions: AtomicU64,
+    /// Tells this data directory from its copies.
+    directory: AtomicU64,
+    /// The prepared transactions here whose writers have said that they do not know the outcome.
+    forgotten: Mutex<BTreeSet<(NodeId, Version)>>,
 }
 
 struct Votes {
@@ -151,7 +162,40 @@ impl Coordinator {
             replica,
             undecided: Mutex::default(),
             desertions: AtomicU64::new(0),
+            directory: AtomicU64::new(0),
+            forgotten: Mutex::default(),
         })
+    }
+
+    /// Gives the id that this data directory has and no copy of it.
+    pub fn set_directory(&self, id: u64) {
+        self.directory.store(id, Ordering::Relaxed);
+    }
+
+    /// Whether the writer of a prepared transaction has said that it does not know the outcome.
+    pub fn is_forgotten(&self, prepared: &PreparedTransaction) -> bool {
+        let name = (prepared.writer, prepared.id);
+        self.forgotten.lock().contains(&name)
+    }
+
+    /// Whether `author` wrote in this very directory, which then has all that it ever committed. A
+    /// backup that was made while it wrote has the record too, but with its original's id.
+    fn is_witness_of(&self, author: WriterId) -> siding_store::Result<bool> {
+        let recorded = self.replica.store.snapshot().local(&author_key(author))?;
+        let own = self.directory.load(Ordering::Relaxed).to_be_bytes();
+        Ok(recorded.is_some_and(|id| id[..] == own))
+    }
+
+    /// Records that `author` writes here, before any peer hears of a transaction of its.
+    fn record_author(&self, author: WriterId) -> siding_store::Result<()> {
+        if self.is_witness_of(author)? {
+            return Ok(());
+        }
+        let store = &self.replica.store;
+        let mut write_set = store.draft(&store.snapshot());
+        let own = self.directory.load(Ordering::Relaxed).to_be_bytes();
+        write_set.put_local(&author_key(author), &own);
+        store.commit(write_set).map(drop)
     }
 
     fn note(&self, id: Version, vote: impl FnOnce(&mut Votes)) {
@@ -161,10 +205,15 @@ impl Coordinator {
         }
     }
 
-    /// Whatever is not in the commit hook is decided, the transactions of earlier runs included.
+    /// Whatever is not in the commit hook is decided, the transactions of earlier runs included. But
+    /// a folder that was put back does not know how.
     fn answer_when_decided(&self, id: Version, channel: &Arc<Channel>) -> Result<()> {
         if let Some(votes) = self.undecided.lock().get_mut(&id) {
             votes.enquirers.insert(channel);
+            return Ok(());
+        }
+        if !self.is_witness_of(id.author)? {
+            channel.send(Message::Forgotten { id });
             return Ok(());
         }
         // The transaction's own positions are forgotten, but its author's last ones are no earlier.
@@ -201,6 +250,10 @@ impl Coordinator {
 fn blobs_in(key: RowKey, change: &Document) -> impl Iterator<Item = BlobId> {
     let blobs = change.all_cells().filter_map(move |cell| cell.blob(key));
     blobs.map(|(id, _)| id)
+}
+
+fn author_key(author: WriterId) -> Vec<u8> {
+    [&b"strict/author/"[..], &author.0.to_be_bytes()].concat()
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -34,6 +34,9 @@ enum Wait {
     Reach(Vec<Dependency>),
     /// A sync with the writer, and these heads, which bring the transaction if it was committed.
     Sync(Ticket, Vec<Dependency>),
+    /// A sync with a writer that has forgotten the transaction, after which it is either here or in
+    /// doubt.
+    Forgotten(Ticket),
     /// The disk to take writes again, to remove the prepared transaction.
     Room,
 }
@@ -98,9 +101,12 @@ impl Participant {
         may_answer: bool,
     ) -> Result<bool> {
         self.adopt()?;
-        let has_asked = requests
-            .iter()
-            .any(|request| matches!(request.0, Message::Decided { .. }));
+        let has_asked = requests.iter().any(|request| {
+            matches!(
+                request.0,
+                Message::Decided { .. } | Message::Forgotten { .. }
+            )
+        });
         let store = self.replica().store.clone();
         let (mut write_set, mut ended) = (store.draft(&store.snapshot()), Vec::new());
         let mut being_stored = BTreeSet::new();
@@ -253,7 +259,10 @@ impl Participant {
             {
                 (id, 0, Wait::Sync(session.ask(), reach))
             }
-            Message::Decided { .. } => return Ok(()),
+            Message::Forgotten { id } if self.open.contains_key(&id) => {
+                (id, 0, Wait::Forgotten(session.ask()))
+            }
+            Message::Decided { .. } | Message::Forgotten { .. } => return Ok(()),
             Message::Discard { id } => {
                 ended.push(id);
                 (id, 0, Wait::Writer)
@@ -278,7 +287,7 @@ impl Participant {
     fn is_within(&self, halves: u64) -> bool {
         let conditions = self.open.values().map(|open| match &open.wait {
             Wait::Before(needs) | Wait::Reach(needs) | Wait::Sync(_, needs) => needs.len(),
-            Wait::Writer | Wait::Room => 0,
+            Wait::Writer | Wait::Forgotten(_) | Wait::Room => 0,
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
         let most_bytes = self.replica().config().staging_bytes_per_peer;
@@ -320,6 +329,16 @@ impl Participant {
                             .filter(|dependency| !is_lost(dependency)),
                     );
                     if is_met(&snapshot, &kept)? {
+                        ended.push(id);
+                    }
+                }
+                Wait::Forgotten(ticket) if session.is_answered(*ticket) => {
+                    let writer = self.channel.peer;
+                    if prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })? {
+                        let forgotten = &self.channel.coordinator.forgotten;
+                        forgotten.lock().insert((writer, id));
+                        open.wait = Wait::Writer;
+                    } else {
                         ended.push(id);
                     }
                 }

@@ -126,6 +126,30 @@ pub(super) fn sizes(snapshot: &Snapshot, writer: NodeId) -> Result<BTreeMap<Vers
     Ok(sizes)
 }
 
+/// Whether a prepared transaction may have been committed, and has something that `snapshot` lacks.
+pub(super) fn is_worth_keeping(snapshot: &Snapshot, name: PreparedKey) -> Result<bool> {
+    // One that was never whole here is on enough other peers if it was committed.
+    if snapshot.local(&name.header())?.is_none() {
+        return Ok(false);
+    }
+    let (mut parts, mut has_news) = (snapshot.locals(&name.header()), false);
+    parts.advance()?;
+    while let Some((_, part)) = parts.advance()? {
+        for (key, change) in decode::<Rows>(part)? {
+            let stored = snapshot.document(key)?;
+            let mut versions = stored.all_cells().map(|cell| cell.version);
+            if versions.any(|version| version.transaction() == name.id) {
+                return Ok(false);
+            }
+            for cell in Document::decode(&change)?.all_cells() {
+                let known = stored.cell(cell.column);
+                has_news |= known.is_none_or(|known| known.version < cell.version);
+            }
+        }
+    }
+    Ok(has_news)
+}
+
 pub(super) fn remove(replica: &Replica, writer: NodeId, ids: &[Version]) -> Result<()> {
     if ids.is_empty() {
         return Ok(());
