@@ -4,8 +4,8 @@
 
 **Cause.** At its limit of copies it ended the connection, and each new one adopted those copies and ended again before the sync that would free them.
 
-**Fix.** At the limit the peer answers `NoRoom` to new transactions, and ignores confirmations of those that it has no copy of. The same holds at
-half of its limits on bytes and conditions.
+**Fix.** At the limit the peer answers `NoRoom` to new transactions, and ignores confirmations of those that it has no copy of. The same holds once
+committed copies take half of its limits on bytes and conditions.
 
 **Tests.** The case `strict_peer_that_lags_is_cut_off`.
 

@@ -20,7 +20,7 @@ use crate::session::questions::Ticket;
 
 /// A peer outside the quorum can lag by this many commits. It takes no more copies until it has caught up.
 const MOST_OPEN: usize = 16_384;
-const MOST_CONDITIONS: u64 = 1 << 20;
+const MOST_CONDITIONS: usize = 1 << 20;
 
 /// What the participant waits for before its next step with a transaction.
 #[derive(Default)]
@@ -110,7 +110,7 @@ impl Participant {
         let store = self.replica().store.clone();
         let (mut write_set, mut ended) = (store.draft(&store.snapshot()), Vec::new());
         let mut being_stored = BTreeSet::new();
-        let has_room = self.is_within(1);
+        let has_room = !self.lags_far();
         for Request(request) in requests {
             let is_full = !has_room || self.open.len() >= MOST_OPEN;
             match request {
@@ -135,9 +135,7 @@ impl Participant {
             }
             self.receive(request, session, &mut write_set, &mut ended)?;
         }
-        if !self.is_within(2) {
-            return Err(malformed("too much is undecided; see siding.in_doubt"));
-        }
+        self.check_limits()?;
         match store.commit(write_set) {
             Ok(_) => {}
             Err(error) if error.is_bad_disk() => self.give_up(being_stored),
@@ -282,17 +280,32 @@ impl Participant {
         Ok(())
     }
 
-    /// Whether the open transactions take no more than so many `halves` of what they may. New ones
-    /// are turned away at one half, so only a writer that breaks the rules comes to two.
-    fn is_within(&self, halves: u64) -> bool {
+    /// Whether committed transactions that are yet to be applied take half of what is allowed. New
+    /// ones are then turned away, so that an honest writer never comes to the limits.
+    fn lags_far(&self) -> bool {
+        let (mut conditions, mut bytes) = (0, 0);
+        for open in self.open.values() {
+            if let Wait::Reach(needs) | Wait::Sync(_, needs) = &open.wait {
+                conditions += needs.len();
+                bytes += open.bytes;
+            }
+        }
+        conditions > MOST_CONDITIONS / 2
+            || bytes > self.replica().config().staging_bytes_per_peer / 2
+    }
+
+    fn check_limits(&self) -> Result<()> {
         let conditions = self.open.values().map(|open| match &open.wait {
             Wait::Before(needs) | Wait::Reach(needs) | Wait::Sync(_, needs) => needs.len(),
             Wait::Writer | Wait::Forgotten(_) | Wait::Room => 0,
         });
         let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
-        let most_bytes = self.replica().config().staging_bytes_per_peer;
-        conditions.sum::<usize>() as u64 <= MOST_CONDITIONS / 2 * halves
-            && bytes <= most_bytes / 2 * halves
+        if conditions.sum::<usize>() > MOST_CONDITIONS
+            || bytes > self.replica().config().staging_bytes_per_peer
+        {
+            return Err(malformed("too much is undecided; see siding.in_doubt"));
+        }
+        Ok(())
     }
 
     fn answer(&mut self, session: &Session, ended: &mut Vec<Version>) -> Result<()> {
