@@ -39,6 +39,7 @@ struct Promise {
     /// The writer's heads when it began.
     seen: Positions,
     is_committed: bool,
+    has_writer_lost_disk: bool,
     /// The nodes that show it for good, or have since lost their disks.
     excused: BTreeSet<usize>,
 }
@@ -152,6 +153,7 @@ impl Strictness {
                 node,
                 seen: fleet.heads(node),
                 is_committed: false,
+                has_writer_lost_disk: false,
                 excused: BTreeSet::new(),
             },
         );
@@ -310,9 +312,10 @@ impl Strictness {
     }
 
     pub fn lose_disk(&mut self, node: usize) {
-        self.promises
-            .values_mut()
-            .for_each(|promise| _ = promise.excused.insert(node));
+        for promise in self.promises.values_mut() {
+            promise.excused.insert(node);
+            promise.has_writer_lost_disk |= promise.node == node;
+        }
     }
 
     pub fn rescope(&mut self, node: usize, old: &ScopeSet, new: &ScopeSet) {
@@ -327,11 +330,14 @@ impl Strictness {
     pub fn assert_nothing_is_in_doubt(&self, fleet: &Fleet) {
         assert_eq!(self.waiting(), 0, "a client is never answered");
         for (index, node) in &fleet.nodes {
-            assert_eq!(
-                node.clerk.prepared_transactions().unwrap().len(),
-                0,
-                "node {index} keeps a copy for ever"
-            );
+            for copy in node.clerk.prepared_transactions().unwrap() {
+                // Only an administrator can settle what its writer has lost with its disk.
+                let promise = &self.promises[&copy.id];
+                assert!(
+                    promise.has_writer_lost_disk && node.clerk.is_forgotten(&copy),
+                    "node {index} keeps a copy for ever"
+                );
+            }
         }
     }
 
