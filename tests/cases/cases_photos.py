@@ -197,7 +197,6 @@ def writing_other_bytes_over_a_lost_attachment_works(f):
     repair_lost_attachment(f, key=2)
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_counts_a_keeper_that_is_gone(f):
     """The depot that signed for some photographs is lost and revoked. reached_depot() is true as soon as the other has their rows."""
@@ -219,7 +218,6 @@ def reached_depot_counts_a_keeper_that_is_gone(f):
     f.expect((n := local(second)) == 5, f"reached_depot: true while the only depot had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     """The keeper is restored to before some photographs. A tablet behind a regional depot goes on saying that they have reached it."""
@@ -242,7 +240,6 @@ def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     f.expect((n := local(depot)) == 5, f"reached_depot: true while the only keeper had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def revoked_depot_says_its_attachments_have_reached_a_depot(f):
     """A depot is retired while another has only the rows of its photographs. reached_depot() is true there, so its disk is wiped."""
@@ -603,7 +600,6 @@ def read_old_snapshots(f, *tablet_flags):
     f.expect(not failures, f"snapshot: {len(failures)} of 200 open transactions have lost their value: {failures[:1]}")
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def strict_commits_free_values_under_open_snapshots(f):
     """A strict tablet rewrites a large value quickly. Its depot deletes files that open transactions there still need."""
@@ -616,7 +612,6 @@ def ordinary_commits_leave_values_to_open_snapshots(f):
     read_old_snapshots(f)
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def refused_strict_commit_frees_a_value_under_an_open_snapshot(f):
     """The same without a race: a strict commit that would put an old value back is refused, and the depot deletes that value."""

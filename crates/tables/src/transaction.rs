@@ -116,6 +116,8 @@ struct State {
     keeps_notes: bool,
     /// Whether the node is in a fleet with others, once that has been asked.
     has_peers: Option<bool>,
+    /// What it has set out to write, if this node is strict.
+    attempt: Option<siding_store::Attempt>,
     warnings: Vec<String>,
 }
 

@@ -215,12 +215,13 @@ fn write_together(
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
+        let shown = without_hidden(now.holdings(), now.hidden_scopes());
+        let reach = placer.end_transaction(&now, &shown)?;
         outcomes.push(Ok(Some(Receipt {
-            reach: placer
-                .end_transaction(&now, &without_hidden(now.holdings(), now.hidden_scopes()))?,
+            reach: reach.clone(),
             sequence: facts.sequence,
         })));
-        accepted.push(terms);
+        accepted.push((terms, reach));
     }
     if accepted.is_empty() {
         return Ok(outcomes);
