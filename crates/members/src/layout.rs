@@ -9,15 +9,18 @@
 //!                            witnessed(invite)    Certificate   any node, since the value proves itself
 //!                            rescoping(hash)      Rescoping     a node with the `members` right
 //!                            distrusted(terms)    -             the same
+//!                            disowned(invite)     -             the same
 //!                            relinquished(terms)  -             the node itself
 //!                            namesake(node)       NodeId        the node itself
 //! INVITES   invite           BOOKING              Booking       the same
+//!                            DISOWNED             -             the same
 //!                            REVOKED              -             the same
 //!                            CONFIRMED            -             the same
 //!                            CONTESTED            -             the same
 //!                            holder(node)         NodeId        a node with the `members` right
 //!                            distrusted(terms)    -             the same
 //!                            claim(node)          Claim         any node, since the value proves itself
+//!                            admission(hash)      Admission     any node, about itself and the invite's node
 //! RELEASES  scope, writer    release(hash)        Need, node    a node with the `members` right
 //! ```
 
@@ -42,6 +45,8 @@ pub(crate) const REVOKED: ColumnId = ColumnId(17);
 pub(crate) const CONFIRMED: ColumnId = ColumnId(18);
 /// Present once another node is known to have the same slot. Neither may use it from then on.
 pub(crate) const CONTESTED: ColumnId = ColumnId(19);
+/// Present if the booking came after its issuer's rights had lapsed (see `disowning.rs`).
+pub(crate) const DISOWNED: ColumnId = ColumnId(24);
 
 /// This node's own [`Enrolment`](crate::admission::Enrolment), in the store's local key space.
 pub(crate) const ENROLMENT_KEY: &[u8] = b"members/enrolment";
@@ -66,6 +71,8 @@ pub(crate) enum Kind {
     Distrusted,
     Namesake,
     Holder,
+    Admission,
+    Disowned = 15,
 }
 
 impl Kind {

@@ -13,9 +13,11 @@
 mod admission;
 mod bookings;
 mod certificate;
+mod disowning;
 mod error;
 mod invite;
 mod lapse;
+mod latecomers;
 mod layout;
 mod lineage;
 mod membership;
@@ -23,6 +25,7 @@ mod namesakes;
 mod review;
 mod roster;
 mod slots;
+mod succession;
 mod terms;
 #[cfg(test)]
 mod tests;

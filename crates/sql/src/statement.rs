@@ -387,6 +387,11 @@ impl Runner {
     }
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
+        if plan.writes() {
+            for table in plan.targets() {
+                self.transaction.note_write_attempt(table);
+            }
+        }
         // A read-only transaction may write to a temporary table, but a stable function may not.
         let is_restricted =
             plan.writes() || (self.in_stable_function.get() && plan.writes_or_locks());

@@ -157,7 +157,7 @@ impl Runner {
         self.effects.take();
     }
 
-    pub(super) fn send_notifications(&self) {
+    fn send_notifications(&self) {
         let (effects, mut seen) = (self.effects.borrow(), HashSet::new());
         let mut notifications = Vec::new();
         for effect in effects.iter() {

@@ -127,24 +127,18 @@ impl Runner {
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
         let _notifying = self.take_turn_to_notify()?;
-        let outcome = self
-            .engine()
-            .logins
-            .commit(&self.transaction, self.role_changes());
-        // Strict mode gives this error for a transaction that has committed here.
-        if outcome
-            .as_ref()
-            .is_err_and(|error| error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN)
-        {
-            self.send_notifications();
-        }
-        outcome?;
+        let logins = &self.engine().logins;
+        let outcome = match logins.commit(&self.transaction, self.role_changes()) {
+            // Strict mode's peers have not confirmed it, but it is committed.
+            Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Err(error),
+            outcome => Ok(outcome?),
+        };
         self.first_portal.set(u64::MAX);
         self.session
             .values
             .replace(Rc::clone(&self.lasting_values.borrow()));
         self.apply_effects();
-        Ok(())
+        outcome
     }
 
     fn clear_temporary_tables(&self) -> Result<()> {

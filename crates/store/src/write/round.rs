@@ -10,13 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::crdt::location::{drag, forward, has_wandered};
 use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
+use crate::gc::forget::without_hidden;
 use crate::gc::live_set::Sieve;
 use crate::rocks::keys::{self, Sink};
 use crate::write::changes::value_bytes;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
 use crate::write::staged::{Prepared, Staged, child_of_any};
-use crate::{Document, NodeKey, Result, RowId, RowKey, ScopeSet, Snapshot, TableId};
+use crate::{Document, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -123,20 +124,27 @@ impl<'a> Round<'a> {
         sieve: &mut Sieve<'_>,
         placer: &mut Placer,
     ) -> Result<()> {
+        let may_hide = !self.hidden().is_empty();
         let stored = &mut self.load(key)?.new;
+        // The sieve would take hidden cells for a thief's.
+        if may_hide {
+            stored.review_fragments(key);
+        }
         sieve.sift(key, stored, &mut change)?;
         self.merge(key, change, placer)
     }
 
     /// Merges `change` into the row `key`.
     fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
-        let (now, holdings) = (self.now, self.holdings());
+        let (now, hidden) = (self.now, self.hidden());
+        let holdings = &*without_hidden(self.holdings(), hidden);
         let document = &mut self.load(key)?.new;
         let location = document
             .location_cell()
             .map(|cell| (cell.version, cell.value.clone()));
         document.join(change);
         document.review_fragments(key);
+        document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
         let sources = forward(key, document, holdings);
         placer.place(document, &sources)?;
@@ -291,6 +299,11 @@ impl<'a> Round<'a> {
     /// About how much memory the round's rows take.
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    fn hidden(&self) -> &'a BTreeSet<ScopeId> {
+        self.staged
+            .map_or(self.now.hidden_scopes(), |staged| &staged.plan.hidden)
     }
 
     fn holdings(&self) -> &'a ScopeSet {

@@ -10,6 +10,7 @@ use super::Transaction;
 use super::commit::erase;
 use super::conversions::converted_cell;
 use crate::catalog::Table;
+use crate::choices::Choice;
 use crate::conflicts::flaws::{self, Flaw};
 use crate::conflicts::{self, DISMISSED_RELEASES};
 use crate::errors::from_store;
@@ -34,8 +35,8 @@ enum Remedy {
         /// The other late cells, with what they read as now. That is NULL if they do not fit.
         rewritten: Vec<(ColumnId, Vec<u8>)>,
     },
-    /// For an `incomplete` entry, which has no row.
-    Record,
+    /// For `incomplete` entries, whose rows stay as they are. These keys record that they were dismissed.
+    Record(Vec<RowKey>),
 }
 
 impl Transaction {
@@ -50,12 +51,19 @@ impl Transaction {
         let remedy = match catalog.table(key.table.0) {
             _ if key.table == DISMISSED_RELEASES => {
                 let released = conflicts::incomplete(&latest.stored)?;
-                let lost = conflicts::lost_values(&latest.stored)?;
                 let unsalvaged = conflicts::salvage_losses(&latest.stored)?;
-                let is_listed = released.iter().any(|entry| entry.row_id == row)
+                let mut records = Vec::new();
+                if released.iter().any(|entry| entry.row_id == row)
                     || unsalvaged.iter().any(|(id, _)| *id == row)
-                    || lost.iter().any(|blob| blob.row.row == row);
-                is_listed.then_some(Remedy::Record)
+                {
+                    records.push(key);
+                }
+                for (blob, record) in conflicts::lost_values(&latest.stored)? {
+                    if blob.row.row == row {
+                        records.push(record);
+                    }
+                }
+                (!records.is_empty()).then_some(Remedy::Record(records))
             }
             Some(table) if seen.is_visible() => acceptance(table, row, &seen)?,
             table => Some(Remedy::Delete(
@@ -80,9 +88,19 @@ fn acceptance(table: &Table, id: RowId, seen: &Document) -> Result<Option<Remedy
     let mut row = LazyRow::new(table, id, seen, &mut buffers);
     let mut retired = Vec::new();
     let mut rewritten = Vec::new();
+    let is_missed_attachment = |cell: ColumnId| {
+        let mut missed = table
+            .columns
+            .iter()
+            .filter_map(|it| it.missed_attachment(seen));
+        missed.any(|it| it.column == cell)
+    };
     for flaw in flaws::in_row(&mut row) {
         match flaw {
+            // Its entry goes once the column has been overwritten and the row is dismissed again.
+            Flaw::Retired(cell) if is_missed_attachment(cell) => {}
             Flaw::Retired(cell) | Flaw::OutdatedMark(cell) => retired.push(cell),
+            Flaw::Overruled(position) => retired.push(Choice::of(&table.columns, position).chosen),
             Flaw::Disputed(witness) => retired.extend(witness.0),
             Flaw::Unfit(position) | Flaw::BehindFence(position) => {
                 let column = &table.columns[position];
@@ -118,12 +136,13 @@ impl Dismissal {
                 });
                 draft.adopt(*key, Document::from_cells(cells.collect()))
             }
-            Remedy::Record => draft.update(
-                *key,
-                seen,
-                Location::GLOBAL,
-                [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))],
-            ),
+            Remedy::Record(records) => {
+                for record in records {
+                    let values = [(ColumnId::FIRST_USER, cell::to_vec(&Value::Bool(true)))];
+                    draft.update(*record, Document::EMPTY, Location::GLOBAL, values)?;
+                }
+                Ok(())
+            }
         }
     }
 }
