@@ -8,6 +8,8 @@ FILTER (WHERE n <> 0) OVER ()`, an unused default of `lag` and the sort key of a
 **Fix.** Arguments are evaluated on demand and not kept, and large values stay unloaded. The keys of a RANGE frame are counted. EXISTS drops its ORDER
 BY and DISTINCT.
 
+An EXISTS also drops a GROUP BY with no aggregates, and a HAVING with neither keys nor aggregates reads no rows (`queries/unneeded_groups`).
+
 **Tests.** The cases of both numbers.
 
 **Cost.** An aggregate over a moving frame evaluates its argument each time that a row is added again. Not measured.

@@ -211,12 +211,26 @@ fn only_column(mut output: Output) -> Result<(Node, Column)> {
     }
 }
 
-/// Drops a query's last ORDER BY and DISTINCT. They do not affect whether it has a row, and their keys may fail.
+/// Drops a query's last ORDER BY, DISTINCT and plain GROUP BY. They do not affect whether it has a row, and their keys may fail.
 fn without_order(mut node: Node) -> Node {
     match &node.step {
         Step::Sort(_) | Step::Distinct { .. } => return without_order(node.inputs[0].take()),
         Step::Limit(limit) if limit.offset.is_none() && limit.ties.is_empty() => {}
         Step::Project(_) => {}
+        Step::Aggregate(it)
+            if it.calls.is_empty()
+                && it.groupings.is_empty()
+                && matches!(&it.sets[..], [set] if !set.is_empty()) =>
+        {
+            // The keys are then computed only if something reads them.
+            let computed = it
+                .keys
+                .iter()
+                .filter(|(slot, key)| key.kind != ExprKind::Column(*slot))
+                .cloned()
+                .collect();
+            return node.inputs[0].take().project(computed);
+        }
         _ => return node,
     }
     node.inputs[0] = without_order(node.inputs[0].take());
