@@ -6,6 +6,8 @@
 
 **Fix.** They must be identical for the action to be skipped.
 
+RESTRICT refuses such a change if there are children, as in PostgreSQL (`queries/respelled_keys`).
+
 **Tests.** The case of SQL-17.
 
 **Cost.** None.

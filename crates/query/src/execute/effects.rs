@@ -352,6 +352,12 @@ impl Effects {
                     .iter()
                     .all(|it| is_same_key(&old[*it], &new[*it]))
             });
+            if let Some(new) = new
+                && !is_kept
+                && key.on_update == ReferentialAction::Restrict
+            {
+                refuse_respelling(host, writer.table()?, constraint, key, old, new)?;
+            }
             if is_kept
                 || matches!(
                     action_of(key, new.is_some()),
@@ -594,4 +600,32 @@ fn is_same_key(old: &Value, new: &Value) -> bool {
     } else {
         old.is_identical(new)
     }
+}
+
+/// RESTRICT refuses even a new key that equals the old one, which the table's own checks take for no change.
+fn refuse_respelling(
+    host: &dyn Host,
+    parent: &Arc<Table>,
+    constraint: &Arc<Constraint>,
+    key: &ForeignKey,
+    old: &[Value],
+    new: &[Value],
+) -> Result<()> {
+    let is_equal = key.parent_columns.iter().all(|it| old[*it] == new[*it]);
+    let transaction = host.transaction();
+    if !is_equal
+        || transaction.ignores_foreign_keys(parent)
+        || transaction
+            .referencing_rows(constraint, old, None)?
+            .is_empty()
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "update or delete on table \"{}\" violates foreign key constraint \"{}\"",
+        parent.name, constraint.name
+    );
+    let mut error = Error::new(SqlState::FOREIGN_KEY_VIOLATION, message);
+    error.constraint = Some(constraint.name.clone());
+    Err(error)
 }
