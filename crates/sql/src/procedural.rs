@@ -189,6 +189,32 @@ fn checked_record(runner: &Runner, values: Vec<Value>, ty: &Type) -> Result<Valu
     record.cast(ty.base(), ty, Coercion::Assignment, runner)
 }
 
+/// Fails if a field's modifier has changed a value of RETURN QUERY, whose column had no modifier to tell that from.
+fn check_not_rounded(row: &[Value], returned: &Value) -> Result<()> {
+    let Some(record) = returned.as_record() else {
+        return Ok(());
+    };
+    for ((given, made), field) in row.iter().zip(&record.values).zip(record.fields()) {
+        if field.ty.typmod() >= 0
+            && !given.is_lazy()
+            && given.as_record().is_none()
+            && given != made
+        {
+            let detail = format!(
+                "A value does not fit the type {} of column \"{}\".",
+                field.ty.full_name(),
+                field.name
+            );
+            return Err(error!(
+                DATATYPE_MISMATCH,
+                "structure of query does not match function result type"
+            )
+            .with_detail(detail));
+        }
+    }
+    Ok(())
+}
+
 /// RETURN QUERY converts nothing: a query's columns must have the types of the function's result.
 fn check_returned_columns(columns: &[siding_query::OutputColumn], result: &Type) -> Result<()> {
     let wanted: Vec<&Type> = match (columns, result.fields()) {

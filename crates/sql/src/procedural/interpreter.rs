@@ -407,7 +407,9 @@ impl<'a> Frame<'a> {
         }
         super::check_returned_columns(results.columns().unwrap_or_default(), self.wanted.ty)?;
         while let Some((row, columns)) = results.next_with_columns(self.runner)? {
-            self.add_row(row_as(self.runner, row, columns, self.wanted.ty)?)?;
+            let value = row_as(self.runner, row, columns, self.wanted.ty)?;
+            super::check_not_rounded(row, &value)?;
+            self.add_row(value)?;
         }
         self.row_count = (self.rows.len() - before) as u64;
         self.set_found(self.row_count > 0);
