@@ -7,6 +7,6 @@
 
 **Fix.** They have PostgreSQL's signatures, and `ARRAY[...]` casts to `oidvector` and `int2vector`.
 
-**Tests.** The case of OTHER-3.
+**Tests.** The case of OTHER-3. By hand, ActiveRecord 6.1 connected, migrated, wrote, locked, upserted and dumped its schema.
 
 **Cost.** None.
