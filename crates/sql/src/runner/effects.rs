@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::rc::Rc;
+use std::time::Instant;
 
 use parking_lot::MutexGuard;
 use siding_tables::Oid;
@@ -139,8 +140,12 @@ impl Runner {
             return Ok(None);
         }
         // Before the turn is taken, since a deferred check may wait for a transaction that wants it.
-        self.transaction.set_constraints(None, false)?;
-        Ok(Some(self.engine().notifying.lock()))
+        self.transaction.run_deferred_checks()?;
+        let start = Instant::now();
+        let turn = self.engine().notifying.lock();
+        // It counts towards a strict commit's time-out.
+        self.transaction.note_wait(start.elapsed());
+        Ok(Some(turn))
     }
 
     pub(super) fn apply_effects(&self) {
