@@ -7,6 +7,7 @@
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run
+//! net/restored/ | node     the id of its latest run on an old folder     u64
 //! net/dial/ | address      who answered there, and when we last synced  peers::Acquaintance
 //! ```
 
@@ -25,6 +26,10 @@ pub(crate) const SYNC_MODE: &[u8] = b"net/mode";
 
 pub(crate) fn run_key(node: NodeId) -> Vec<u8> {
     [b"net/run/", &node.0[..]].concat()
+}
+
+pub(crate) fn restored_key(node: NodeId) -> Vec<u8> {
+    [b"net/restored/", &node.0[..]].concat()
 }
 
 pub(crate) fn dial_key(address: &str) -> Vec<u8> {

@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -64,6 +65,8 @@ pub(crate) struct CatchUp {
     pub run: Run,
     /// Whether the first copy has come in during this run.
     pub joined: watch::Sender<bool>,
+    /// Whether a peer has met a later run than this one.
+    is_restored: AtomicBool,
     started: Instant,
     state: Mutex<State>,
 }
@@ -120,6 +123,7 @@ impl CatchUp {
         Ok(Self {
             run,
             joined: watch::Sender::new(false),
+            is_restored: AtomicBool::new(false),
             started: Instant::now(),
             state: state.into(),
         })
@@ -127,6 +131,10 @@ impl CatchUp {
 
     pub fn is_joining(&self) -> bool {
         !self.state.lock().has_first_copy
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored.load(Ordering::Acquire)
     }
 
     pub fn waiting(&self) -> Option<String> {
@@ -157,7 +165,9 @@ impl CatchUp {
             state.ahead.push(peer);
             state.advanced_at.get_or_insert_with(Instant::now);
         }
-        local::write_if_possible(store, local::SELF, &state.saved)
+        let written = local::write_if_possible(store, local::SELF, &state.saved);
+        self.is_restored.store(true, Ordering::Release);
+        written
     }
 }
 

@@ -26,11 +26,11 @@ use siding_store::{
 use siding_sync::Authority;
 use tokio::sync::Notify;
 
-use crate::Result;
 use crate::error::Trouble;
 use crate::greeting::{Notice, encode};
 use crate::node::Node;
 use crate::peer::connection::Connection;
+use crate::{Result, local};
 
 /// How often an enquiry is passed on at most.
 const MAX_HOPS: u8 = 4;
@@ -63,6 +63,8 @@ pub struct Statement {
     /// The depot's run, and the sequence of its snapshot. Those of two runs cannot be put in order.
     run: u64,
     sequence: u64,
+    /// Whether that run began on an old folder, which may have the rows and lack their attachments.
+    is_restored: bool,
     positions: Vec<Seq>,
     signature: Signature,
 }
@@ -73,9 +75,11 @@ impl Enquiry {
     }
 
     /// What a statement signs: the whole enquiry, so that it cannot be passed off as the answer to another.
-    fn answer(&self, fleet: FleetId, run: u64, sequence: u64, positions: &[Seq]) -> [u8; 32] {
-        let content = encode(&(fleet.0, self, run, sequence, positions));
-        blake3::derive_key("siding delivery statement", &content)
+    fn answer(&self, fleet: FleetId, content: (u64, u64, bool, &[Seq])) -> [u8; 32] {
+        blake3::derive_key(
+            "siding delivery statement",
+            &encode(&(fleet.0, self, content)),
+        )
     }
 
     fn positions_in(&self, snapshot: &Snapshot) -> Result<Vec<Seq>> {
@@ -180,6 +184,17 @@ impl Node {
         member.is_some_and(|member| member.holdings == ScopeSet::Everything)
     }
 
+    /// Takes in that this run of `peer` began on an old folder. It says so at every contact, and only the first counts.
+    pub fn note_restored_run(&self, peer: NodeId, run: u64) {
+        let key = local::restored_key(peer);
+        let is_known = local::read(&self.store, &key).is_ok_and(|known| known == Some(run));
+        if self.holds_everything(peer) && !is_known {
+            // If the record is written and the doubt is lost in a crash, the keeper's own question still comes.
+            self.replica.blobs().doubt_keeper(peer);
+            _ = local::write(&self.store, &key, &run);
+        }
+    }
+
     pub fn hear_enquiry(
         &self,
         connection: &Connection,
@@ -225,6 +240,7 @@ impl Node {
             depot,
             run,
             sequence,
+            is_restored,
             ref positions,
             ..
         } = statement;
@@ -238,7 +254,7 @@ impl Node {
         };
         let message = open
             .enquiry
-            .answer(self.store.fleet(), run, sequence, positions);
+            .answer(self.store.fleet(), (run, sequence, is_restored, positions));
         // A depot that this node has yet to hear of counts once it has.
         let may_be_depot = self.authority.member(depot).is_none() || self.is_depot(depot);
         if !is_news || !may_be_depot || !statement.signature.is_by(depot, &message) {
@@ -255,7 +271,13 @@ impl Node {
                 let others = other_runs.iter().filter_map(|it| it.positions.get(index));
                 heads.insert(*lane, *others.fold(position, Ord::min));
             }
-            let only_given_up = own.only_given_up || own.connected_depots.contains(&depot);
+            // Sync with the depot itself is fresher than what has come another way.
+            let is_connected = self.peers.lock().connection_to(depot).is_some();
+            let only_given_up =
+                own.only_given_up || own.connected_depots.contains(&depot) || is_connected;
+            if is_restored {
+                self.note_restored_run(depot, run);
+            }
             if self.store.note_heads(depot, &heads, only_given_up) {
                 self.replica.note_loss(depot);
             }
@@ -334,7 +356,10 @@ impl Node {
         let connected_depots = BTreeSet::from_iter(peers.filter(|peer| self.is_depot(*peer)));
         if let Some(own) = &state.own
             && (own.only_given_up, &own.connected_depots) == (only_given_up, &connected_depots)
-            && state.open[&own.id].enquiry.lanes == lanes
+            && state
+                .open
+                .get(&own.id)
+                .is_some_and(|it| it.enquiry.lanes == lanes)
         {
             return;
         }
@@ -361,6 +386,8 @@ impl Node {
 
     /// A depot's part: answers each enquiry whose heads have moved.
     fn make_statements(&self, state: &mut State) -> Result<()> {
+        // First: finding that out wrote to the store, so the statement that says it has a later sequence.
+        let is_restored = self.catch_up.is_restored();
         let (snapshot, run) = (self.store.snapshot(), self.catch_up.run.id);
         let sequence = snapshot.sequence();
         for (id, open) in &mut state.open {
@@ -369,17 +396,20 @@ impl Node {
             }
             let positions = open.enquiry.positions_in(&snapshot)?;
             let known = open.statements.get(&(self.id, run));
-            if known.is_some_and(|known| known.positions == positions) {
+            if known.is_some_and(|known| {
+                (known.is_restored, &known.positions) == (is_restored, &positions)
+            }) {
                 continue;
             }
             let message = open
                 .enquiry
-                .answer(self.store.fleet(), run, sequence, &positions);
+                .answer(self.store.fleet(), (run, sequence, is_restored, &positions));
             let statement = Statement {
                 enquiry: *id,
                 depot: self.id,
                 run,
                 sequence,
+                is_restored,
                 positions,
                 signature: self.store.key().sign(&message),
             };

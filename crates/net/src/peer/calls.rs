@@ -328,7 +328,7 @@ impl Node {
         // A count of starts that has gone back tells of a restore before any comparison does.
         let is_old = |last: Run| last.number >= hello.run.number && last != hello.run;
         if reply.your_last_run.is_some_and(is_old) {
-            self.replica.blobs().doubt_keeper(peer);
+            self.note_restored_run(peer, hello.run.id);
         }
         let skew = (hello.clock as i64)
             .saturating_sub(now as i64)
