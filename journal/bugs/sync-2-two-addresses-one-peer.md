@@ -8,9 +8,8 @@ vote satisfied both addresses.
 **Fix.** A strict commit always counts distinct nodes. An address is dialled beside a connection that was not made through it until
 it has answered, and again and again while two addresses seem to lead to one node. An answer from another node is no longer thrown away.
 
-**Tests.** The case `strict_peer_is_never_dialled_again`, and `strict_node_counts_one_peer_once`.
+**Tests.** The case `strict_peer_is_never_dialled_again`, `strict_node_counts_one_peer_once` and `depots_swap_their_addresses`.
 
 **Cost.** A strict node that names one peer by two addresses now needs `--strict-quorum`. Two addresses of one node cost a handshake each
 at growing pauses, of up to 20 s on a strict node and half an hour on any other.
-
-**What is left.** `wait_for_sync` goes by who last answered at an address, so it can miss a node for one such pause after an address moves back.
+`wait_for_sync` has such addresses tried first, which takes a handshake, or 3 s the first time that one is silent.

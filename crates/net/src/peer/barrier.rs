@@ -13,6 +13,10 @@ use crate::peer::connection::Connection;
 /// How soon a waiting statement notices that it was cancelled.
 const CANCEL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How long an address that may have moved has to say who is there. One that stays silent may just be another way to
+/// a node that is connected.
+const ADDRESS_PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy)]
 enum Target {
     /// The index of a configured peer, which may not have answered yet.
@@ -31,6 +35,10 @@ impl Node {
     pub fn wait_for_sync(&self, timeout: Duration, cancelled: &dyn Fn() -> bool) -> bool {
         let started = Instant::now();
         let targets = self.targets();
+        let dials = self.peers.lock().dials.len();
+        if (0..dials).any(|index| self.is_doubled(index)) {
+            self.hurry();
+        }
         // What the first round brings from one peer, the second takes to the others.
         let rounds = targets.len().min(2);
         (0..rounds).all(|_| {
@@ -43,7 +51,9 @@ impl Node {
                 .collect();
             loop {
                 let seen = self.progress.count();
-                open.retain_mut(|question| !self.is_answered(question));
+                open.retain_mut(|question| {
+                    self.may_have_moved(question.target, started) || !self.is_answered(question)
+                });
                 let left = timeout.saturating_sub(started.elapsed());
                 if open.is_empty() || left.is_zero() || cancelled() {
                     return open.is_empty();
@@ -64,7 +74,29 @@ impl Node {
             .collect()
     }
 
+    /// Whether `target` is one of two addresses that seem to lead to one node, and has yet to be tried `since` then.
+    fn may_have_moved(&self, target: Target, since: Instant) -> bool {
+        let Target::Dial(index) = target else {
+            return false;
+        };
+        let is_doubled = self.is_doubled(index);
+        let dial = &self.peers.lock().dials[index];
+        let is_silent = dial
+            .checking_since
+            .is_some_and(|at| at.elapsed() > ADDRESS_PATIENCE);
+        // The address may have been in the middle of its last check when it was hurried.
+        let is_overdue = since.elapsed() > 2 * ADDRESS_PATIENCE;
+        is_doubled && dial.answered_at < Some(since) && !is_silent && !is_overdue
+    }
+
     fn is_answered(&self, question: &mut Question) -> bool {
+        // The answer of a node that has since turned out not to be at the address says nothing.
+        if let Target::Dial(index) = question.target {
+            let node = self.peers.lock().dials[index].node;
+            question
+                .asked
+                .take_if(|(connection, _)| Some(connection.peer) != node);
+        }
         if question
             .asked
             .as_ref()

@@ -55,7 +55,6 @@ pub(crate) async fn keep_dialling(node: Arc<Node>, udp: UdpPath, paths: Paths, i
         paths,
         index,
         troubled_since: None,
-        answered_at: None,
     };
     loop {
         node.dialling.until_paused(false).await;
@@ -74,8 +73,6 @@ struct Dialling {
     index: usize,
     /// Since when calls have been refused, or connections have failed.
     troubled_since: Option<Instant>,
-    /// When a handshake at this very address was last answered.
-    answered_at: Option<Instant>,
 }
 
 impl Dialling {
@@ -91,7 +88,7 @@ impl Dialling {
             let outcome = match link {
                 None => continue,
                 Some(Ok(link)) => {
-                    self.answered_at = Some(Instant::now());
+                    self.note_answer();
                     greet(&self.node, self.index, link).await
                 }
                 Some(Err(OtherFleet)) => {
@@ -131,9 +128,9 @@ impl Dialling {
     async fn find_better(&mut self, connection: &Connection) -> Link {
         let mut doubted_since = None;
         loop {
-            let is_checked = self
-                .answered_at
-                .is_some_and(|at| at.elapsed() < connection.age() + RECENT_ANSWER);
+            let answered_at = self.node.peers.lock().dials[self.index].answered_at;
+            let is_checked =
+                answered_at.is_some_and(|at| at.elapsed() < connection.age() + RECENT_ANSWER);
             if is_checked && !self.node.is_doubled(self.index) {
                 doubted_since = None;
                 tokio::select! {
@@ -151,16 +148,18 @@ impl Dialling {
             let pause = lasted.mul_f64(PAUSE_SHARE).clamp(LEAST_PAUSE, longest);
             _ = timeout(pause, self.node.dialling.hurried().changed()).await;
 
+            self.node.peers.lock().dials[self.index].checking_since = Some(Instant::now());
             let by_udp = async { Some(self.udp.dial().await) };
             let answer = self.paths.dial(by_udp, std::future::pending()).await;
             self.node.peers.lock().dials[self.index].greeting = false;
             match answer {
                 Some(Ok(link)) => {
-                    self.answered_at = Some(Instant::now());
+                    let has_moved = self.node.has_moved(self.index, &link);
+                    self.note_answer();
                     let returns_to_udp = connection.line.dialled
                         && connection.line.transport != Transport::Udp
                         && link.line.transport == Transport::Udp;
-                    if self.node.has_moved(self.index, &link) || returns_to_udp {
+                    if has_moved || returns_to_udp {
                         return link;
                     }
                     link.line.close();
@@ -171,8 +170,13 @@ impl Dialling {
         }
     }
 
+    fn note_answer(&self) {
+        let dial = &mut self.node.peers.lock().dials[self.index];
+        (dial.answered_at, dial.checking_since) = (Some(Instant::now()), None);
+    }
+
     /// Dials until there is a new link, or until some connection to the peer answers.
-    async fn dial(&mut self) -> Option<Answer> {
+    async fn dial(&self) -> Option<Answer> {
         let by_udp = async {
             tokio::select! {
                 link = self.udp.dial() => Some(link),
@@ -185,7 +189,7 @@ impl Dialling {
             return link;
         }
         if let Some(Ok(needless)) = link {
-            self.answered_at = Some(Instant::now());
+            self.note_answer();
             needless.line.close();
         }
         self.node.note_call(self.index, None);
@@ -276,7 +280,7 @@ impl Node {
     }
 
     /// Whether the node that last answered at the address numbered `index` did so at another too.
-    fn is_doubled(&self, index: usize) -> bool {
+    pub fn is_doubled(&self, index: usize) -> bool {
         let dials = &self.peers.lock().dials;
         let node = dials[index].node;
         node.is_some() && dials.iter().filter(|dial| dial.node == node).count() > 1

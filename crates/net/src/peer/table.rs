@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use siding_store::NodeId;
@@ -21,6 +21,10 @@ pub(crate) struct Dial {
     pub address: String,
     /// Who answered there last, in this run or an earlier one.
     pub node: Option<NodeId>,
+    /// When a handshake at this very address was last answered.
+    pub answered_at: Option<Instant>,
+    /// Since when it has been dialled in vain beside a connection to that node.
+    pub checking_since: Option<Instant>,
     /// Why the last call came to nothing.
     pub trouble: Option<Trouble>,
     /// What was in the way of the last try by TCP, while UDP is being tried too.
@@ -130,6 +134,8 @@ impl Peers {
         self.dials.push(Dial {
             address,
             node,
+            answered_at: None,
+            checking_since: None,
             trouble: None,
             tcp_obstacle: None,
             greeting: false,
