@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_members::{Membership, Refusal};
 use siding_store::{BlobId, NodeId, Reached, ScopeSet, Store, Unsynced};
+use siding_sync::blobs::Exchange;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -103,6 +104,9 @@ impl Network {
         let discovering_at = local_address.filter(|_| config.discover);
         let node = Arc::new(Node::open(store, config)?);
         node.pause_routers();
+        if let Err(error) = node.clerk.remove_unfinished() {
+            tracing::warn!(%error, hint = "it is tried again at the next start", "could not remove unfinished strict copies");
+        }
         node.review()?;
         if let Some(strict) = node.strict {
             node.store
@@ -342,6 +346,11 @@ impl Network {
     /// Strict writers' transactions that are stored here and whose outcome is not known.
     pub fn in_doubt(&self) -> Result<Vec<InDoubt>> {
         self.node.in_doubt()
+    }
+
+    /// The node's dealings in large values.
+    pub fn blobs(&self) -> &Exchange {
+        self.node.replica.blobs()
     }
 
     /// Commits or discards a transaction that is in doubt. Tells whether there was one with this id.

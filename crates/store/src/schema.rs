@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::bytes::put_sized;
 use crate::rocks::keys::{self, Sink};
-use crate::{Blobs, ColumnId, Document, RowKey, TableId};
+use crate::{Blobs, ColumnId, Document, Result, RowKey, Snapshot, TableId, Version};
 
 /// The stack for any thread that may call a [`Schema`]. Values and expressions nest a thousand deep, a peer can send
 /// either, and an overflow ends the process. Only the pages that are touched take memory.
@@ -38,6 +38,26 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// Whether the rows of `table` belong in scopes.
+    fn is_scoped(&self, _table: TableId) -> bool {
+        false
+    }
+
+    /// The transactions that gave the scoped tables of `snapshot`, whose schema this is, their rules.
+    fn scopings(&self, _snapshot: &Snapshot) -> Result<Vec<Version>> {
+        Ok(Vec::new())
+    }
+
+    /// For each unique index of `table`, the columns that decide a row's entry in it.
+    fn unique_keys(&self, _table: TableId) -> Vec<Vec<ColumnId>> {
+        Vec::new()
+    }
+
+    /// The foreign keys that point to `table`.
+    fn referrers(&self, _table: TableId) -> Vec<Referrer> {
+        Vec::new()
+    }
+
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.
     fn rederive(
         &self,
@@ -49,6 +69,13 @@ pub trait Schema: Any + Send + Sync {
         earlier.derive(key, document, Document::EMPTY, out);
         self.derive(key, Document::EMPTY, document, out);
     }
+}
+
+/// A foreign key, as its parent table sees it.
+pub struct Referrer {
+    pub parent_columns: Vec<ColumnId>,
+    pub child: TableId,
+    pub child_columns: Vec<ColumnId>,
 }
 
 /// Receives what a [`Schema`] derives.

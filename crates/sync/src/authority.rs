@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
+use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Version};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,12 @@ pub trait Authority: Send + Sync {
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
+    /// Whether this peer's right to write in some of `scopes` has lapsed. It may have had it when it
+    /// sent a batch that is still waiting.
+    fn has_lapsed(&self, _peer: &NodeId, _scopes: &ScopeSet) -> bool {
+        false
+    }
+
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this
     /// one may change.
     fn check_sender(&self, _peer: &NodeId, _item: &Item) -> Result<(), String> {
@@ -37,6 +43,23 @@ pub trait Authority: Send + Sync {
 
     /// The same for a move, if it is news to this node.
     fn check_mover(&self, _peer: &NodeId, _step: &SignedMove) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// The same for one scope of a move, just before it is applied. Its signer may have been
+    /// introduced by the same batch, and so have been unknown until now.
+    fn check_late_mover(
+        &self,
+        _peer: &NodeId,
+        _signer: NodeId,
+        _scope: ScopeId,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Is given a peer's catalog items just before they are checked for applying. It may commit
+    /// statements that make some of them harmless.
+    fn disarm(&self, _peer: &NodeId, _items: &[&Item]) -> Result<(), String> {
         Ok(())
     }
 
@@ -78,6 +101,16 @@ pub trait Review: Send + Sync {
 
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
+
+    /// Whether `node` has never had the rows that `transaction` took out of the global scope.
+    fn has_joined_after(&self, _node: NodeId, _transaction: Version) -> bool {
+        false
+    }
+
+    /// Whether whoever has one of these keys can have made the other.
+    fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
+        one == other
+    }
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or
     /// beyond.

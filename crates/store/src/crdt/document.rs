@@ -12,6 +12,7 @@
 //! erased is therefore an update that the deleter never saw, or else another node's conversion of one that it did.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -176,6 +177,14 @@ impl Document {
         }
         let cells = into_order(std::mem::take(self).into_all_cells());
         (self.cells, self.unproven) = cells.into_iter().partition(|cell| is_proven(cell.scope));
+    }
+
+    /// Sets the fragments in `scopes` aside with the unproven ones, until the next review.
+    pub(crate) fn hide(&mut self, scopes: &BTreeSet<ScopeId>) {
+        if !scopes.is_empty() && self.cells.iter().any(|cell| scopes.contains(&cell.scope)) {
+            let shown = BTreeSet::from_iter(self.cells.iter().map(|cell| cell.scope));
+            self.partition(|scope| shown.contains(&scope) && !scopes.contains(&scope));
+        }
     }
 
     /// Merges `other` in, with its unproven cells, and tells whether that changed anything.
@@ -346,6 +355,11 @@ impl Document {
         })
     }
 
+    /// Whether the row was deleted by one node while another, which saw it alive, dropped its table.
+    pub fn has_unseen_delete(&self) -> bool {
+        is_unseen_delete(self.cell(ColumnId::DELETED), self.cell(ColumnId::YIELDED))
+    }
+
     /// Whether queries on this node return the row.
     pub fn is_visible(&self) -> bool {
         !self.is_deleted() && self.is_here()
@@ -427,6 +441,12 @@ impl Document {
         self.unproven.retain(keep);
         self.cells.len() + self.unproven.len() < len
     }
+}
+
+/// Whether a row's [`ColumnId::DELETED`] has beaten a delete that yields, and nobody has dismissed that.
+pub(crate) fn is_unseen_delete(deleted: Option<&Cell>, yielded: Option<&Cell>) -> bool {
+    yielded.is_some_and(|cell| !cell.value.is_empty())
+        && deleted.is_some_and(|cell| cell.version > Version::YIELDING)
 }
 
 /// Puts `cells` in order, with only the greatest of each scope and column.

@@ -1,6 +1,7 @@
 //! One sequence during one run of a node: its count, and how far that is saved and marked.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -13,8 +14,10 @@ use super::Subject;
 use super::columns::Columns;
 use super::count::{Count, Position, Stretch, Terms};
 use super::floors::{Change, Floor, Floors, Viewpoint};
+use super::held::{HeldKeys, LOOKED_AHEAD, Rows};
+use super::inheritance::Inheritance;
 use super::layout::{Lane, Layout};
-use super::loans::{self, Request};
+use super::loans::{self, Need, Request};
 use super::marks::{Mark, MarkKey, Run};
 use super::records::{self, LOANS, TABLET_FLOORS};
 use crate::catalog::stored::to_bytes;
@@ -44,7 +47,10 @@ const LOAN_MIN: u64 = 64;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(10);
 
-const REMEDY: &str = "Connect it to a depot, which lends it more. Or, on a depot, change the column and its sequence to bigint.";
+/// How long an heir goes by the loans that it has read. Its predecessor's last ones come in with their borrowers.
+const LOANS_FRESH_FOR: Duration = Duration::from_secs(1);
+
+const REMEDY: &str = "Connect it to a depot, which lends it more, and revoke any depot that is gone for good. Or, on a depot, change the column and its sequence to bigint.";
 
 /// A count on disk. It is ahead of all values that have been handed out.
 #[derive(Serialize, Deserialize)]
@@ -63,6 +69,15 @@ struct Asked {
     had_none_left: bool,
 }
 
+/// How things stood when all loans were last read.
+#[derive(Clone)]
+struct LoansRead {
+    at: Instant,
+    own_merges: u64,
+    layout_id: u64,
+    inherited: Arc<[u16]>,
+}
+
 /// What a commit takes along to other nodes, to be noted once it has succeeded.
 pub(super) struct News {
     floor_change: Option<Change>,
@@ -77,6 +92,8 @@ pub(super) enum Next {
         value: i64,
         warning: Option<String>,
     },
+    /// The next value is a key already, and has been passed over.
+    Held,
     /// There is none left, but a loan may be on its way.
     Wait,
 }
@@ -91,6 +108,7 @@ pub(super) struct Running {
     /// `None` in no fleet, which counts as the founder does.
     member: Option<Member>,
     lineage: Lineage,
+    inheritance: Arc<Inheritance>,
     /// Whether the node is set up for peers, so that a copy cannot take itself to be alone.
     expects_peers: bool,
     /// See [`Mark::author`].
@@ -101,6 +119,9 @@ pub(super) struct Running {
 
     /// The values that come next, so that they need not be looked for each time.
     stretch: Option<Stretch>,
+    /// `None` until it is needed, and after a change of the schema.
+    held: Option<HeldKeys>,
+    has_read_columns: bool,
     /// How many values this run has taken, and may take before the count must be saved again.
     taken: u64,
     saved_until: u64,
@@ -110,6 +131,7 @@ pub(super) struct Running {
     turns: u64,
     saved_at_turn: u64,
     asked: Option<Asked>,
+    has_unsaved_loan: bool,
     warn_below: u64,
     has_moved_away: bool,
     /// Whether the next value from a wide lane is one that another run could come to as well.
@@ -121,13 +143,17 @@ pub(super) struct Running {
     catalog_version: u64,
     read_at: u64,
     own_merges: u64,
-    /// The value of `own_merges` when this node's loans were last looked up.
-    loans_checked_at: Option<u64>,
+    loans_read: Option<LoansRead>,
 }
 
 impl Running {
     /// One that has taken nothing, and has not looked for what earlier runs took.
-    pub fn new(subject: Subject, expects_peers: bool, column_max: i64) -> Result<Self> {
+    pub fn new(
+        subject: Subject,
+        expects_peers: bool,
+        column_max: i64,
+        inheritance: Arc<Inheritance>,
+    ) -> Result<Self> {
         let own_merges = subject.store.own_merges();
         let snapshot = subject.store.snapshot();
         let lineage = Lineage::of(subject.store).map_err(from_members)?;
@@ -142,6 +168,7 @@ impl Running {
             floor_change: None,
             member,
             lineage,
+            inheritance,
             expects_peers,
             author: Mark::author(subject.store.node(), seat),
             mark_key: MarkKey::of(subject.store.key()),
@@ -152,12 +179,15 @@ impl Running {
             },
             column_max,
             stretch: None,
+            held: None,
+            has_read_columns: false,
             taken: 0,
             saved_until: 0,
             marked_until: HashMap::default(),
             turns: 0,
             saved_at_turn: 0,
             asked: None,
+            has_unsaved_loan: false,
             warn_below: u64::MAX,
             has_moved_away: false,
             owes_leap: true,
@@ -165,7 +195,7 @@ impl Running {
             catalog_version: subject.catalog.version(),
             read_at: snapshot.sequence(),
             own_merges,
-            loans_checked_at: None,
+            loans_read: None,
         })
     }
 
@@ -179,7 +209,9 @@ impl Running {
             draft.delete_local(&key);
             subject.store.commit(draft).map_err(from_store)?;
         }
-        if self.lineage.generation > 0 && !self.terms.is_founder() {
+        // So may the original of a restored founder have done, whose rows are with an absent tablet.
+        let may_be_repeated = self.lineage.may_lack_work && !self.is_alone(&snapshot);
+        if self.lineage.generation > 0 && (!self.terms.is_founder() || may_be_repeated) {
             self.move_away(subject.sequence);
         }
         Ok(())
@@ -203,7 +235,10 @@ impl Running {
         let is_alone = started_alone && self.may_be_alone();
         match saved {
             Some(saved) => self.count = saved.count,
-            None => self.follow_cycle(subject.sequence),
+            None => {
+                self.count.checks_plain = !self.is_alone(&snapshot);
+                self.follow_cycle(subject.sequence);
+            }
         }
 
         // A mark of a run that the saved count comes from is only further ahead, and would leave a
@@ -237,6 +272,13 @@ impl Running {
     fn may_be_alone(&self) -> bool {
         let is_suspect = self.expects_peers && self.lineage.generation > 0;
         self.terms.is_founder() && !(is_suspect && self.terms.layout.is_wide())
+    }
+
+    /// Whether the founder has left its plain count, because another run may have gone on in it.
+    pub fn has_left_plain_count(&self, snapshot: &Snapshot) -> bool {
+        (self.has_moved_away || self.lineage.generation > 0)
+            && self.count.position != self.count.plain.position
+            && !self.is_alone(snapshot)
     }
 
     /// Whether this node both may hold every scope and does.
@@ -303,6 +345,15 @@ impl Running {
         if is_redefined {
             self.column_max = Columns::of(subject.catalog).largest_value(sequence.oid);
             self.stretch = None;
+            self.held = None;
+            self.has_read_columns = false;
+        }
+        if let Some(held) = &mut self.held
+            && snapshot.last_merge() > self.read_at
+        {
+            for table in snapshot.merged_since(self.read_at) {
+                held.note_merge(table);
+            }
         }
         if has_new_members {
             self.member = Roster::new(&snapshot).local().map_err(from_members)?;
@@ -412,6 +463,7 @@ impl Running {
         if all != *borrowed {
             *borrowed = all;
             self.asked = None;
+            self.has_unsaved_loan = true;
             self.warn_below = u64::MAX;
             self.turn();
         }
@@ -426,13 +478,16 @@ impl Running {
         self.turn();
     }
 
-    pub fn next(&mut self, subject: Subject) -> Result<Next> {
+    pub fn next(&mut self, subject: Subject, rows: Rows) -> Result<Next> {
         let (sequence, snapshot) = (subject.sequence, subject.store.snapshot());
         let is_alone = self.is_alone(&snapshot);
         if is_alone && !sequence.cycle {
             self.extend_plain_count(sequence);
         }
         let is_shared = !is_alone && !sequence.cycle;
+        if is_shared && !self.has_read_columns && self.find_stretch() && self.is_in_lane() {
+            self.look_at_columns(subject, rows)?;
+        }
         if is_shared && !self.find_stretch() {
             self.borrow_if_low(subject, true)?;
             if !self.find_stretch() {
@@ -448,7 +503,9 @@ impl Running {
             let ahead = (self.taken / 8).clamp(SAVED_AHEAD_MIN, SAVED_AHEAD_MAX);
             self.save(subject, self.affordable(ahead, is_shared))?;
         }
+        let mut is_held = false;
         if is_shared && self.find_stretch() {
+            is_held = self.is_next_held(subject, rows)?;
             let stretch = self.stretch.as_mut().expect("it was just found");
             self.count.take(&self.terms, stretch, 1);
         } else {
@@ -458,8 +515,48 @@ impl Running {
             self.stretch = None;
         }
         self.taken += 1;
+        if is_held {
+            return Ok(Next::Held);
+        }
         let value = self.count.position.last;
         Ok(Next::Value { value, warning })
+    }
+
+    fn is_in_lane(&self) -> bool {
+        self.stretch.is_some_and(|stretch| stretch.is_in_lane())
+    }
+
+    /// A column without an index cannot be asked for each value. So it is read once, when this node
+    /// first counts in the lanes of a layout. That finds the keys of an earlier sequence or layout.
+    fn look_at_columns(&mut self, subject: Subject, rows: Rows) -> Result<()> {
+        let (held, layout) = (HeldKeys::new(subject), self.terms.layout);
+        if !layout.is_wide() && !self.is_in_use() {
+            let (lane, share) = (self.terms.lane(), self.count.share_mut(&self.terms));
+            held.visit_unindexed(rows, |key| {
+                if let Some((found_in, address)) = layout.address_at(layout.rank(key))
+                    && (Some(found_in) == lane || share.borrowed.contains(address))
+                {
+                    share.marked.insert(address..address + 1);
+                }
+            })?;
+            self.turn();
+        }
+        self.has_read_columns = true;
+        Ok(())
+    }
+
+    /// Whether the first value of the stretch is a key already, and is to be passed over.
+    fn is_next_held(&mut self, subject: Subject, rows: Rows) -> Result<bool> {
+        let Some(stretch) = self
+            .stretch
+            .filter(|it| it.is_in_lane() || self.count.checks_plain)
+        else {
+            return Ok(false);
+        };
+        let layout = self.terms.layout;
+        let last = stretch.first + i128::from(stretch.count.min(LOOKED_AHEAD) - 1) * layout.step;
+        let held = self.held.get_or_insert_with(|| HeldKeys::new(subject));
+        held.contains(layout.value(stretch.first), layout.value(last), rows)
     }
 
     /// Tells whether there is a value left.
@@ -602,7 +699,12 @@ impl Running {
         draft.skip_gate();
         let without_slot = self.member.as_ref().filter(|member| member.slot.is_none());
         let lender = without_slot.map(|member| member.inviter);
-        let request = Request::next_in(&seen, self.terms.layout_id, wanted, lender);
+        let need = Need {
+            wanted,
+            left,
+            taken: self.taken,
+        };
+        let request = Request::next_in(&seen, self.terms.layout_id, need, lender);
         request.write(key, &seen, Location::of(scope), &mut draft)?;
         subject.store.commit(draft).map_err(from_store)?;
         self.asked = Some(Asked {
@@ -611,7 +713,9 @@ impl Running {
             had_none_left: has_run_out,
         });
         // Any other depot keeps its small bank for when the founder cannot be reached.
-        if is_needed && (self.terms.is_founder() || has_run_out) {
+        let is_first_lender =
+            self.terms.is_founder() || self.inheritance.slots(subject.store)?.contains(&0);
+        if is_needed && (is_first_lender || has_run_out) {
             self.lend(subject, key)?;
         }
         Ok(())
@@ -639,13 +743,12 @@ impl Running {
         if request.layout_id != self.terms.layout_id || !holds_everything {
             return Ok(());
         }
-        if self.loans_checked_at != Some(self.own_merges) {
-            let known = loans::lent(&snapshot, oid, None, self.terms.layout_id)?;
-            self.count.share_mut(&self.terms).lent.insert_all(&known);
-            self.loans_checked_at = Some(self.own_merges);
-        }
-        let generation = self.lineage.generation;
-        let values = self.count.lend(&self.terms, generation, request.wanted);
+        let inherited = self.inheritance.slots(subject.store)?;
+        self.read_loans(&snapshot, oid, &inherited)?;
+        let (generation, fleet) = (self.lineage.generation, Roster::new(&snapshot).size());
+        let values = self
+            .count
+            .answer(&self.terms, generation, &inherited, request.need, fleet);
         if values.ranges().next().is_none() {
             return Ok(());
         }
@@ -653,6 +756,26 @@ impl Running {
         request.answer(key, &seen, values, &mut draft)?;
         self.save_with(subject, 0, draft)?;
         self.take_loans(&subject.store.snapshot(), oid)
+    }
+
+    /// Takes in the loans that other runs of this node have made, and the depots that it has inherited from.
+    fn read_loans(&mut self, snapshot: &Snapshot, oid: Oid, inherited: &Arc<[u16]>) -> Result<()> {
+        let (own_merges, layout_id) = (self.own_merges, self.terms.layout_id);
+        let is_fresh = self.loans_read.as_ref().is_some_and(|read| {
+            (read.own_merges, read.layout_id, &read.inherited) == (own_merges, layout_id, inherited)
+                && (inherited.is_empty() || read.at.elapsed() < LOANS_FRESH_FOR)
+        });
+        if !is_fresh {
+            let known = loans::lent(snapshot, oid, None, layout_id)?;
+            self.count.share_mut(&self.terms).lent.insert_all(&known);
+            self.loans_read = Some(LoansRead {
+                at: Instant::now(),
+                own_merges,
+                layout_id,
+                inherited: inherited.clone(),
+            });
+        }
+        Ok(())
     }
 
     /// Saves the count as it will be after `ahead` more values.
@@ -680,6 +803,7 @@ impl Running {
         subject.store.commit(draft).map_err(from_store)?;
         self.saved_until = self.taken + ahead;
         self.saved_at_turn = self.turns;
+        self.has_unsaved_loan = false;
         self.note_stored(change);
         Ok(())
     }
@@ -713,6 +837,22 @@ impl Running {
             self.save(subject, 0)?;
         }
         Ok(())
+    }
+
+    /// Saves the count if a loan has come. The loan's row goes with its scope, and a copy of this
+    /// directory does not look for it.
+    pub fn save_new_loans(&mut self, subject: Subject) -> Result<()> {
+        if self.has_unsaved_loan {
+            self.save(subject, 0)?;
+        }
+        Ok(())
+    }
+
+    /// Whether anything has been lent to this directory.
+    pub fn has_borrowed(&self, subject: Subject, snapshot: &Snapshot) -> Result<bool> {
+        let (oid, directory) = (subject.sequence.oid, Some(self.lineage.id));
+        let lent = loans::lent(snapshot, oid, directory, self.terms.layout_id)?;
+        Ok(lent.ranges().next().is_some())
     }
 
     pub fn is_saved_ahead(&self) -> bool {
@@ -812,7 +952,12 @@ impl Running {
 }
 
 fn terms(sequence: &Sequence, column_max: i64, member: Option<&Member>, floors: Floors) -> Terms {
-    let layout = Layout::new(sequence, column_max, floors.highest().set_to);
+    let Floor { set_to, narrow, .. } = floors.highest();
+    let mut layout = Layout::new(sequence, column_max, set_to);
+    // A `smallint` has come to refer to a sequence that is past 2^15 already. Its inserts must go on.
+    if column_max <= i16::MAX.into() && narrow >= layout.end {
+        layout = Layout::new(sequence, i32::MAX.into(), set_to);
+    }
     Terms {
         layout,
         layout_id: layout.id(),
