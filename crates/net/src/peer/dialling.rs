@@ -151,20 +151,17 @@ impl Dialling {
             let by_udp = async { Some(self.udp.dial().await) };
             let answer = self.paths.dial(by_udp, std::future::pending()).await;
             self.node.peers.lock().dials[self.index].greeting = false;
-            match answer {
-                Some(Ok(link)) => {
-                    let has_moved = self.node.has_moved(self.index, &link);
-                    self.note_answer();
-                    let returns_to_udp = connection.line.dialled
-                        && connection.line.transport != Transport::Udp
-                        && link.line.transport == Transport::Udp;
-                    if has_moved || returns_to_udp {
-                        return link;
-                    }
-                    link.line.close();
+            // An address that leads to another fleet is no way to a better link.
+            if let Some(Ok(link)) = answer {
+                let has_moved = self.node.has_moved(self.index, &link);
+                self.note_answer();
+                let returns_to_udp = connection.line.dialled
+                    && connection.line.transport != Transport::Udp
+                    && link.line.transport == Transport::Udp;
+                if has_moved || returns_to_udp {
+                    return link;
                 }
-                // It is no way to this fleet, and the node that was there is connected anyway.
-                Some(Err(OtherFleet)) | None => {}
+                link.line.close();
             }
         }
     }
