@@ -211,7 +211,11 @@ impl References {
 fn references(key: RowKey, document: &Document) -> SmallVec<[(BlobId, bool); 1]> {
     let mut found = SmallVec::<[(BlobId, bool); 1]>::new();
     for cell in document.all_cells() {
-        if let Some(reference) = cell.blob(key) {
+        // A late move copies the cells of a row that has been deleted, and whose files are gone. An
+        // ordinary value has come with its batch, and must be here for the next peer.
+        if let Some(reference @ (_, is_attachment)) = cell.blob(key)
+            && !(is_attachment && document.is_deleted() && document.was_seen_by_delete(cell))
+        {
             found.push(reference);
         }
     }

@@ -58,6 +58,12 @@ pub(crate) fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]
     )
 }
 
+/// Whether a node that had the row has said that it was collected, and nobody has taken that back.
+pub(crate) fn has_epitaph(document: &Document) -> bool {
+    let mark = document.cell(ColumnId::ROOTLESS);
+    mark.is_some_and(|mark| mark.version.time.micros == Word::Known as u64)
+}
+
 /// The mark that a row which has moved needs, if any. Only one in the scope of the insert is taken back, because that comes
 /// with any live set that would take the root away.
 pub(crate) fn word_on_root(document: &Document) -> Option<Cell> {

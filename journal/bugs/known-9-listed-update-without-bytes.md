@@ -1,0 +1,15 @@
+# KNOWN-9: an overwritten attachment was listed as `update_delete`, without its bytes
+
+**How it showed.** In simulation seed 5100868 every node listed an update whose file nobody had.
+
+**Cause.** The write had been overwritten, and its row deleted and collected. A stale node that still had it got a live set from a node that had never seen
+it, and so kept it as late. Repair then took it back to the nodes that had collected it.
+
+**Fix.** Those nodes get the stale node's mark of the collected row by sync. When repair then offers a write that their heads cover and they do not have,
+they announce its erasure. A node that had merely lost the row would lack the mark too, and is still repaired.
+
+**Test.** `an_overwritten_attachment_is_not_listed_without_its_bytes`.
+
+**Cost.** None.
+
+**What is left.** The stale node lists the write until the next audit with a node that has had it.
