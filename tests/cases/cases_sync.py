@@ -452,7 +452,6 @@ def first_copy_outgrows_memory_for_heads(f):
     joins(f, new, depot, 90)
 
 
-@expected_failure
 @by_hand("it takes 15 minutes and over 7 GB")
 @case("stuck", "SYNC-10")
 def first_copy_outgrows_its_frame(f):

@@ -58,6 +58,11 @@ impl Config {
         self.chunk_positions as usize * 8
     }
 
+    /// How much of a batch's live sets goes in one frame, usually 16 MiB.
+    pub(crate) fn live_set_bytes(&self) -> usize {
+        self.chunk_positions as usize * 512
+    }
+
     /// The rows of a backlog that are applied at a time: about a million, or a few seconds' work.
     pub(crate) fn portion_rows(&self) -> u64 {
         self.chunk_positions * 32

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | count | head ... | chunk |
+//! live_sets: | count | (1 if it goes on in the next frame | length | bytes) ... |
 //! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... |
 //!        | the time of its latest transaction | count | the time of an undecided transaction ... |
 //! dep.:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
@@ -16,7 +17,7 @@
 //! A head travels with the first rows of its span, which gives its lane and position.
 
 use bytes::Bytes;
-use siding_store::{Dependency, Head, LiveSet, NodeId, Origin, ScopeId, Signature, WriterId};
+use siding_store::{Dependency, Head, NodeId, Origin, ScopeId, Signature, WriterId};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, MAX_FRAME_BYTES, Put, seal, unseal};
@@ -28,13 +29,21 @@ const OFFERS: u8 = 4;
 const HAS_LIVE_SETS: u8 = 8;
 const CONTINUES: u8 = 16;
 
+/// An encoded live set, or as much of one as goes in one frame.
+#[derive(Clone, Copy)]
+pub(crate) struct LiveSetPiece<'a> {
+    pub bytes: &'a [u8],
+    /// Whether the next piece is of the same live set.
+    pub has_more: bool,
+}
+
 pub(crate) struct Frame<'a> {
     /// The round and the manifest, in the first frame of a batch.
     pub beginning: Option<(u64, Manifest)>,
     pub is_offer: bool,
     /// They come with the first rows, since even a part of the batch lacks the tombstones that they
-    /// stand for.
-    pub live_sets: Vec<LiveSet>,
+    /// stand for. What does not fit there comes before, in frames that have no rows.
+    pub live_sets: Vec<LiveSetPiece<'a>>,
     /// How far this frame takes the batch, or `None` if to its end.
     pub reach: Option<Cursor>,
     /// Their positions are not filled in.
@@ -46,7 +55,7 @@ pub(crate) struct Frame<'a> {
 impl<'a> Frame<'a> {
     pub(crate) fn encode(
         beginning: Option<(u64, &Manifest)>,
-        live_sets: &[LiveSet],
+        live_sets: &[LiveSetPiece],
         reach: Option<Cursor>,
         heads: &[Head],
         chunk: &[u8],
@@ -61,9 +70,10 @@ impl<'a> Frame<'a> {
         if !live_sets.is_empty() {
             bytes[0] |= HAS_LIVE_SETS;
             bytes.put_varint(live_sets.len() as u64);
-            live_sets
-                .iter()
-                .for_each(|live_set| bytes.put_bytes(&live_set.encode()));
+            for piece in live_sets {
+                bytes.push(u8::from(piece.has_more));
+                bytes.put_bytes(piece.bytes);
+            }
         }
         if let Some(cursor) = reach {
             cursor.encode(&mut bytes);
@@ -106,8 +116,10 @@ impl<'a> Frame<'a> {
         } else {
             Some((reader.varint()?, Manifest::decode(&mut reader)?))
         };
-        let live_set = |reader: &mut ByteReader| {
-            LiveSet::decode(reader.bytes()?).ok_or(Error::Malformed("its live set is unreadable"))
+        let live_set = |reader: &mut ByteReader<'a>| {
+            let has_more = reader.byte()? != 0;
+            let bytes = reader.bytes()?;
+            Ok(LiveSetPiece { bytes, has_more })
         };
         let live_sets = if flags & HAS_LIVE_SETS == 0 {
             Vec::new()

@@ -81,6 +81,8 @@ pub(crate) struct Payload {
     cursor: Cursor,
     heads: VersionVector,
     live_sets: Vec<LiveSet>,
+    /// The start of a live set whose rest is yet to come. It counts for nothing until then.
+    unfinished_live_set: Vec<u8>,
     /// `None` while the items are only in the file.
     items: Option<Batch>,
     /// For a repair, whose items come in any order: the row at each place that it has brought.
@@ -252,8 +254,18 @@ impl Payload {
         for (_, part) in manifest.between(start, end) {
             addition.positions = addition.positions.saturating_add(part.len());
         }
-        for live_set in frame.live_sets {
-            self.add_live_set(manifest, live_set, &mut addition)?;
+        for piece in frame.live_sets {
+            self.unfinished_live_set.extend_from_slice(piece.bytes);
+            if piece.has_more {
+                addition.memory += piece.bytes.len();
+            } else {
+                let live_set = LiveSet::decode(&std::mem::take(&mut self.unfinished_live_set))
+                    .ok_or(Error::Malformed("its live set is unreadable"))?;
+                self.add_live_set(manifest, live_set, &mut addition)?;
+            }
+        }
+        if !self.unfinished_live_set.is_empty() && (end > start || addition.is_last) {
+            return Err(Error::Malformed("its live set is cut short"));
         }
         for (span, head) in manifest.begun_between(start, end).zip(frame.heads) {
             self.add_head(checker, span, head, &mut addition)?;
