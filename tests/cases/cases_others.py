@@ -44,7 +44,6 @@ def restored_depot_without_duplicate_parent(f):
     repair_then_restore(f, has_duplicate=False)
 
 
-@expected_failure
 @case("promise", "OTHER-2")
 def strict_node_accepts_setval_while_cut_off(f):
     """setval changes what every node's nextval gives, so a strict node that reaches no peer must refuse it."""
@@ -59,7 +58,6 @@ def strict_node_accepts_setval_while_cut_off(f):
     f.expect((got := depot.one("SELECT nextval('s')")) == 1, f"never-visible: the depot's nextval gives {got}")
 
 
-@expected_failure
 @case("promise", "OTHER-3")
 def rails_driver_cannot_connect(f):
     """ActiveRecord reads the catalogs with these two casts. The answers are PostgreSQL 15's."""

@@ -17,6 +17,7 @@ mod disowning;
 mod error;
 mod invite;
 mod lapse;
+mod latecomers;
 mod layout;
 mod lineage;
 mod membership;

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
+use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Version};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,12 @@ pub trait Authority: Send + Sync {
     fn may_take_over(&self, peer: &NodeId) -> bool {
         self.rights(peer)
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
+    }
+
+    /// Whether this peer's right to write in some of `scopes` has lapsed. It may have had it when it
+    /// sent a batch that is still waiting.
+    fn has_lapsed(&self, _peer: &NodeId, _scopes: &ScopeSet) -> bool {
+        false
     }
 
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this
@@ -66,6 +72,13 @@ pub trait Authority: Send + Sync {
         self.members().iter().any(|(member, _)| member == node)
     }
 
+    /// Whether a node is revoked or replaced, so that nothing is safe for being there. Unlike
+    /// [`is_standing`](Self::is_standing), it goes by a peer's credential if the roster has yet to
+    /// list that peer.
+    fn has_left(&self, node: &NodeId) -> bool {
+        !self.is_standing(node)
+    }
+
     /// Is given all unapplied catalog items while a batch is held back. If they take a scope from
     /// this node, its [rights](Self::rights) must say so now: the peers no longer send that scope,
     /// so the batch waits for it to be given up. Likewise if they give a scope to one of the
@@ -88,6 +101,16 @@ pub trait Review: Send + Sync {
 
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
+
+    /// Whether `node` has never had the rows that `transaction` took out of the global scope.
+    fn has_joined_after(&self, _node: NodeId, _transaction: Version) -> bool {
+        false
+    }
+
+    /// Whether whoever has one of these keys can have made the other.
+    fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
+        one == other
+    }
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or
     /// beyond.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Credential, Member, Review, Roster};
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store};
+use siding_store::{
+    Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store, Version,
+};
 use siding_sync::Rights;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -167,6 +169,14 @@ impl siding_sync::Authority for Authority {
         is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
     }
 
+    fn has_lapsed(&self, peer: &NodeId, scopes: &ScopeSet) -> bool {
+        self.member(*peer).is_some_and(|member| {
+            let keeps_them =
+                member.shut_out.is_none() && member.holdings.union(scopes) == member.holdings;
+            member.has_lapsed(self.now()) && !keeps_them
+        })
+    }
+
     fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
         let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
             return Ok(());
@@ -241,6 +251,15 @@ impl siding_sync::Authority for Authority {
         let (mut cache, _) = self.fresh_cache();
         let read = || self.members().iter().map(|(node, _)| *node).collect();
         cache.standing.get_or_insert_with(read).contains(node)
+    }
+
+    fn has_left(&self, node: &NodeId) -> bool {
+        if self.is_standing(node) {
+            return false;
+        }
+        let listed = Roster::new(&self.store.snapshot()).member(*node);
+        let is_newcomer = matches!(listed, Ok(None)) && self.rights(node).is_some();
+        !is_newcomer
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {
@@ -348,6 +367,16 @@ impl siding_sync::Review for Verdicts {
 
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
         self.ask(|review| review.check_writer(node, scope))
+    }
+
+    fn has_joined_after(&self, node: NodeId, transaction: Version) -> bool {
+        self.ask(|review| review.roster().has_joined_after(node, transaction))
+            .unwrap_or(true)
+    }
+
+    fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
+        self.ask(|review| review.roster().share_an_invite(one, other))
+            .unwrap_or(true)
     }
 
     fn is_released(&self, need: &Dependency) -> bool {

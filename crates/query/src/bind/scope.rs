@@ -29,6 +29,8 @@ pub struct Level {
     /// Items before this one may share a name with a new one, which is inside a join that an alias will hide.
     pub first_rival: usize,
     pub named_queries: Vec<NamedQuery>,
+    /// The slot for a [`Step::Restart`](crate::plan::Step::Restart), if one of those queries needs it.
+    pub restart: Option<Slot>,
     pub place: Place,
     /// How often a column of this level was named. An aggregate belongs to the nearest level whose columns it names.
     pub references: usize,
@@ -39,6 +41,9 @@ pub struct Level {
     pub groupings: Vec<(Slot, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::Window)>,
     pub windows: Vec<Window>,
+    /// Whether a clause is being bound that may repeat an entry of the select list, as ORDER BY may. Only there does a
+    /// volatile aggregate, window function or subquery stand for an equal one that came before.
+    pub repeats_select_list: bool,
     /// Kept where two equal subqueries must be seen to be the same, as in a select list and GROUP BY.
     pub subqueries: Option<Vec<(ast::Expr, Expr)>>,
 }
@@ -238,6 +243,7 @@ impl Binder<'_> {
                 Ok(Column::new(name, variable))
             }
             (Some(column), _) => {
+                self.count_use(&column.expr)?;
                 self.depend_on_column(&column);
                 Ok(column)
             }
@@ -423,9 +429,10 @@ impl Binder<'_> {
                     .ok_or_else(|| self.missing_item(qualifiers))??,
             )?
         };
-        columns
-            .iter()
-            .for_each(|column| self.depend_on_column(column));
+        for column in &columns {
+            self.count_use(&column.expr)?;
+            self.depend_on_column(column);
+        }
         Ok(columns)
     }
 
@@ -455,6 +462,9 @@ impl Binder<'_> {
                 .iter()
                 .for_each(|column| self.depend_on_column(column)),
         }
+        item.columns
+            .iter()
+            .try_for_each(|column| self.count_use(&column.expr))?;
         let named = match item.whole_row {
             WholeRow::Scalar => return Ok(item.columns[0].expr.clone()),
             WholeRow::Relation(oid) => {

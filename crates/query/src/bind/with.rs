@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use siding_syntax::ast::{self, DataStatement, QueryBody, SetOperator};
 use siding_syntax::visit::{Visitor, walk_source};
-use siding_values::{Result, Text, Type, bail};
+use siding_values::{Coercion, Result, Text, Type, bail, can_coerce};
 
 use super::call::check_equality;
 use super::query::{shared_type, slots_of};
@@ -101,10 +101,14 @@ impl Binder<'_> {
         let mut inline =
             is_query && table.materialized != Some(true) && !self.is_volatile(&node, []);
         node.walk(&mut |node| inline &= !matches!(node.step, Step::Lock(_)));
+        let mut outer = node.outer_reads([]);
+        if !outer.is_empty() && self.is_volatile(&node, []) {
+            outer.push(self.restart_slot());
+        }
         let meaning = match is_query || !columns.is_empty() {
             true => Meaning::Bound {
                 id: self.common_tables.len(),
-                outer: node.outer_reads([]),
+                outer,
             },
             false => Meaning::NoRows,
         };
@@ -118,6 +122,14 @@ impl Binder<'_> {
             .named_queries
             .push(NamedQuery::new(name, meaning, columns));
         Ok(())
+    }
+
+    fn restart_slot(&mut self) -> Slot {
+        if let Some(slot) = self.level().restart {
+            return slot;
+        }
+        let slot = self.new_slot("", "", Type::INT8);
+        *self.level().restart.insert(slot)
     }
 
     /// Binds a query of WITH RECURSIVE, which need not refer to itself.
@@ -354,6 +366,18 @@ fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -
             &seed.expr.ty,
             shared_type([&seed.expr.ty, &later.expr.ty].into_iter(), "UNION")?,
         );
+        // The term has been bound with the seed's fields, so its own rows must convert to those without loss.
+        if let (Some(wanted), Some(found)) = (seed.fields(), later.expr.ty.fields())
+            && wanted
+                .iter()
+                .zip(found)
+                .any(|(wanted, found)| !can_coerce(&found.ty, &wanted.ty, Coercion::Implicit))
+        {
+            bail!(
+                DATATYPE_MISMATCH,
+                "recursive query \"{name}\" column {number} has other fields in its recursive term"
+            );
+        }
         if !seed.is(&overall) || seed.typmod() != overall.typmod() {
             let (seed, overall) = (seed.full_name(), overall.full_name());
             bail!(

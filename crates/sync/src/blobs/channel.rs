@@ -40,6 +40,10 @@ impl BlobChannel {
     /// `peer` has proved who it is. `wake` is called when there may be a frame to send.
     pub fn new(exchange: Arc<Exchange>, peer: NodeId, wake: Wake) -> Self {
         let mut link = Link::new(peer, exchange.scopes_of(&peer), wake);
+        link.is_out_of_credit =
+            exchange
+                .row_quotas
+                .was_over(peer, &link.scopes, exchange.credit_for_rows);
         let mut state = exchange.state.lock();
         if state.role != Role::default() {
             link.send(Control::Role(state.role));
@@ -108,6 +112,9 @@ impl BlobChannel {
                 let mut state = self.exchange.state.lock();
                 state.end_searches(blob, self.id);
                 state.note_answer(blob, self.id, Answer::Has { is_here });
+                if is_here && state.role.is_keeper && state.link(self.id).role.is_keeper {
+                    state.note(Event::Copied(blob, self.peer));
+                }
                 // The want may have been put off for lack of room.
                 if state.link(self.id).role.is_keeper && !state.wants.contains_key(&blob) {
                     state.link(self.id).new_offers.insert(blob);
@@ -141,8 +148,8 @@ impl BlobChannel {
         let is_allowed = self.may_read(blob, &snapshot, &Vec::new)?;
         let reference = Reference::find(&snapshot, blob)?;
         let mut state = self.exchange.state.lock();
-        if state.link(self.id).role.is_keeper && ask.hops_left == MAX_HOPS {
-            state.note_lack(blob, self.peer);
+        if let Some(keeper) = ask.keeper.filter(|_| is_allowed) {
+            state.note_lack(blob, keeper);
         }
         let is_allowed = is_allowed && !(ask.is_background && state.role.is_rows_only);
         if is_allowed && state.blobs.has(&blob) {
@@ -357,8 +364,13 @@ impl BlobChannel {
         } else {
             link.urgent_bytes += read.length;
         }
-        if !state.wants.contains_key(&read.blob) {
+        let Some(want) = state.wants.get(&read.blob) else {
             return Ok(None);
+        };
+        if !read.is_background && want.is_charged_to(self.peer) {
+            self.exchange.row_quotas.charge(self.peer, read.length, now);
+            let link = state.link(self.id);
+            link.is_out_of_credit = self.exchange.is_out_of_credit(link, now);
         }
         drop(state);
         let slice = read.slice(is_compressed, bytes)?;

@@ -13,15 +13,18 @@
 //! it is not tied to the session that began it, and `apply/readiness.rs` treats all alike.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet};
 
+use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::staging::late_edits::LateEdits;
 use crate::staging::moves::Signers;
 
 /// A live set has the whole scope searched, so its transfer counts as at least this many rows.
@@ -81,14 +84,16 @@ pub(crate) enum Blocker {
 /// What must be true before a transfer is applied, besides its manifest. It grows with each frame.
 #[derive(Clone, Default)]
 pub(crate) struct Requirements {
-    /// The dependencies of its heads.
-    pub dependencies: Vec<Dependency>,
+    /// The dependencies of its heads. Those of one writer's heads are mostly the same.
+    pub dependencies: BTreeSet<Dependency>,
     /// Its rows of the schema and the membership, whose signers must have the right.
     pub catalog: Vec<Arc<Item>>,
     /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
     pub writers: BTreeSet<(NodeId, ScopeId)>,
     /// The same for the moves that have to be checked.
     pub signers: Signers,
+    /// Its writes to rows that the sender can have had only before they had scopes.
+    pub late_edits: LateEdits,
     /// The ordinary large values that its rows refer to. They are kept for as long as these live.
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
@@ -112,24 +117,28 @@ pub(crate) struct Addition {
     pub bytes: u64,
     /// The part of that which stays in memory.
     pub memory: usize,
-    /// The size of the large values that do not count towards `bytes`.
+    /// The size of its large values, which do not count towards `bytes`.
     pub uncounted_bytes: u64,
     /// The frame itself, if it has all the rows of a transfer that has no file.
     pub only_frame: Option<Bytes>,
 }
 
 impl Addition {
-    /// Starts to fetch the frame's large values from `peer`.
-    pub(crate) fn fetch_blobs(&mut self, exchange: &Exchange, peer: NodeId) -> Result<()> {
+    /// Starts to fetch the frame's large values from the sender of `transfer`.
+    pub(crate) fn fetch_blobs(
+        &mut self,
+        exchange: &Exchange,
+        transfer: &TransferHandle,
+    ) -> Result<()> {
         if !self.blob_ids.is_empty() {
             let ids = std::mem::take(&mut self.blob_ids);
-            let fetch = exchange.fetch_for_rows(peer, &ids)?;
-            // They are not staged, and a first copy has any amount of them. But nothing else would
-            // stop a tablet's batch from filling the disk.
-            if exchange.scopes_of(&peer) == ScopeSet::Everything {
-                self.uncounted_bytes += fetch.missing_bytes();
-            } else {
-                self.bytes += fetch.missing_bytes();
+            let fetch = exchange.fetch_for_rows(transfer.peer, &ids)?;
+            // They are not staged, and a backlog has any amount of them. The quota is what stops a
+            // tablet's batch from filling the disk.
+            self.uncounted_bytes += fetch.missing_bytes();
+            let is_first_copy = transfer.manifest.whole_in.is_some();
+            if !is_first_copy && exchange.scopes_of(&transfer.peer) != ScopeSet::Everything {
+                fetch.is_charged.store(true, Ordering::Relaxed);
                 self.memory += ids.len() * WAITING_BLOB_BYTES;
             }
             self.requirements.blobs.push(fetch);
@@ -418,17 +427,26 @@ impl Transfer {
         self.timing.note_arrival(now);
 
         let (known, added) = (Arc::make_mut(&mut self.requirements), addition.requirements);
+        let count_before = known.dependencies.len();
         known.dependencies.extend(added.dependencies);
+        self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);
         known.may_withdraw |= added.may_withdraw;
         self.memory += known.signers.merge(added.signers);
+        self.memory += known.late_edits.merge(added.late_edits);
 
         if addition.is_last {
             self.has_last_frame = true;
             self.state = TransferState::Complete;
         }
+    }
+
+    /// Whether its sender may no longer write what it brings.
+    pub(crate) fn has_lapsed(&self, authority: &dyn Authority) -> bool {
+        let scopes = self.manifest.repairs.as_ref().unwrap_or(&self.scopes);
+        authority.has_lapsed(&self.peer, scopes)
     }
 
     /// Whether the session that has `handle` may add to it.

@@ -60,7 +60,13 @@ pub fn damage(store: &Store, id: BlobId) {
 }
 
 impl Fleet {
-    fn photograph(&mut self, node: usize, name: char, bytes: &[u8], is_attachment: bool) -> BlobId {
+    pub fn photograph(
+        &mut self,
+        node: usize,
+        name: char,
+        bytes: &[u8],
+        is_attachment: bool,
+    ) -> BlobId {
         self.pass(Duration::from_millis(1));
         let store = self.store(node);
         let key = RowKey::new(PHOTOS, store.new_row_id(PHOTOS, scope(name)));
@@ -173,18 +179,27 @@ fn a_value_goes_on_from_where_it_broke_off_after_a_restart_and_from_another_peer
 }
 
 #[test]
-fn only_a_tablets_large_values_count_towards_its_staging_space() {
+fn only_a_tablets_large_values_are_limited_and_none_for_ever() {
     let tuning = Tuning {
         staging_bytes_per_peer: MB as u64,
+        daily_bytes_per_scope: MB as u64,
         ..Tuning::REAL
     };
     let mut fleet = Fleet::new(tuning, &["all", "a"]);
-    let id = fleet.photograph(0, 'a', &noise(0, 2 * MB), ORDINARY);
+    let id = fleet.photograph(0, 'a', &noise(0, 8 * MB), ORDINARY);
     fleet.sync(1, 0);
     assert!(fleet.shows(1, id));
-    fleet.photograph(1, 'a', &noise(0, 2 * MB), ORDINARY);
+
+    let id = fleet.photograph(1, 'a', &noise(1, 8 * MB), ORDINARY);
+    // To call again gets it no further.
+    let bytes: usize = (0..5).map(|_| fleet.sync(1, 0).bytes()).sum();
+    assert!(!fleet.shows(0, id) && bytes < 5 * MB, "{bytes}");
     fleet.connect(1, 0);
-    assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
+    for _ in 0..8 {
+        fleet.pass(Duration::from_secs(24 * 3600));
+        fleet.settle();
+    }
+    assert!(fleet.shows(0, id));
 }
 
 #[test]
@@ -258,10 +273,28 @@ fn a_tablet_that_does_not_supply_its_value_blocks_only_itself() {
     fleet.sync(2, 0);
     assert_eq!(fleet.rows(0), 1000);
 
+    assert!(!fleet.shows(0, id));
+
+    // Once it has said that the value is lost, its rows come without it, and that is listed.
     fleet.link(liar).is_silent = false;
+    fleet.settle_slowly();
+    assert!(fleet.shows(0, id) && !fleet.has(0, id));
+    assert_eq!(fleet.lost(0), [id]);
+}
+
+#[test]
+fn a_tablet_cannot_call_a_value_lost_that_the_depot_has_from_another_scope() {
+    let mut fleet = fleet(&["all", "a"]);
+    let row = fleet.photograph(0, 'a', &noise(0, 1000), ORDINARY).row;
+    fleet.sync(1, 0);
+    let elsewhere = Location::of(scope('b'));
+    let secret = write_photo(fleet.store(0), row, elsewhere, &noise(1, MB), ORDINARY);
+    let before = fleet.store(0).snapshot().document(row).unwrap();
+    fleet.refer(1, 'a', secret, ORDINARY);
+    fleet.connect(1, 0);
     let error = fleet.try_settle().unwrap_err();
     assert!(matches!(error, Error::BlobWithheld(_)), "{error}");
-    assert!(!fleet.shows(0, id));
+    assert_eq!(fleet.store(0).snapshot().document(row).unwrap(), before);
 }
 
 #[test]
@@ -664,6 +697,22 @@ fn an_attachment_is_listed_while_its_author_and_every_depot_lack_it() {
     fleet.connect(1, 0);
     fleet.settle_slowly();
     assert!(fleet.has(0, id) && (0..3).all(|node| fleet.lost(node).is_empty()));
+}
+
+#[test]
+fn an_attachment_that_was_found_and_is_lost_again_is_listed_again() {
+    let mut fleet = fleet(&["all"]);
+    let id = fleet.photograph(0, 'a', &noise(0, MB), ATTACHMENT);
+    for _ in 0..2 {
+        fleet.store(0).blobs().evict(&id).unwrap();
+        fleet.restart(0);
+        fleet.settle_slowly();
+        assert_eq!(fleet.lost(0), [id]);
+        let location = Location::of(scope('a'));
+        write_photo(fleet.store(0), id.row, location, &noise(0, MB), ATTACHMENT);
+        fleet.settle_slowly();
+        assert_eq!(fleet.lost(0), []);
+    }
 }
 
 /// Writes an entry of the list of lost attachments, as a lying tablet could.

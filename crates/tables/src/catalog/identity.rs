@@ -3,6 +3,9 @@
 //! An OID is a hash of the object's kind, parent and first name, and of a generation: the lowest that gives an OID
 //! which was never used. So the same migration on two nodes makes one table, and a table that is dropped and created
 //! again is a new one, which late writes to the old one do not reach.
+//!
+//! For a domain, a composite type, an index or a constraint, what it consists of goes into the hash too. Two of
+//! those with one name cannot be merged into one, so both are kept.
 
 use std::ops::Range;
 
@@ -84,7 +87,7 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
 
 /// The cells of a row that hold its columns.
 pub(crate) const COLUMN_CELLS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
-/// Those of `witness.rs` and `read_marks.rs`.
+/// Those of `witness.rs`, `read_marks.rs` and `choices.rs`.
 pub(crate) const WITNESS_CELLS: Range<u32> = COLUMN_CELLS.end..1 << 29;
 /// Those of a parent and of a child in `renumbering.rs`.
 pub(crate) const FORMER_KEY_CELLS: Range<u32> = WITNESS_CELLS.end..1 << 30;
