@@ -583,3 +583,26 @@ def new_default_repeats_the_founders_keys(f):
     f.sync()
     found = answer(founder, "INSERT INTO notes DEFAULT VALUES RETURNING id")
     f.expect(found == [("1002",)], f"serial-keys: {found}")
+
+
+@case("promise", "SCHEMA-12")
+def redefined_sequence_repeats_a_tablets_keys(f):
+    """A sequence is made to start where an offline tablet is counting. The founder must pass over those keys once it has them."""
+    depot, tablet = f.pair("CREATE TABLE notes (id serial PRIMARY KEY)")
+    tablet.cut()
+    tablet.rows("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 100)")
+    first = tablet.one("SELECT min(id) FROM notes")
+    depot.rows(f"ALTER SEQUENCE notes_id_seq START {first} RESTART")
+    tablet.heal()
+    f.sync()
+    found = answer(depot, "INSERT INTO notes DEFAULT VALUES RETURNING id")
+    f.expect(found == [(str(first + 100),)], f"serial-keys: {found}")
+
+
+@expected_failure
+@case("stuck", "STRICT-22")
+def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):
+    """A tablet has a change of the schema that only its distrusted depot knew of. With a new invite it must deliver its own rows, without that change."""
+    founder, tablet, _ = outlive_the_inviter(f, is_distrusted=True, changes_schema=True)
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") >= 10, 20, 0.5), f"delivers: {errors(tablet)}")
+    f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")

@@ -139,8 +139,8 @@ impl Share {
 pub(super) struct Count {
     pub position: Position,
     pub plain: Plain,
-    /// Whether the plain count passes over keys, since the column may have had them before this node
-    /// had the sequence.
+    /// Whether the plain count passes over keys, since another sequence or layout may have put them
+    /// into the column.
     pub checks_plain: bool,
     /// By the layout's id. A layout can come back, as when a foreign key is dropped and made again.
     shares: BTreeMap<u64, Share>,

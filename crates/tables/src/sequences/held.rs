@@ -4,8 +4,8 @@
 //! 1,000 keys offline while a depot replaces the sequence, and the new one has the same lanes and no
 //! marks. So a node also looks into the columns themselves, and passes over any key that is there.
 //!
-//! The founder's plain count does so only in a sequence that another node may have made. In its own, a
-//! key that is taken fails the insert, as in PostgreSQL.
+//! The founder's plain count does so only in a sequence that another node may have made, or that has
+//! been redefined. Otherwise a key that is taken fails the insert, as in PostgreSQL.
 
 use std::collections::BTreeSet;
 use std::ops::{Bound, RangeInclusive};

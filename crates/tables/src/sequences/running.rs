@@ -370,6 +370,8 @@ impl Running {
             self.update_terms(sequence);
         }
         let has_new_layout = before.layout_id != self.terms.layout_id;
+        // A node that is offline goes on in the old lanes, which may be in the new plain count.
+        self.count.checks_plain |= has_new_layout && !self.is_alone(&snapshot);
         if has_new_loans || has_new_layout {
             self.take_loans(&snapshot, sequence.oid)?;
         }
