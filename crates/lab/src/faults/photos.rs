@@ -16,6 +16,8 @@ pub type Content = u32;
 
 /// The contents under this are shared.
 pub const SHARED_CONTENTS: Content = 3;
+/// How the names begin of the tables that are made for one attachment each, whose row leaves its author.
+pub const UNSENT_TABLE: &str = "unsent_";
 /// A little more than any value that stays in its row.
 const LEAST_BYTES: u32 = 33_000;
 /// Every so many contents are longer by [`MORE_BYTES`], which no transaction's number reaches.

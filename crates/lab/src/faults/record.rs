@@ -83,6 +83,18 @@ pub enum Event {
         node: usize,
         at: Micros,
     },
+    /// The node had the only copy of the attachment in this table. It has deleted it, or says that a depot has it.
+    ForgottenPhoto {
+        node: usize,
+        at: Micros,
+        table: String,
+    },
+    /// The node showed this photograph before and after its backup, and a restore of that lacks the bytes.
+    NotInBackup {
+        node: usize,
+        at: Micros,
+        photo: Photo,
+    },
     /// The node's file of this content was damaged or deleted.
     SpoiltPhoto {
         node: usize,

@@ -109,6 +109,8 @@ pub enum Fault {
     LostAfterDelivery,
     /// A tablet that has the only copies of its attachments loses power, a scope, its membership or its folder, or has a bad disk.
     UnsentPhotos,
+    /// A tablet has the only copies of some attachments when their table gets a scope rule, or it loses their scope. It must keep them.
+    RowsLeave,
 }
 
 /// Makes the clone, and hurts the fleet for `duration`.
@@ -242,7 +244,7 @@ fn suits(fault: Fault, fleet: &Machines, node: usize, machine: &Machine) -> bool
         // The twins have one key, and would be shut out together.
         Fault::Revoke => node > ORIGINAL && node != fleet.clone_index(),
         // A tablet that has more than the mate whom it calls may not lose its folder.
-        Fault::Rescope => {
+        Fault::Rescope | Fault::RowsLeave => {
             suits(Fault::Revoke, fleet, node, machine)
                 && !has_mate(node - 1)
                 && fleet.has_safe_peers(node)
@@ -320,6 +322,7 @@ impl Victim<'_> {
             Fault::DamagedPhoto => self.damage_photo()?,
             Fault::LostAfterDelivery => self.lose_after_delivery()?,
             Fault::UnsentPhotos => self.suffer_with_unsent_photos()?,
+            Fault::RowsLeave => self.take_rows_from_their_attachments()?,
             Fault::NewAddress
             | Fault::BlockedUdp
             | Fault::StrictBlockedUdp

@@ -47,6 +47,19 @@ pub fn check(history: &History<'_>, verdict: &mut Verdict) {
             Event::Viewing(viewing) => check.viewing(viewing),
             Event::Attachments(read) => check.kept_by_depot(read),
             Event::Viewed(read) => check.all_viewed(read),
+            Event::ForgottenPhoto { node, at, table } => {
+                let place = history.place(*node, *at);
+                let how =
+                    format!("{place} has forgotten the only copy of the attachment in {table}");
+                check.verdict.violate(Promise::PhotosKept, how);
+            }
+            Event::NotInBackup { node, at, photo } => {
+                let how = format!(
+                    "{} has a backup without {photo:?}",
+                    history.place(*node, *at)
+                );
+                check.verdict.violate(Promise::PhotosKept, how);
+            }
             Event::Files { read, lengths } => check.freed(read, lengths),
             _ => {}
         }

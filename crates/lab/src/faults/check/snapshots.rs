@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::{Fate, History, Promise, Verdict};
+use crate::faults::photos::UNSENT_TABLE;
 use crate::faults::record::{
     CELLS, Cell, Conflict, FIRST_ROAMER, Id, Ids, MOVER, REGIONS, SETTLED_PER_REGION,
 };
@@ -219,6 +220,7 @@ impl Snapshot<'_> {
             .read
             .conflicts
             .iter()
+            .filter(|entry| !entry.table.starts_with(UNSENT_TABLE))
             .any(|entry| entry.kind == "incomplete" && !entry.is_lost_photo());
         let is_torn = self.read.halves.iter().any(is_alone);
         if (is_torn || is_listed) && self.read.end < self.history.released_at {

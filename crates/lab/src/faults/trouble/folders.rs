@@ -1,5 +1,6 @@
 //! Folders that are lost, and what takes their place.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -10,8 +11,11 @@ use rand::prelude::*;
 use siding_fleet::wait_until;
 
 use super::Victim;
+use crate::faults::clients::large_values;
 use crate::faults::hardware::files;
 use crate::faults::machines::{DEPOTS, LOSABLE_DEPOT, Route};
+use crate::faults::photos::{Photo, SHARED_CONTENTS, bytes_of};
+use crate::faults::reader;
 use crate::faults::record::{Event, Micros};
 
 impl Victim<'_> {
@@ -37,9 +41,11 @@ impl Victim<'_> {
     pub(super) fn restore_backup(&mut self) -> Result<bool> {
         let (data, to) = (self.machine.node.data().to_owned(), self.now());
         let file = data.with_extension("backup");
+        let mut photos = self.photos_for_backup();
         if self.command("backup", &data, &[], &file).is_err() {
             return Ok(false);
         }
+        photos = &photos & &self.photos_for_backup();
         self.record(Event::BackedUp {
             node: self.node,
             at: self.now(),
@@ -49,9 +55,39 @@ impl Victim<'_> {
         let is_discarded = self.discard_folder(to)?;
         if is_discarded {
             self.restore(&file);
+            self.read_restored(&photos);
             self.start_old()?;
         }
         Ok(fs::remove_file(file).map(|()| is_discarded)?)
+    }
+
+    /// The photographs whose bytes the node has and will not evict. Each content is written only once,
+    /// so one that is among them before and after a backup was so in between.
+    fn photos_for_backup(&self) -> BTreeSet<Photo> {
+        let is_local = if self.fleet.members[self.node].holds_everything() {
+            "_row_id::text IN (SELECT row_id::text FROM siding.attachments WHERE is_local)"
+        } else {
+            "false"
+        };
+        let condition =
+            format!("content >= {SHARED_CONTENTS} AND (scan IS NOT NULL OR {is_local})");
+        let mut client = self.clients.connect(self.node);
+        let photos = client.as_mut().map(|it| reader::photos(it, &condition));
+        photos.into_iter().flatten().flatten().collect()
+    }
+
+    /// Reads the values of a restored folder before its node starts, since its peers would supply any that it lacks.
+    fn read_restored(&self, photos: &BTreeSet<Photo>) {
+        let files = large_values(self.machine.node.data());
+        for &photo in photos {
+            let bytes = bytes_of(photo.content);
+            let mut candidates = files.iter().filter(|(_, length)| *length == photo.length);
+            // A file has the value, and then its proofs.
+            if !candidates.any(|(path, _)| fs::read(path).is_ok_and(|it| it.starts_with(&bytes))) {
+                let (node, at) = (self.node, self.now());
+                self.record(Event::NotInBackup { node, at, photo });
+            }
+        }
     }
 
     pub(super) fn empty_folder(&mut self) -> Result<bool> {

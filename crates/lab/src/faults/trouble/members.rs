@@ -90,7 +90,7 @@ impl Victim<'_> {
         is_given
     }
 
-    fn set_scopes(&self, added: Option<Region>) -> bool {
+    pub(super) fn set_scopes(&self, added: Option<Region>) -> bool {
         let member = &self.fleet.members[self.node];
         let scopes = Vec::from_iter(member.regions.iter().copied().chain(added));
         self.clients.run(

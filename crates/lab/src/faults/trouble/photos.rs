@@ -15,16 +15,17 @@ use siding_fleet::wait_until;
 
 use super::{Fault, Victim, suits};
 use crate::faults::clients::{Clients, large_values};
-use crate::faults::machines::{LOSABLE_DEPOT, Machines};
-use crate::faults::photos::{Photo, SHARED_CONTENTS};
+use crate::faults::machines::{FOUNDER, LOSABLE_DEPOT, Machines};
+use crate::faults::photos::{Photo, SHARED_CONTENTS, UNSENT_TABLE};
 use crate::faults::reader;
-use crate::faults::record::Event;
+use crate::faults::record::{Event, REGIONS, Region};
 use crate::faults::writer::Work;
 
-pub(super) const FAULTS: [Fault; 3] = [
+pub(super) const FAULTS: [Fault; 4] = [
     Fault::DamagedPhoto,
     Fault::LostAfterDelivery,
     Fault::UnsentPhotos,
+    Fault::RowsLeave,
 ];
 /// What befalls a tablet while it has the only copies of some attachments.
 const MISHAPS: [Fault; 7] = [
@@ -36,6 +37,8 @@ const MISHAPS: [Fault; 7] = [
     Fault::FullDisk,
     Fault::Damage,
 ];
+/// How long [`Fault::RowsLeave`] waits for each step of its setting up, before it is called off.
+const STEP_PATIENCE: Duration = Duration::from_secs(3);
 const PHOTO_PAUSE: Duration = Duration::from_millis(400);
 
 /// Hurts the fleet's photographs for `duration`.
@@ -201,6 +204,71 @@ impl Victim<'_> {
         wait_until("it has reached a depot", patience, reaches).is_ok()
     }
 
+    /// The tablet sends only the row of an attachment, in a table of its own, and then that row leaves
+    /// it. No other node can have the bytes, so the tablet must keep them, and say so.
+    pub(super) fn take_rows_from_their_attachments(&mut self) -> Result<bool> {
+        let (clients, node) = (self.clients, self.node);
+        let member = &self.fleet.members[node];
+        let Some(region) = (0..REGIONS).find(|region| !member.holds(*region)) else {
+            return Ok(false);
+        };
+        let (at, is_scope_lent) = (self.now(), self.random.random());
+        // No photograph is so short, and no other such attachment has this length.
+        let length = 2_000 + (at / 100_000) as u32 % 30_000;
+        let table = format!("{UNSENT_TABLE}{at}");
+        let scope_rule = format!("SELECT siding.set_scope_column('{table}', 'region')");
+        let mut is_ready = clients.run(
+            FOUNDER,
+            &format!(
+                "CREATE TABLE {table} (region int NOT NULL, jpeg bytea);
+                 SELECT siding.set_attachment('{table}', 'jpeg'); {}",
+                if is_scope_lent { &scope_rule } else { "" }
+            ),
+        );
+        if is_scope_lent {
+            self.record(Event::Rescope { node, region, at });
+            is_ready &= self.set_scopes(Some(region));
+        }
+        is_ready = is_ready && self.sends_only_the_row(&table, region, length);
+        if is_scope_lent {
+            self.insist("can be given its own scopes again", || {
+                self.set_scopes(None)
+            });
+        } else {
+            is_ready = is_ready && clients.run(FOUNDER, &scope_rule);
+        }
+
+        let is_empty = format!("SELECT count(*) = 0 FROM {table}");
+        let has_left = is_ready && soon(|| clients.confirms(node, &is_empty));
+        if has_left {
+            // Time for its files to be collected.
+            self.wait(1.0, 2.0);
+            let files = large_values(self.machine.node.data());
+            let has_file = files.iter().any(|(_, found)| *found == length);
+            if !has_file || clients.confirms(node, "SELECT siding.reached_depot()") {
+                self.record(Event::ForgottenPhoto {
+                    node,
+                    at: self.now(),
+                    table,
+                });
+            }
+        }
+        self.resume_sync()?;
+        Ok(has_left)
+    }
+
+    /// Whether the tablet has written an attachment, and the founder has its row and not its bytes.
+    fn sends_only_the_row(&self, table: &str, region: Region, length: u32) -> bool {
+        let (clients, node) = (self.clients, self.node);
+        let insert = format!(
+            "INSERT INTO {table} SELECT {region}, repeat('x', {length})::bytea WHERE NOT EXISTS (TABLE {table})"
+        );
+        let has_arrived = format!("SELECT count(*) > 0 FROM {table}");
+        clients.run(node, "SELECT siding.set_sync_mode('rows')")
+            && soon(|| clients.run(node, &insert))
+            && soon(|| clients.confirms(FOUNDER, &has_arrived))
+    }
+
     /// The tablet takes photographs and sends only their rows, and meanwhile suffers another fault.
     pub(super) fn suffer_with_unsent_photos(&mut self) -> Result<bool> {
         let (clients, node) = (self.clients, self.node);
@@ -227,4 +295,9 @@ impl Victim<'_> {
         self.resume_sync()?;
         Ok(is_holding)
     }
+}
+
+/// Whether it comes true within [`STEP_PATIENCE`].
+fn soon(is_true: impl Fn() -> bool) -> bool {
+    wait_until("the step is done", STEP_PATIENCE, || Ok(is_true())).is_ok()
 }
