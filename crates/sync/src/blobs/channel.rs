@@ -270,7 +270,8 @@ impl BlobChannel {
         if relayed.get(&id).is_some_and(is_under_way) {
             return Ok(Reply::Fetching);
         }
-        if relayed.len() >= MAX_RELAYED {
+        // An ordinary value belongs here anyway, and a refusal would throw its batch away.
+        if relayed.len() >= MAX_RELAYED && !is_ordinary {
             return Ok(Reply::Lacks);
         }
         let fetch = Fetch::new(Purpose::Relay(self.id, priority), Box::new(|| {}));
