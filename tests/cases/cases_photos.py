@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
-from rig import Profile, Skip, answer, case, connect, errors, expected_failure, fleet, listed, until
+from rig import Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
 
 TABLE = "CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL, note text, jpeg bytea)"
 SCOPE = "SELECT siding.set_scope_column('photos', 'region')"
@@ -389,6 +389,21 @@ def lost_ordinary_value_is_listed_everywhere_and_can_be_written_again(f):
     forget_damage(f)
 
 
+@case("stuck", "PHOTO-10")
+def losing_all_files_holds_up_no_row(f):
+    """A tablet has lost the files of 1,500 undelivered values. All of its rows arrive, and each of those is listed."""
+    depot, tablet = f.pair(TABLE, SCOPE)
+    go_offline(tablet)
+    tablet.rows("INSERT INTO photos SELECT n, 1, '', repeat(md5(n::text), 1100)::bytea FROM generate_series(1, 1500) n")
+    tablet.stop()
+    shutil.rmtree(tablet.dir / "blobs")
+    tablet.heal()
+    tablet.start()
+    f.expect(until(lambda: count(depot) == 1500, 60, 0.5), f"converges: {errors(tablet)}")
+    f.expect(until(lambda: depot.one("SELECT count(*) FROM siding.conflicts") == 1500, 60, 0.5), "listed: not all are")
+    forget_damage(f)
+
+
 def overwrite_damaged(f, key, *statements):
     depot, tablet = damaged_before_delivery(f, *statements)
     until(lambda: listed(tablet), 30)
@@ -686,6 +701,23 @@ def counting_conflicts_loads_every_large_value(f):
     found = answer(depot, "SELECT sum(length(row_data ->> 'jpeg')) FROM (SELECT * FROM siding.conflicts ORDER BY written_at) entries")
     f.expect(found == [(str(80 * (10 * MB + 2)),)], f"shown: {found}")
     f.expect((peak := depot.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
+
+
+@by_hand("it writes 900 MB, and compares peaks of memory")
+@expected_failure
+@case("crash", "PHOTO-23")
+def memory_grows_with_the_number_of_values(f):
+    """A first copy keeps a record in memory for each of its ordinary values, so one of millions would not fit."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    for region, rows in [(1, 1000), (2, 12000)]:
+        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), 1030)::bytea FROM generate_series(1, {rows}) n")
+    peaks = []
+    for region in (1, 2):
+        tablet = f.add(f"tablet{region}", [depot], (region,))
+        f.sync(tablet, seconds=100)
+        peaks.append(tablet.usage()[1])
+    f.expect(peaks[1] - peaks[0] < 5, f"memory: {peaks[0]:.0f} MB with 1,000 values, and {peaks[1]:.0f} MB with 12,000")
 
 
 # Backups
