@@ -198,7 +198,6 @@ def held_cursor_repeats_and_skips_rows(f):
         script(f, conn, ("FETCH BACKWARD 2 FROM sample", f"{first[1]};{first[0]}"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-8")
 def volatile_with_query_is_reused_for_other_rows(f):
     """A volatile function in a correlated WITH query, or in a correlated join, is called for each outer row."""
@@ -247,7 +246,6 @@ def repeated_subquery_condition_multiplies_rows(f):
                ("DELETE FROM gaps WHERE NOT is_staffed", "DELETE 50"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def view_columns_are_computed_for_rows_that_are_left_out(f):
     """A computed column of a view or a WITH query does not fail on a row that a join, a CASE or a FILTER leaves out."""
@@ -263,7 +261,6 @@ def view_columns_are_computed_for_rows_that_are_left_out(f):
                    SELECT CASE WHEN cost <> 0 THEN ratio END FROM s ORDER BY id""", "-10;NULL;10"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-7")
 def notifications_come_out_of_commit_order(f):
     """Of two transactions that update one row in turn, the listener hears the first one first."""
@@ -281,7 +278,6 @@ def notifications_come_out_of_commit_order(f):
         f.expect(heard == list(range(1, 11)), f"order: {heard}")
 
 
-@expected_failure
 @case("wrong", "ENGINE-10")
 def equal_volatile_calls_share_one_value(f):
     """Two calls of gen_random_uuid() give two values, also under DISTINCT and within aggregates."""
@@ -293,7 +289,6 @@ def equal_volatile_calls_share_one_value(f):
                ("SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()) FROM imports", "f"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-12")
 def order_by_around_for_update_is_not_sorted(f):
     """ORDER BY outside a subquery that has FOR UPDATE sorts the rows as they are after the wait."""
@@ -322,7 +317,6 @@ def alter_domain_that_waited_undoes_the_other_one(f):
         script(f, observer, ("SELECT 0::mm", "ERROR 23514"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-12")
 def skip_locked_over_a_limit_finds_nothing(f):
     """FOR UPDATE SKIP LOCKED on a view or a subquery that has a LIMIT gives the first row that is free."""

@@ -197,7 +197,6 @@ def writing_other_bytes_over_a_lost_attachment_works(f):
     repair_lost_attachment(f, key=2)
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_counts_a_keeper_that_is_gone(f):
     """The depot that signed for some photographs is lost and revoked. reached_depot() is true as soon as the other has their rows."""
@@ -219,7 +218,6 @@ def reached_depot_counts_a_keeper_that_is_gone(f):
     f.expect((n := local(second)) == 5, f"reached_depot: true while the only depot had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     """The keeper is restored to before some photographs. A tablet behind a regional depot goes on saying that they have reached it."""
@@ -242,7 +240,6 @@ def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     f.expect((n := local(depot)) == 5, f"reached_depot: true while the only keeper had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def revoked_depot_says_its_attachments_have_reached_a_depot(f):
     """A depot is retired while another has only the rows of its photographs. reached_depot() is true there, so its disk is wiped."""
@@ -543,14 +540,12 @@ def return_with_photographs(f, *depot_flags):
     f.expect(arrived, f"converges: the depot shows {count(depot)} rows and has {len(files(depot))} of 15 files; {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "PHOTO-11")
 def quota_cuts_off_a_batch_before_its_values_come(f):
     """A batch with more ordinary values than --peer-quota-mb has begun. The next commit ends the connection, and none of it arrives."""
     return_with_photographs(f, "--peer-quota-mb", "10")
 
 
-@expected_failure
 @case("stuck", "PHOTO-12")
 def values_beyond_the_staging_limit_never_arrive(f):
     """A tablet's backlog has more ordinary values than --staging-mb, in commits of 1 MB. None of its work is ever delivered."""
@@ -575,7 +570,6 @@ def rewrite_on_a_slow_link(f, is_connected):
     f.expect(until(lambda: count(depot, "note = '44'"), 60, 0.5), f"converges: after 60 s the depot shows write {depot.one('SELECT note FROM photos')} of 44")
 
 
-@expected_failure
 @case("promise", "PHOTO-13")
 def every_dead_version_of_a_large_value_is_sent(f):
     """A value that crosses the link in 4 s is rewritten 45 times. All versions are sent, and the nodes still differ 60 s after the last."""
@@ -621,7 +615,6 @@ def read_old_snapshots(f, *tablet_flags):
     f.expect(not failures, f"snapshot: {len(failures)} of 200 open transactions have lost their value: {failures[:1]}")
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def strict_commits_free_values_under_open_snapshots(f):
     """A strict tablet rewrites a large value quickly. Its depot deletes files that open transactions there still need."""
@@ -634,7 +627,6 @@ def ordinary_commits_leave_values_to_open_snapshots(f):
     read_old_snapshots(f)
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def refused_strict_commit_frees_a_value_under_an_open_snapshot(f):
     """The same without a race: a strict commit that would put an old value back is refused, and the depot deletes that value."""
@@ -999,7 +991,6 @@ def import_is_silent_about_the_servers_date_order(f):
 # Found on the way
 
 
-@expected_failure
 @case("wrong", "PHOTO-28")
 def whole_rows_of_subqueries_compare_as_null(f):
     """Comparing whole rows of two subqueries gives NULL if a field is NULL. PostgreSQL gives true or false, as both do for tables."""

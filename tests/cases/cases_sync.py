@@ -130,7 +130,6 @@ def halves_at_two_depots_never_meet(f):
     comes_to(f, "converges", a, "SELECT note FROM defects ORDER BY id", [("mended",), ("b",)])
 
 
-@expected_failure
 @case("loss", "SYNC-2")
 def strict_peer_is_never_dialled_again(f):
     """A depot's address leads to the other depot for a while. A strict node never dials it again, and acknowledges commits that it lacks."""
@@ -156,7 +155,6 @@ def strict_peer_is_never_dialled_again(f):
     f.expect(state or not writer.sync(10) or answer(a, "SELECT id FROM notes") == [("1",)], "wait_for_sync: true, but a lacks the row")
 
 
-@expected_failure
 @case("stuck", "SYNC-3")
 def new_invite_is_ignored_after_issuer_is_lost(f):
     """A depot enrols a tablet, dies before it tells anybody, and is revoked. The tablet is refused for good, even with a new invite."""
@@ -220,7 +218,6 @@ def grant_is_held_back_with_its_batch(f):
     comes_to(f, "converges", depot, "SELECT id FROM defects ORDER BY id", [("1",), ("2",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-5")
 def scope_that_nobody_takes_stops_downloads(f):
     """A region is taken from a regional depot and from its tablet, which is offline. The tablet never gets another row of the region that it keeps."""
@@ -240,7 +237,6 @@ def scope_that_nobody_takes_stops_downloads(f):
     comes_to(f, "converges", tablet, "SELECT id, note FROM defects WHERE region = 1 ORDER BY id", [("1", "b"), ("3", "later")])
 
 
-@expected_failure
 @case("stuck", "SYNC-5")
 def moved_crew_never_gets_its_new_region(f):
     """A crew is moved to another region and its regional depot. After a migration of both regions, its tablet takes nothing from there."""
@@ -256,6 +252,32 @@ def moved_crew_never_gets_its_new_region(f):
     tablet.links = {new.name: fleet.Link(f.emu, new.sync_port, LAN)}
     tablet.start()
     comes_to(f, "converges", tablet, "SELECT id FROM defects WHERE region = 2", [("2",)])
+
+
+@case("stuck", "SYNC-5")
+def hidden_scope_survives_a_backup_and_is_delivered(f):
+    """A tablet has unsent work in a region that it has lost and that its regional depot cannot take. It shows none of that region, and loses none."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1, 2))
+    f.settle()
+    leave(tablet, hub)
+    tablet.rows("INSERT INTO defects VALUES (4, 2, 'unsent')")
+    for name in "tablet", "hub":
+        depot.rows(f"SELECT siding.set_scopes('{name}', ARRAY['1'])")
+        f.sync(hub)
+    depot.rows("UPDATE defects SET note = 'b'")
+    f.sync(hub)
+    tablet.heal()
+    comes_to(f, "receives", tablet, "SELECT id, note FROM defects", [("1", "b")])
+    back_up(f, tablet)
+    restore(f, tablet)
+    f.expect((got := answer(tablet, "SELECT id, note FROM defects")) == [("1", "b")], f"whole: after a restore the tablet shows {got}")
+    f.expect(answer(tablet, "SELECT siding.reached_depot()") == [("f",)], "reached_depot: true, but no depot has the row")
+    tablet.stop()
+    tablet.links = {"depot": fleet.Link(f.emu, depot.sync_port, LAN)}
+    tablet.start()
+    comes_to(f, "delivers", depot, "SELECT note FROM defects WHERE id = 4", [("unsent",)])
 
 
 @case("stuck", "SYNC-11")
@@ -276,7 +298,6 @@ def new_scope_stops_downloads(f):
     comes_to(f, "receives", tablet, "SELECT note FROM defects WHERE id = 3", [("urgent",)])
 
 
-@expected_failure
 @case("wrong", "SYNC-7")
 def emptied_depot_answers_after_one_tablet(f):
     """A depot that has no --peer is replaced. It answers as soon as one tablet has called, while the other depot's copy is still arriving."""
@@ -294,7 +315,6 @@ def emptied_depot_answers_after_one_tablet(f):
     f.expect(got == [("100002",)], f"catches-up-first: its first answer is {got}, and b has 100002")
 
 
-@expected_failure
 @case("wrong", "SYNC-8")
 def restored_tablet_answers_without_its_new_scope(f):
     """A tablet is restored to before it was moved to another region. It answers from its old rows, before its own later commits are back."""
@@ -312,7 +332,6 @@ def restored_tablet_answers_without_its_new_scope(f):
     f.expect(got == [("100000",)], f"catches-up-first: its first answer is {got}, and it had committed 100000")
 
 
-@expected_failure
 @case("wrong", "SYNC-8")
 def old_folder_gives_up_on_a_working_link(f):
     """A restored node answers from its old rows after 30 s, although its peer is connected and is sending at the link's full speed."""
@@ -328,7 +347,6 @@ def old_folder_gives_up_on_a_working_link(f):
     f.expect(got == [("3",)], f"catches-up-first: its first answer is {got}, and it had committed 3")
 
 
-@expected_failure
 @case("wrong", "SYNC-14")
 def reached_depot_is_false_for_ever(f):
     """A crew is moved to another region, and hands its last work to its old regional depot. reached_depot() never becomes true again."""
@@ -350,7 +368,6 @@ def reached_depot_is_false_for_ever(f):
     comes_to(f, "reached_depot", tablet, "SELECT siding.reached_depot()", [("t",)], 20)
 
 
-@expected_failure
 @case("wrong", "SYNC-12")
 def overtaking_lists_conflicts_that_never_were(f):
     """A tablet uses a key again that a held-back transaction has freed. Its insert passes alone, and the depot lists a duplicate."""
@@ -367,7 +384,26 @@ def overtaking_lists_conflicts_that_never_were(f):
     f.expect(not listed(depot), f"no-false-conflict: {listed(depot)}")
 
 
-@expected_failure
+@case("wrong", "SYNC-12")
+def only_work_that_relies_on_a_held_change_waits(f):
+    """A held transaction deletes a child and renames a unique code. The tablet deletes the parent and uses the code again; its other work passes."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS, "CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL, code text UNIQUE)",
+                    "SELECT siding.set_scope_column('sites', 'region')", "CREATE TABLE visits (id int PRIMARY KEY, site int REFERENCES sites)",
+                    "SELECT siding.set_scope_parent('visits', 'site')", "INSERT INTO sites VALUES (1, 1, 'x'), (2, 1, 'y')", "INSERT INTO visits VALUES (1, 1)")
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    leave(mate, depot)
+    mate.run(["BEGIN", "DELETE FROM defects", "DELETE FROM visits", "UPDATE sites SET code = 'z' WHERE id = 2", "COMMIT"])
+    f.require(until(lambda: answer(tablet, "SELECT id FROM defects") == [], 30), "set-up: the tablet did not get its half")
+    tablet.run(["DELETE FROM sites WHERE id = 1", "INSERT INTO sites VALUES (3, 1, 'y')", "INSERT INTO defects VALUES (7, 1, 'unrelated')"])
+    comes_to(f, "overtakes", depot, "SELECT note FROM defects WHERE id = 7", [("unrelated",)])
+    until(lambda: listed(depot), 3, 0.5)
+    f.expect(not listed(depot), f"no-false-conflict: {listed(depot)}")
+    mate.heal()
+    comes_to(f, "converges", depot, "SELECT id FROM sites ORDER BY id", [("2",), ("3",)])
+
+
 @case("stuck", "SYNC-16")
 def rejoined_depot_waits_for_itself(f):
     """A revoked depot joins again, with its own address among its peers. wait_for_sync() is then false until it is restarted."""
@@ -385,7 +421,6 @@ def rejoined_depot_waits_for_itself(f):
     f.expect(b.sync(30), f"wait_for_sync: false, with {answer(b, 'SELECT name, connected, in_sync FROM siding.peers')}")
 
 
-@expected_failure
 @case("stuck", "SYNC-15")
 def quota_stops_downloads_too(f):
     """A tablet is over its --peer-quota-mb. The depot hangs up at each of its calls, so what the depot has for it only trickles in."""
@@ -436,7 +471,6 @@ def throttled_udp_is_kept_beside_open_tcp(f):
     comes_to(f, "converges", depot, "SELECT count(*) FROM defects", [("100000",)])
 
 
-@expected_failure
 @by_hand("it takes 3 minutes")
 @case("stuck", "SYNC-9")
 def first_copy_outgrows_memory_for_heads(f):

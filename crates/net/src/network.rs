@@ -104,6 +104,9 @@ impl Network {
         let discovering_at = local_address.filter(|_| config.discover);
         let node = Arc::new(Node::open(store, config)?);
         node.pause_routers();
+        if let Err(error) = node.clerk.remove_unfinished() {
+            tracing::warn!(%error, hint = "it is tried again at the next start", "could not remove unfinished strict copies");
+        }
         node.review()?;
         if let Some(strict) = node.strict {
             node.store
@@ -302,21 +305,16 @@ impl Network {
         if reached == Reached::Depot && holds_everything && self.shut_out().is_none() {
             return None;
         }
-        // A wait for sync can end just before its connection takes note.
-        self.node
-            .connections()
-            .iter()
-            .for_each(|connection| self.node.note_delivery(connection));
-        self.node.store.unsynced(reached)
+        self.node.unsynced(reached)
     }
 
     /// This node's own attachments that no depot has, if there are any.
     pub fn undelivered(&self) -> Result<Option<Undelivered>> {
-        if *self.node.store.snapshot().holdings() == ScopeSet::Everything
-            && self.shut_out().is_none()
-        {
+        let is_shut_out = self.shut_out().is_some();
+        if *self.node.store.snapshot().holdings() == ScopeSet::Everything && !is_shut_out {
             return Ok(None);
         }
+        self.node.replica.blobs().set_shut_out(is_shut_out);
         Ok(self.node.replica.blobs().undelivered(Instant::now())?)
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use siding_members::{Invite, Lineage, Member, Membership};
+use siding_members::{Invite, Lineage, Member, Membership, Refusal};
 use siding_store::{NodeId, Store};
 use siding_sync::Replica;
 use siding_sync::blobs::BlobConfig;
@@ -16,8 +16,10 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::error::Trouble;
 use crate::fleet::authority::Authority;
 use crate::fleet::catching_up::CatchUp;
+use crate::fleet::delivery::Deliveries;
 use crate::fleet::last_seen;
 use crate::fleet::standing::Standing;
+use crate::greeting::Rejection;
 use crate::peer::connection::Connection;
 use crate::peer::schedule::Schedule;
 use crate::peer::table::Peers;
@@ -48,6 +50,8 @@ pub(crate) struct Wakers {
     pub blobs: Notify,
     /// There may be something that a resting link has not carried.
     pub resting: Notify,
+    /// There may be something to ask depots about this node's commits, or to answer.
+    pub deliveries: Notify,
     /// A connection has come or gone.
     pub sightings: Notify,
     /// A connection has come or gone, or answers again.
@@ -66,6 +70,7 @@ impl Wakers {
             &self.review,
             &self.collection,
             &self.resting,
+            &self.deliveries,
         ]
         .into_iter()
         .for_each(Notify::notify_one);
@@ -82,6 +87,7 @@ pub(crate) struct Node {
     pub peers: Mutex<Peers>,
     pub catch_up: CatchUp,
     pub standing: Standing,
+    pub deliveries: Deliveries,
     pub dialling: Schedule,
     /// The routers of the two UDP sockets.
     pub listening: Arc<Router>,
@@ -159,11 +165,15 @@ impl Node {
             Instant::now(),
         )?;
 
+        let clerk = Coordinator::new(replica.clone());
+        // A directory that cannot record what it is counts as a new one.
+        clerk.set_directory(Lineage::of(&store).map_or_else(|_| rand::random(), |it| it.id));
+
         Ok(Self {
             id: store.node(),
             membership,
             authority,
-            clerk: Coordinator::new(replica.clone()),
+            clerk,
             replica,
             peers: Mutex::new(peers),
             dialling: Schedule::load(&store, catch_up.is_joining())?,
@@ -171,6 +181,7 @@ impl Node {
             calling: Router::new(true, Transport::Udp),
             catch_up,
             standing,
+            deliveries: Deliveries::default(),
             listens: config.listen.is_some(),
             strict: config.strict,
             wakers,
@@ -193,11 +204,23 @@ impl Node {
         self.peers.lock().connections().cloned().collect()
     }
 
-    /// Takes up the invite of the options, now that this node is known to be shut out. Tells whether there was one.
-    pub fn join_again(&self) -> Result<bool> {
+    /// Takes up the invite of the options, if `trouble` shows that this node is shut out. Tells whether it did.
+    pub fn join_again(&self, trouble: &Trouble) -> bool {
+        let Trouble::Rejected(Rejection::Membership(refusal)) = trouble else {
+            return false;
+        };
+        self.take_up_invite(*refusal)
+            .inspect_err(|error| tracing::debug!(%error, "cannot use the invite in --join"))
+            .unwrap_or(false)
+    }
+
+    fn take_up_invite(&self, refusal: Refusal) -> Result<bool> {
         let Some((invite, name)) = &self.spare else {
             return Ok(false);
         };
+        if !self.membership.should_try(invite, refusal)? {
+            return Ok(false);
+        }
         let is_new = self.membership.join_again(invite, name)?;
         if is_new {
             tracing::info!(

@@ -24,7 +24,7 @@ mod window;
 mod with;
 mod write;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -41,11 +41,20 @@ pub use relation::row_type;
 use scope::{Column, Item, Level, Place};
 
 use crate::host::forward_to_host;
-use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Subquery};
+use crate::plan::{CommonTable, Node, Plan, Slot, SlotInfo, Step, Subquery};
 use crate::{Host, OutputColumn, Parameters};
 
 /// How tall a plan may be. Every pass over it is recursive.
 const HEIGHT_LIMIT: usize = 2000;
+
+/// How many expressions and slots any statement may gain by copying: from views, named windows and row comparisons.
+const COPY_ALLOWANCE: usize = 300_000;
+
+/// How many more it may gain for each expression that it spells out.
+const COPIES_PER_EXPRESSION: usize = 32;
+
+/// What a part of a named window counts as, since the window's syntax tree is copied too.
+const NAMED_WINDOW_WEIGHT: usize = 4;
 
 /// PostgreSQL's limit, which the wire protocol's counts rely on.
 const PARAMETER_LIMIT: usize = 65_535;
@@ -95,10 +104,18 @@ pub struct Binder<'a> {
     /// Whether a default, a check or another stored expression is being bound.
     is_in_stored_expression: bool,
     uses: Uses,
+    /// What is left of [`COPY_ALLOWANCE`].
+    copies_left: Cell<usize>,
+    /// Whether a named window's definition is being bound, which happens anew for each call over it.
+    in_named_window: bool,
 }
 
 impl Context for Binder<'_> {
     forward_to_host!();
+
+    fn note_copy(&self, expr: &Expr) -> Result<()> {
+        self.count_copies(expr.size())
+    }
 
     fn infer_parameter(&self, index: usize, ty: &Type) -> Result<()> {
         let mut types = self.parameter_types.borrow_mut();
@@ -134,6 +151,8 @@ impl<'a> Binder<'a> {
             is_in_stored_expression: false,
             used: parameters.used.as_deref(),
             uses: Uses::default(),
+            copies_left: Cell::new(COPY_ALLOWANCE),
+            in_named_window: false,
         }
     }
 
@@ -218,8 +237,10 @@ impl<'a> Binder<'a> {
         if let Some(with) = with {
             self.with(with)?;
         }
-        let output = bind(self)?;
-        self.levels.pop();
+        let mut output = bind(self)?;
+        if let Some(slot) = self.levels.pop().and_then(|level| level.restart) {
+            output.node = output.node.then(Step::Restart(slot));
+        }
         check_height(&output.node)?;
         Ok(output)
     }
@@ -260,6 +281,38 @@ impl<'a> Binder<'a> {
             catalog: self.catalog,
             uses: self.uses,
         })
+    }
+
+    fn count_copies(&self, count: usize) -> Result<()> {
+        let left = self
+            .copies_left
+            .get()
+            .checked_sub(count)
+            .ok_or_else(too_complex)?;
+        self.copies_left.set(left);
+        Ok(())
+    }
+
+    /// Counts expressions or slots that are being made. Those of the statement's own text are limited by its length.
+    fn count_parts(&self, count: usize) -> Result<()> {
+        if self.in_named_window {
+            return self.count_copies(count * NAMED_WINDOW_WEIGHT);
+        }
+        if !self.views.is_empty() {
+            return self.count_copies(count);
+        }
+        self.copies_left
+            .set(self.copies_left.get() + count * COPIES_PER_EXPRESSION);
+        Ok(())
+    }
+
+    /// Counts the use of a column, which through an updatable view is a copy of any expression.
+    fn count_use(&self, column: &Expr) -> Result<()> {
+        if matches!(column.kind, ExprKind::Column(_)) {
+            self.count_parts(1)
+        } else {
+            self.note_copy(column)
+        }
     }
 
     fn level(&mut self) -> &mut Level {
@@ -338,6 +391,7 @@ impl<'a> Binder<'a> {
         let is_volatile = |expr: &Expr| is_volatile(expr, &self.subqueries);
         let mut volatile = outputs.into_iter().any(is_volatile);
         node.walk(&mut |node| {
+            volatile |= matches!(node.step, Step::Restart(_));
             node.step
                 .for_each_expression(&mut |expr| volatile |= is_volatile(expr))
         });
@@ -359,12 +413,14 @@ pub fn is_volatile(expr: &Expr, subqueries: &[Option<Subquery>]) -> bool {
 
 fn check_height(node: &Node) -> Result<()> {
     if node.height > HEIGHT_LIMIT {
-        return Err(
-            error!(STATEMENT_TOO_COMPLEX, "the statement is too complex")
-                .with_hint("Split it into several."),
-        );
+        return Err(too_complex());
     }
     Ok(())
+}
+
+fn too_complex() -> Error {
+    error!(STATEMENT_TOO_COMPLEX, "the statement is too complex")
+        .with_hint("Split it into several.")
 }
 
 /// Gives an error the place in the statement's text that it is about.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Credential, Member, Review, Roster};
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store};
+use siding_store::{
+    Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store, Version,
+};
 use siding_sync::Rights;
 
 /// Knows the members that this node deals with, as the newest snapshot has them.
@@ -167,6 +169,14 @@ impl siding_sync::Authority for Authority {
         is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
     }
 
+    fn has_lapsed(&self, peer: &NodeId, scopes: &ScopeSet) -> bool {
+        self.member(*peer).is_some_and(|member| {
+            let keeps_them =
+                member.shut_out.is_none() && member.holdings.union(scopes) == member.holdings;
+            member.has_lapsed(self.now()) && !keeps_them
+        })
+    }
+
     fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
         let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
             return Ok(());
@@ -200,10 +210,56 @@ impl siding_sync::Authority for Authority {
         Ok(())
     }
 
+    fn check_late_mover(
+        &self,
+        peer: &NodeId,
+        signer: NodeId,
+        scope: ScopeId,
+    ) -> Result<(), String> {
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
+        if own.holdings != ScopeSet::Everything || sender.writable(self.now()).contains(scope) {
+            return Ok(());
+        }
+        let roster = Roster::new(&self.store.snapshot());
+        match roster.is_disowned_in(signer, scope) {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(format!(
+                "a row's move between scopes is signed by {signer}, whose inviter's rights had lapsed \
+                 before any depot heard of it; start that node with a new invite"
+            )),
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    fn disarm(&self, peer: &NodeId, items: &[&Item]) -> Result<(), String> {
+        if items.is_empty() {
+            return Ok(());
+        }
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return Ok(());
+        };
+        let (roster, member) = (Roster::new(&self.store.snapshot()), |node| {
+            self.member(node)
+        });
+        let outcome = roster.disown(&self.store, items, (&own, &sender), member, self.now());
+        outcome.map_err(|error| error.to_string())
+    }
+
     fn is_standing(&self, node: &NodeId) -> bool {
         let (mut cache, _) = self.fresh_cache();
         let read = || self.members().iter().map(|(node, _)| *node).collect();
         cache.standing.get_or_insert_with(read).contains(node)
+    }
+
+    fn has_left(&self, node: &NodeId) -> bool {
+        if self.is_standing(node) {
+            return false;
+        }
+        let listed = Roster::new(&self.store.snapshot()).member(*node);
+        let is_newcomer = matches!(listed, Ok(None)) && self.rights(node).is_some();
+        !is_newcomer
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {
@@ -311,6 +367,16 @@ impl siding_sync::Review for Verdicts {
 
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
         self.ask(|review| review.check_writer(node, scope))
+    }
+
+    fn has_joined_after(&self, node: NodeId, transaction: Version) -> bool {
+        self.ask(|review| review.roster().has_joined_after(node, transaction))
+            .unwrap_or(true)
+    }
+
+    fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
+        self.ask(|review| review.roster().share_an_invite(one, other))
+            .unwrap_or(true)
     }
 
     fn is_released(&self, need: &Dependency) -> bool {

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::Trouble;
 use crate::greeting::{
-    Hello, LARGEST_FRAME, Notice, Rejection, decode_opening, encode, encode_opening,
+    Hello, LARGEST_FRAME, Notice, Rejection, Run, decode_opening, encode, encode_opening,
 };
 use crate::node::{HOW_TO_CHANGE_FLEETS, Node};
 use crate::peer::connection::{self, Connection, Opened};
@@ -70,7 +70,14 @@ async fn greet_callee(
     let outcome = within_limits(node, &line, call(node, index, link)).await;
     if let Some(trouble) = outcome.as_ref().err().cloned() {
         let (node, peer) = (node.clone(), NodeId(line.peer_key));
-        _ = tokio::task::spawn_blocking(move || node.note_dismissal(peer, &trouble)).await;
+        _ = tokio::task::spawn_blocking(move || {
+            node.note_dismissal(peer, &trouble);
+            // For a configured peer, whoever dials it sees to this.
+            if index.is_none() {
+                node.join_again(&trouble);
+            }
+        })
+        .await;
     }
     outcome
 }
@@ -325,6 +332,11 @@ impl Node {
         {
             local::write_if_possible(&self.store, &local::run_key(peer), &hello.run)?;
         }
+        // A count of starts that has gone back tells of a restore before any comparison does.
+        let is_old = |last: Run| last.number >= hello.run.number && last != hello.run;
+        if reply.your_last_run.is_some_and(is_old) {
+            self.replica.blobs().doubt_keeper(peer);
+        }
         let skew = (hello.clock as i64)
             .saturating_sub(now as i64)
             .saturating_add(delay.as_micros() as i64);
@@ -378,11 +390,12 @@ impl Node {
     }
 
     pub fn forget_refusals(&self) {
-        self.peers
-            .lock()
-            .dials
-            .iter_mut()
-            .for_each(|dial| dial.trouble = None);
+        for dial in &mut self.peers.lock().dials {
+            // Nothing dials this node's own address again, so that could not be found out anew.
+            if !dial.is_itself() {
+                dial.trouble = None;
+            }
+        }
     }
 
     /// Gives up if this node is the only one of its fleet, and all its peers are of another. Then it

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use siding_syntax::ast::OnCommit;
-use siding_values::{Result, bail};
+use siding_values::{Result, SqlState, bail};
 
 use super::Runner;
 use crate::memory::Budget;
@@ -62,7 +62,7 @@ impl Runner {
         self.session
             .portals
             .borrow_mut()
-            .retain(|_, portal| portal.number < first);
+            .retain(|_, portal| portal.number < first || portal.is_pinned.get());
     }
 
     /// Returns once the transaction is durable.
@@ -90,6 +90,8 @@ impl Runner {
             );
         } else if commit {
             self.commit_in_place()?;
+        } else {
+            self.hold_pinned_cursors()?;
         }
         self.undo();
         let values = Rc::clone(&self.session.values.borrow());
@@ -124,15 +126,19 @@ impl Runner {
         self.hold_cursors()?;
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
-        self.engine()
-            .logins
-            .commit(&self.transaction, self.role_changes())?;
+        let _notifying = self.take_turn_to_notify()?;
+        let logins = &self.engine().logins;
+        let outcome = match logins.commit(&self.transaction, self.role_changes()) {
+            // Strict mode's peers have not confirmed it, but it is committed.
+            Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => Err(error),
+            outcome => Ok(outcome?),
+        };
         self.first_portal.set(u64::MAX);
         self.session
             .values
             .replace(Rc::clone(&self.lasting_values.borrow()));
         self.apply_effects();
-        Ok(())
+        outcome
     }
 
     fn clear_temporary_tables(&self) -> Result<()> {
