@@ -150,6 +150,14 @@ impl BlobChannel {
         let mut state = self.exchange.state.lock();
         if let Some(keeper) = ask.keeper.filter(|_| is_allowed) {
             state.note_lack(blob, keeper);
+            let is_own = |it: &&Reference| !it.is_attachment && it.author == Some(state.node);
+            if let Some(own) = reference.as_ref().filter(is_own)
+                && !state.role.is_keeper
+                && state.blobs.has(&blob)
+            {
+                state.custody.missed.insert(blob, own.version);
+                (state.wake_tender)();
+            }
         }
         let is_allowed = is_allowed && !(ask.is_background && state.role.is_rows_only);
         if is_allowed && state.blobs.has(&blob) {

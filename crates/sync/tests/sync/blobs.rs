@@ -283,6 +283,27 @@ fn a_tablet_that_does_not_supply_its_value_blocks_only_itself() {
 }
 
 #[test]
+fn an_author_owes_the_ordinary_value_that_its_mate_delivered_the_row_without() {
+    let mut fleet = fleet(&["all", "a", "a"]);
+    let id = fleet.photograph(1, 'a', &noise(0, MB), ORDINARY);
+    fleet.sync(1, 2);
+    fleet.links.clear();
+    damage(fleet.store(2), id);
+    fleet.sync(2, 0);
+    assert!(fleet.shows(0, id) && !fleet.has(0, id));
+
+    let (link, now) = (fleet.connect(1, 0), fleet.now);
+    fleet
+        .link(link)
+        .exhaust(&[Step::SendBlobControl, Step::DeliverBlobControl], now)
+        .unwrap();
+    assert!(!fleet.has(0, id) && !fleet.is_delivered(1));
+    fleet.settle_slowly();
+    assert!(fleet.has(0, id) && fleet.is_delivered(1));
+    assert_eq!(fleet.lost(0), []);
+}
+
+#[test]
 fn a_tablet_cannot_call_a_value_lost_that_the_depot_has_from_another_scope() {
     let mut fleet = fleet(&["all", "a"]);
     let row = fleet.photograph(0, 'a', &noise(0, 1000), ORDINARY).row;
