@@ -11,7 +11,7 @@ its scope had been dropped. Only receipts end that. The collector and `reached_d
 orphan having been noticed yet. The records are saved before a merge that may withdraw values. A regional depot passes on the bytes of an offer even
 if it has no such row.
 
-**Tests.** The three `PHOTO-1` cases.
+**Tests.** The four `PHOTO-1` cases, and the fault run's `rows-leave`.
 
 **Cost, and what is left.** A merge that withdraws values waits for the look at the attachments after a start. A tablet keeps such photographs of
 other scopes until they are safe.

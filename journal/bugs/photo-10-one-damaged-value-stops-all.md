@@ -10,7 +10,7 @@ applies the batch without that value. The receiver is then where the sender is: 
 keeper. No cell is changed, so the bytes are taken if they turn up anywhere. A sender that must prove that it has a value, since the receiver knows it
 from another scope, is not excused.
 
-**Tests.** The three `PHOTO-10` cases. `a_tablet_that_does_not_supply_its_value_blocks_only_itself` and
+**Tests.** The four `PHOTO-10` cases. `a_tablet_that_does_not_supply_its_value_blocks_only_itself` and
 `a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do` asserted the refusal, and were replaced.
 
 **Cost, and what is left.** The peers' protocol has a new message. A lying tablet can now put an unreadable ordinary value into a row of its own

@@ -9,3 +9,4 @@
 **Tests.** `index_on_large_values_takes_twice_their_size_in_memory`, `long_keys_that_begin_alike_are_merged_in_order_from_any_start`.
 
 **Cost, and what is left.** The index still has a copy of each value on disk.
+The first copy of 400 MB now peaks at 168 MB. `CREATE INDEX` on it peaked at 521 MB on a depot with the default cache; no larger table was measured.

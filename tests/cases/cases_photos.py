@@ -153,6 +153,30 @@ def scoping_a_table_keeps_the_second_copy(f):
     f.expect(until(lambda: not files(tablet), 60, 0.5), f"freed: {files(tablet)}")
 
 
+@case("loss", "PHOTO-1")
+def giving_a_table_a_scope_parent_keeps_attachments(f):
+    """The same for set_scope_parent, with a new row, a retaken photograph, and one whose update lost to a delete."""
+    depot, tablet = f.pair("CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL)", "INSERT INTO sites VALUES (2, 2)",
+                           TABLE, "ALTER TABLE photos ADD FOREIGN KEY (region) REFERENCES sites", ATTACH,
+                           "INSERT INTO photos VALUES (1, 2), (3, 2)", flags=PROMPT)
+    set_mode(tablet, "rows")
+    take(tablet, [2], region=2)
+    retake(tablet, 1, 1)
+    f.sync()
+    go_offline(tablet)
+    retake(tablet, 3, 3)
+    depot.run(["SELECT siding.set_scope_column('sites', 'region')", "SELECT siding.set_scope_parent('photos', 'region')", "DELETE FROM photos WHERE id = 3"])
+    tablet.heal()
+    f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
+    time.sleep(3)
+    set_mode(tablet, "all")
+    f.require(until(lambda: delivered(tablet), 90, 0.5), f"converges: {errors(tablet)}")
+    tablet.kill()
+    f.expect([read(depot, 1), read(depot, 2)] == [digest(1), digest(2)], f"kept: {read(depot, 1)}, {read(depot, 2)}")
+    found = answer(depot, "SELECT md5(siding.read_attachment(row_id, row_data -> 'jpeg' ->> 'blake3')) FROM siding.conflicts")
+    f.expect(found == digest(3), f"listed: {found}")
+
+
 @case("held")
 def scoping_a_table_spares_attachments_of_own_scope(f):
     """The control: the same, with rows that land in the tablet's own scope."""
