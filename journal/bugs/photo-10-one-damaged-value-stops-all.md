@@ -14,5 +14,5 @@ from another scope, is not excused.
 `a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do` asserted the refusal, and were replaced.
 
 **Cost, and what is left.** The peers' protocol has a new message. A lying tablet can now put an unreadable ordinary value into a row of its own
-scopes, as it could an attachment. If that is an index's key, queries that use the index fail until the listed row is repaired.
+scopes, as it could an attachment. If that is an index's key, queries that scan a range of the index fail until the listed row is repaired.
 The fix caused PHOTO-29.

@@ -11,5 +11,5 @@ row out, so inserts go on.
 
 **Tests.** The four `PHOTO-9` cases.
 
-**Cost, and what is left.** A query that scans an index whose key is lost in some row still fails with `XX001`, until that value is overwritten or its
+**Cost, and what is left.** A query that scans a range of an index whose key is lost in some row still fails with `XX001`, until that value is overwritten or its
 row deleted.

@@ -489,6 +489,8 @@ def row_with_a_damaged_key_can_be_used_and_repaired(f):
         ("UPDATE reports SET body = 'x' WHERE id = 1 RETURNING id", "23514"),
         ("INSERT INTO reports VALUES (4, '', 1, 'short') RETURNING id", [("4",)]),
         ("INSERT INTO reports VALUES (5, '', 1, 'short') RETURNING id", "23505"),
+        ("SELECT id FROM reports WHERE part = 1 AND body = 'short'", [("4",)]),
+        ("SELECT id FROM reports WHERE part = 1 AND body = repeat('1', 50000)", "XX001"),
         ("SELECT id FROM reports WHERE part = 1 AND body > '' ORDER BY part, body", "XX001"),
         ("UPDATE reports SET body = repeat('1', 50000) WHERE id = 1 RETURNING length(body)", [("50000",)]),
         ("INSERT INTO reports VALUES (2, '', 1, 'new') ON CONFLICT (id) DO UPDATE SET body = excluded.body RETURNING body", [("new",)]),

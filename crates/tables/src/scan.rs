@@ -155,6 +155,11 @@ impl Scan {
             )?)),
         };
         write(&self.table, scan.place, &mut scan.span);
+        if let Some(error) = &scan.unreadable
+            && scan.needs_unreadable_rows(&self.table)
+        {
+            return Err(error.clone());
+        }
         self.snapshot.remember(&self.table, Some(&scan.span));
         if scan.span.is_empty() {
             self.source = Source::One(None);
@@ -414,6 +419,8 @@ struct TableScan {
 }
 
 struct IndexScan {
+    /// Why a row has no entry, if a large value of its key could not be read.
+    unreadable: Option<Error>,
     place: usize,
     is_check: bool,
     /// If the keys have all the wanted columns.
@@ -473,6 +480,7 @@ impl IndexScan {
             database.checker.review_suspects();
         }
         let is_marked = is_marked || table.is_index_contested(place);
+        let mut unreadable = None;
         let stored = if !snapshot.has_stored_rows(table) {
             Entries::None
         } else if !is_marked && stored_table.is_some_and(|it| table.can_use_entries_of(it, place)) {
@@ -484,12 +492,8 @@ impl IndexScan {
         } else {
             let built = &snapshot.reader.built;
             let (entries, failure) = built.get(snapshot, table, place, is_marked)?;
-            // A constraint refuses a write only for a row that it can name. If the unreadable one
-            // turns out to clash with the write, the two are listed as after any merge.
-            match failure {
-                Some(error) if !is_check || table.is_index_contested(place) => return Err(error),
-                _ => Entries::Built(entries, 0..0),
-            }
+            unreadable = failure;
+            Entries::Built(entries, 0..0)
         };
         let key_decoder = decoder
             .stored_columns()
@@ -498,6 +502,7 @@ impl IndexScan {
         Ok(Self {
             place,
             is_check,
+            unreadable,
             key_decoder,
             span,
             backwards: false,
@@ -505,6 +510,28 @@ impl IndexScan {
             waiting,
             own,
         })
+    }
+
+    /// Whether the answer depends on the rows whose keys have a large value that cannot be read.
+    fn needs_unreadable_rows(&self, table: &Table) -> bool {
+        if table.is_index_contested(self.place) {
+            return true;
+        }
+        // A constraint refuses a write only for a row that it can name. If an unreadable one turns
+        // out to clash with the write, the two are listed as after any merge.
+        if self.is_check {
+            return false;
+        }
+        // A short key is not that of a row with a large value, unless the key is computed from it.
+        let index = &table.indexes[self.place];
+        let is_as_stored = |position: usize| {
+            let column = &table.columns[position];
+            column.generated.is_none() && !column.storage.retyped
+        };
+        let mut positions = index.keys.iter().map(|part| part.position());
+        let is_plain =
+            index.predicate.is_none() && positions.all(|it| it.is_some_and(is_as_stored));
+        !(is_plain && self.span.is_one_key && self.span.start.len() < large::ATTACHMENT_BYTES)
     }
 
     fn start(&mut self, backwards: bool) {
