@@ -399,7 +399,6 @@ def same_named_column_changes_values(f, trigger=True):
     f.expect(rows == [("0.4", "2027-02-01 10:30:00", None)] or listed(north), f"kept-or-listed: the row is now {rows}, and nothing is listed")
 
 
-@expected_failure
 @case("promise", "SCHEMA-10")
 def concurrent_constraint_vanishes(f):
     """Of two different constraints that depots add while apart, one vanishes, so the rows that break it are not listed."""

@@ -67,6 +67,23 @@ pub fn key_kind(primary: bool, index: Oid) -> ConstraintKind {
     }
 }
 
+/// What tells a constraint from another that a peer gives the same name.
+pub fn shape_of(table: &Table, kind: &ConstraintKind) -> String {
+    match kind {
+        ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => {
+            index.to_string()
+        }
+        ConstraintKind::Check(condition) => condition.sql.clone(),
+        ConstraintKind::ForeignKey(key) => {
+            let columns = key
+                .columns
+                .iter()
+                .filter_map(|it| Some(table.columns.get(*it)?.oid));
+            format!("{:?} {}", Vec::from_iter(columns), key.parent)
+        }
+    }
+}
+
 pub fn named<'a>(table: &'a Table, name: &str) -> Result<&'a Constraint> {
     let found = table
         .constraints
@@ -179,9 +196,12 @@ impl Runner {
             }
         };
         naming::check_constraint_name(&table, &name)?;
-        let oid = self
-            .transaction
-            .new_oid(ObjectKind::Constraint, table.oid, &name)?;
+        let oid = self.transaction.new_oid_by_shape(
+            ObjectKind::Constraint,
+            table.oid,
+            &name,
+            &shape_of(&table, &kind),
+        )?;
         let (deferral, validated) = (deferral_of(written), !written.not_valid);
         self.store(Definition::Constraint(Constraint {
             oid,

@@ -75,6 +75,16 @@ pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
     })
 }
 
+/// What tells an index from another that a peer gives the same name: the rule that it enforces, if any.
+fn shape_of(written: &ast::CreateIndex) -> String {
+    if !written.unique {
+        return String::new();
+    }
+    let keys = Vec::from_iter(written.keys.iter().map(|key| key.expr.to_string()));
+    let filter = written.filter.as_ref().map(ToString::to_string);
+    format!("{keys:?} {filter:?} {}", written.nulls_not_distinct)
+}
+
 /// The parts of the name of an index that was given none. A part that repeats gets a number.
 fn name_parts(written: &ast::CreateIndex) -> Vec<String> {
     let mut parts = Vec::new();
@@ -131,8 +141,12 @@ impl Runner {
         let index = self.bind_index(
             table,
             written,
-            self.transaction
-                .new_oid(ObjectKind::Index, table.oid, &name)?,
+            self.transaction.new_oid_by_shape(
+                ObjectKind::Index,
+                table.oid,
+                &name,
+                &shape_of(written),
+            )?,
             name,
         )?;
         self.store(Definition::Index(index.clone()))?;

@@ -227,10 +227,14 @@ impl Runner {
             };
             let index = self.build_index(&target, &written, label)?;
             if let Some(owner) = owner {
-                let oid = self
-                    .transaction
-                    .new_oid(ObjectKind::Constraint, table, &index.name)?;
                 let kind = constraint::key_kind(primary, index.oid);
+                let shape = constraint::shape_of(&target, &kind);
+                let oid = self.transaction.new_oid_by_shape(
+                    ObjectKind::Constraint,
+                    table,
+                    &index.name,
+                    &shape,
+                )?;
                 self.store(Definition::Constraint(Constraint {
                     oid,
                     table,

@@ -265,9 +265,12 @@ impl Runner {
             self.stored_expression(expr, ("", &value), "check constraints", |bound| {
                 bound.require(&Type::BOOL, "CHECK", self)
             })?;
-        let oid = self
-            .transaction
-            .new_oid(ObjectKind::Constraint, domain.oid, &name)?;
+        let oid = self.transaction.new_oid_by_shape(
+            ObjectKind::Constraint,
+            domain.oid,
+            &name,
+            &condition.sql,
+        )?;
         domain.checks.push(DomainCheck {
             oid,
             name,

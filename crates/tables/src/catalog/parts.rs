@@ -185,7 +185,15 @@ impl Catalog {
         else {
             return None;
         };
-        let key = constraint.foreign_key()?;
+        let key = self.with_any_parent_index(constraint.foreign_key()?)?;
+        Some(Constraint {
+            kind: ConstraintKind::ForeignKey(key),
+            ..constraint
+        })
+    }
+
+    /// A foreign key with the first of its parent's unique indexes that fits it.
+    fn with_any_parent_index(&self, key: &ForeignKey) -> Option<ForeignKey> {
         let is_unique =
             |part: &&Definition| matches!(part, Definition::Index(index) if index.unique);
         let indexes = self.live_parts(key.parent).filter(is_unique);
@@ -193,9 +201,16 @@ impl Catalog {
             parent_index: index.oid(),
             ..key.clone()
         });
-        Some(Constraint {
-            kind: ConstraintKind::ForeignKey(keys.find(|key| self.has_parent_index(key))?),
-            ..constraint
+        keys.find(|key| self.has_parent_index(key))
+    }
+
+    /// Whether a table has a foreign key whose own index was dropped, and which so depends on the parent's others.
+    pub(super) fn has_key_without_its_index(&self, table: Oid) -> bool {
+        self.objects.parts(table).any(|part| match part.live() {
+            Some(Definition::Constraint(constraint)) => constraint
+                .foreign_key()
+                .is_some_and(|key| self.objects.live(key.parent_index).is_none()),
+            _ => false,
         })
     }
 
@@ -386,7 +401,14 @@ impl Catalog {
                     constraint.kind = ConstraintKind::Unique { index: *index };
                 }
                 ConstraintKind::PrimaryKey { .. } => has_primary_key = true,
-                ConstraintKind::ForeignKey(key) if !self.has_parent_index(key) => continue,
+                ConstraintKind::ForeignKey(key) if !self.has_parent_index(key) => {
+                    // Another node may have dropped the index only to make it again.
+                    let is_dropped = self.objects.live(key.parent_index).is_none();
+                    match self.with_any_parent_index(key).filter(|_| is_dropped) {
+                        Some(revived) => *key = revived,
+                        None => continue,
+                    }
+                }
                 ConstraintKind::Check(condition) => {
                     self.fit_or_disable(&mut condition.bound, columns)
                 }

@@ -357,6 +357,9 @@ impl Catalog {
                     {
                         self.adjusted.insert(oid);
                     }
+                    if fresh.last() == Some(&oid) && self.has_key_without_its_index(oid) {
+                        self.adjusted.insert(oid);
+                    }
                     if table.name != name {
                         Arc::make_mut(&mut table).definition.name = name;
                         self.adjusted.insert(oid);

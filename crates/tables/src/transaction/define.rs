@@ -113,6 +113,11 @@ impl Transaction {
                 .is_some_and(|object| !object.cells.is_empty())
         {
             let old_cells = stored::encode(&catalog.to_stored(old.clone())?);
+            if let Definition::Domain(old) = old {
+                for check in &old.checks {
+                    cells.entry(siding_store::ColumnId(check.oid)).or_default();
+                }
+            }
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
         }
         catalog.add_spellings(definition.clone(), &mut cells);
