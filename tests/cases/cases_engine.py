@@ -308,7 +308,6 @@ def order_by_around_for_update_is_not_sorted(f):
         f.expect(found == "1;2;3", f"order: {found}")
 
 
-@expected_failure
 @case("loss", "ENGINE-11")
 def alter_domain_that_waited_undoes_the_other_one(f):
     """Of two sessions that add a check to one domain at the same time, each keeps its check."""

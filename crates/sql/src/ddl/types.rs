@@ -77,6 +77,19 @@ impl Runner {
         })
     }
 
+    /// A type that is about to be altered. It is read after its lock is taken, or a change that this waits for would be undone.
+    fn locked_type(&self, name: &Name) -> Result<UserType> {
+        let mut locked = None;
+        loop {
+            let found = self.user_type(name)?;
+            if locked.replace(found.oid()) == Some(found.oid()) {
+                return Ok(found);
+            }
+            self.transaction
+                .lock_table(found.oid(), TableLock::AccessExclusive, Wait::Block)?;
+        }
+    }
+
     pub(super) fn create_enum(&self, name: &Name, labels: &[String]) -> Result<()> {
         let (schema, oid) = self.place_type(name, ObjectKind::Enum, "")?;
         let mut definition = Enum {
@@ -129,7 +142,7 @@ impl Runner {
     }
 
     pub(super) fn alter_enum(&self, name: &Name, action: &EnumAction) -> Result<()> {
-        let UserType::Enum(found) = self.user_type(name)? else {
+        let UserType::Enum(found) = self.locked_type(name)? else {
             bail!(WRONG_OBJECT_TYPE, "{} is not an enum", name.name)
         };
         let mut definition = Enum::clone(&found);
@@ -288,6 +301,7 @@ impl Runner {
     }
 
     pub(super) fn alter_domain(&self, name: &Name, action: &DomainAction) -> Result<()> {
+        self.locked_type(name)?;
         let mut domain = self.domain(name)?;
         match action {
             DomainAction::SetDefault(expr) => {
@@ -315,6 +329,7 @@ impl Runner {
     }
 
     pub(super) fn rename_domain_check(&self, domain: &Name, from: &str, to: &str) -> Result<()> {
+        self.locked_type(domain)?;
         let mut domain = self.domain(domain)?;
         if check_position(&domain, to).is_ok() {
             bail!(
