@@ -121,7 +121,6 @@ def seen_update_listed_after_overtaking(f):
         f.expect(listed(node) == [], f"conflicts: {node.name} lists {listed(node)}")
 
 
-@expected_failure
 @case("wrong", "KNOWN-11")
 def dropped_enum_column_listed_under_stale_label(f):
     """Migration seed 110353. A late value of a dropped domain over an enum is listed under the label that it had before a rename."""

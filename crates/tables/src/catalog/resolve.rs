@@ -224,7 +224,7 @@ impl Catalog {
         )
     }
 
-    /// Brings a type up to date that is not among the catalog's: the row type of a relation, an enum that
+    /// Brings a type up to date that is not among the catalog's: the row type of a relation, an enum or a domain that
     /// was dropped, or an array of either.
     fn unlisted_type(&self, stored: &Type) -> Option<Type> {
         if stored.is_array() {
@@ -238,6 +238,12 @@ impl Catalog {
             }
             self.follow_renames(&mut name, &mut fields);
             return Some(Type::new_composite(name, fields));
+        }
+        if let Some(domain) = stored.as_domain() {
+            return Some(Type::new_domain(DomainType {
+                base: self.current(&domain.base),
+                ..domain.clone()
+            }));
         }
         let Definition::Enum(dropped) = self.objects.any(stored.oid())? else {
             return None;
