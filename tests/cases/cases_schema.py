@@ -206,7 +206,6 @@ def dropped_function_blocks_inserts(f, trigger=True):
     f.expect(not listed(north), f"listed-rightly: {listed(north)}")
 
 
-@expected_failure
 @case("promise", "SCHEMA-18")
 def generated_twin_column_breaks_index(f, trigger=True):
     """Two depots add one column, plain and generated. An index on a column computed from it then disagrees with its rows."""

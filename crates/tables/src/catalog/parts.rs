@@ -364,6 +364,10 @@ impl Catalog {
                 columns[position].generated = Some(generated);
             }
         }
+        let stored = Vec::from_iter(columns.iter().map(|it| it.generated.clone()));
+        for generated in columns.iter_mut().filter_map(|it| it.generated.as_mut()) {
+            inline_generated(&mut generated.bound, &stored, 0);
+        }
         columns
     }
 
@@ -543,4 +547,22 @@ fn failure(data_type: &Type) -> Expr {
     };
     let failing = cast(Expr::constant(Value::text(reason), Type::TEXT), Type::INT4);
     Expr::new(ExprKind::Relabel(Box::new(failing)), data_type.clone())
+}
+
+/// Puts the expressions of the generated columns that `expression` reads in their places, so that it reads only cells.
+/// It reads any only if one node added a column as plain and another as generated. A cycle fails.
+fn inline_generated(expression: &mut Expr, generated: &[Option<Expression>], depth: usize) {
+    const DEPTH_MAX: usize = 4;
+    expression.walk_mut(&mut |node| {
+        if let ExprKind::Column(position) = node.kind
+            && let Some(inner) = &generated[position]
+        {
+            if depth == DEPTH_MAX || !inner.bound.ty.base().is(node.ty.base()) {
+                *node = failure(&node.ty);
+            } else {
+                *node = inner.bound.clone();
+                inline_generated(node, generated, depth + 1);
+            }
+        }
+    });
 }
