@@ -554,7 +554,6 @@ def left_join_for_update_pairs_wrong_rows(f):
         f.expect((rows := finish()) in ([("2", None)], [("2", "2")]), f"join-holds: joined on equality, it gives {rows}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-16")
 def enum_array_literal_ignores_rename(f):
     """After RENAME VALUE, an array of labels in a default or a view keeps the old text: it fails, or means another label once the name is reused."""

@@ -168,7 +168,7 @@ impl Array {
     }
 
     /// An array of the same shape with each element converted.
-    pub(crate) fn map(&self, convert: impl FnMut(&Value) -> Result<Value>) -> Result<Self> {
+    pub fn map(&self, convert: impl FnMut(&Value) -> Result<Value>) -> Result<Self> {
         Ok(Self {
             dimensions: self.dimensions.clone(),
             elements: collect_bounded(self.elements.iter().map(convert))?,

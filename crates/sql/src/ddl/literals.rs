@@ -137,7 +137,8 @@ impl Runner {
 
     /// What to keep in the place of a string, unless it will do as it is.
     fn pinned_literal(&self, place: &Place, ty: &Type) -> Option<ast::Expr> {
-        if ty.as_enum().is_some() && !place.is_cast {
+        let element = ty.element().filter(|_| ty.is_array());
+        if element.as_ref().unwrap_or(ty).as_enum().is_some() && !place.is_cast {
             return Some(string(place.text).cast(type_name(ty)));
         }
         // IntervalStyle decides how far a leading minus reaches.
