@@ -193,7 +193,6 @@ def same_named_domain_stops_sync(f, trigger=True):
     arrives(f, south, "SELECT body FROM notes", [("north",)])
 
 
-@expected_failure
 @case("stuck", "SCHEMA-15")
 def dropped_function_blocks_inserts(f, trigger=True):
     """One depot drops an unused function while another uses it in a CHECK. No node can insert into the table, even once it is created again."""

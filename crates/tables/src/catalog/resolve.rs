@@ -3,7 +3,8 @@
 //! The rules hide nothing that holds rows:
 //!
 //! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix.
-//! - A dropped schema stays for as long as something is in it.
+//! - A dropped schema stays for as long as something is in it, and a dropped function for as long as a default or a check
+//!   that its dropper did not know uses it.
 //! - A column whose type was dropped keeps the type, and an enum all of its labels.
 //! - What only describes other objects (an index, constraint, trigger or comment) goes when they do. See `parts`.
 //!
@@ -97,6 +98,12 @@ impl Catalog {
         next.resolve_extensions_and_settings(&objects);
         next.resolve_types(&objects);
         next.resolve_functions(&objects);
+        // Stored SQL follows the names of functions, and a change of any table can revive one or let it go.
+        let is_kept = |function: &&Arc<Function>| objects.live(function.oid).is_none();
+        all_touched |= !self
+            .functions()
+            .filter(is_kept)
+            .eq(next.functions().filter(is_kept));
         next.resolve_relations(&objects, |oid| {
             (!all_touched && !touched.contains(&oid)).then_some(self)
         });
@@ -298,7 +305,11 @@ impl Catalog {
     }
 
     fn resolve_functions(&mut self, objects: &Objects) {
-        for definition in objects.roots() {
+        let kept = self.functions_still_needed().into_iter();
+        for definition in objects
+            .roots()
+            .chain(kept.filter_map(|oid| objects.any(oid)))
+        {
             let Definition::Function(stored) = definition else {
                 continue;
             };

@@ -255,6 +255,12 @@ impl Transaction {
                     .into_iter()
                     .for_each(|index| self.stage(index, cells.clone()));
             }
+            Definition::Function(_) => {
+                cells.insert(
+                    stored::DROPPED,
+                    stored::to_bytes(&catalog.known_mentions(oid)),
+                );
+            }
             // `public` may have no document yet.
             Definition::Schema(_) => cells.extend(stored::encode(&definition)),
             _ => {}
