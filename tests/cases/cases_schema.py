@@ -498,7 +498,6 @@ def cascade_ignores_constraint_it_waited_for(f, trigger=True):
     f.expect(outcome in ("ERROR 23502", "ERROR 40001"), f"enforced: the DELETE gives {outcome}, and jobs has {answer(node, 'SELECT * FROM jobs')}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-14")
 def serializable_overlooks_constraint_reads(f):
     """SERIALIZABLE commits histories that no serial order explains, by way of a foreign key and of ON CONFLICT. PostgreSQL gives 40001 for both."""
@@ -520,7 +519,6 @@ def serializable_overlooks_constraint_reads(f):
         f.expect(outcomes != ["INSERT 0 0", [], "COMMIT"], "serializable: one transaction found a name both taken and absent")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-14")
 def strict_serializable_report_misses_receipt(f, trigger=True):
     """In strict mode, a SERIALIZABLE report sees a batch closed while that commit waits for its peer. A receipt then still joins the closed batch."""

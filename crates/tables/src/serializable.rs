@@ -152,6 +152,8 @@ struct State {
 /// A committed transaction.
 struct Committed {
     start: Moment,
+    /// When it passed its check. Its writes may show from then on, which in strict mode is long before its end.
+    checked: Moment,
     end: Moment,
     footprint: Footprint,
     /// No later than the end of the first one that it overlooked, if that may have committed before it.
@@ -167,6 +169,7 @@ struct Summary {
 
 impl Summary {
     fn absorb(&mut self, later: &Committed) {
+        self.first_end = self.first_end.min(later.checked);
         let all = &mut self.all;
         all.start = all.start.max(later.start);
         all.end = later.end;
@@ -214,7 +217,7 @@ impl State {
         let others = self.committed.range(first..).chain(self.in_flight.values());
         summary
             .map(move |summary| (&summary.all, summary.first_end.max(start + 1)))
-            .chain(others.map(|other| (other, other.end)))
+            .chain(others.map(|other| (other, other.checked)))
     }
 
     /// Ends the transaction with this start if it is in flight, and remembers it within the limits.
@@ -232,7 +235,7 @@ impl State {
                 Some(summary) => summary.absorb(&oldest),
                 None => {
                     self.summary = Some(Summary {
-                        first_end: oldest.end,
+                        first_end: oldest.checked,
                         all: oldest,
                     });
                 }
@@ -315,8 +318,10 @@ impl Participant {
                 other.overlooked.get_or_insert(now);
             }
         }
+        state.now += 1;
         let committed = Committed {
             start: self.start,
+            checked: state.now,
             end: IN_FLIGHT,
             footprint,
             overlooked,

@@ -15,6 +15,7 @@ use crate::errors::{Violation, concurrent, vanished};
 use crate::keys::Membership;
 use crate::locks::{Mode, Subject, Wait};
 use crate::serializable;
+use crate::snapshot::Snapshot;
 
 impl Table {
     /// The deferrable constraint that owns this index, if there is one.
@@ -65,9 +66,10 @@ impl Transaction {
                 && let Some(row) = self.claim(table, index, &key, None)?
             {
                 self.release_locks_from(held);
-                let is_hidden = self.pinned().map_or(Ok(false), |pinned| {
-                    pinned.version(table, row).map(|it| it.is_none())
-                })?;
+                let is_hidden = match self.pinned() {
+                    Some(pinned) => !pinned.has_key(table, index, &key, row)?,
+                    None => false,
+                };
                 return if is_hidden {
                     Err(concurrent("update"))
                 } else {
@@ -107,7 +109,7 @@ impl Transaction {
         if has_looked
             && self
                 .pinned()
-                .is_some_and(|pinned| matches!(pinned.version(table, other), Ok(None)))
+                .is_some_and(|pinned| pinned.has_key(table, index, key, other) == Ok(false))
         {
             return Err(serializable::failure());
         }
@@ -148,14 +150,18 @@ impl Transaction {
             self.release_locks_from(held);
             if self.has_other_writer(other, Wait::Skip)? {
                 self.has_other_writer(other, Wait::Block)?;
-            } else if !self.is_outdated(&latest) || self.has_key(table, index, key, other)? {
+            } else if !self.is_outdated(&latest)
+                || self.latest().has_key(table, index, key, other)?
+            {
                 return Ok(Some(other));
             }
         }
     }
+}
 
+impl Snapshot {
     fn has_key(&self, table: &Arc<Table>, index: &Index, key: &[u8], row: RowId) -> Result<bool> {
-        let mut rows = self.latest().rows_with_key(table, index.oid, key)?;
+        let mut rows = self.rows_with_key(table, index.oid, key)?;
         rows.try_fold(false, |found, other| Ok(found || other? == row))
     }
 }
