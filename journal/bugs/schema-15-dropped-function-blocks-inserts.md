@@ -4,7 +4,7 @@
 
 **Cause.** A drop beat every other change.
 
-**Fix.** A dropped function stays for as long as a CHECK or a default mentions it which its dropper did not know.
+**Fix.** A dropped function stays for as long as a CHECK or a default mentions it which its dropper did not know. `CREATE OR REPLACE` makes it stay for good.
 
 **Test.** `dropped_function_blocks_inserts`.
 

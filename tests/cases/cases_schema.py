@@ -619,3 +619,17 @@ def unscoped_twins_keep_their_own_children(f):
     north.run(["UPDATE defects SET id = 8 WHERE author = 'south'", "DELETE FROM defects WHERE author = 'north'"])
     arrives(f, north, "SELECT * FROM readings", [("8", "south")], 5)
     arrives(f, north, "SELECT table_name, row_data->>'author' FROM siding.conflicts", [("orders", "south")], 5)
+
+
+@case("stuck", "SCHEMA-15")
+def kept_function_goes_with_its_last_use(f):
+    """A dropped function that a default and a CHECK still use goes when they do, unless it was created again meanwhile."""
+    function = "CREATE OR REPLACE FUNCTION {}() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'"
+    north, south = apart(f, [function.format("one"), function.format("least_mm"), "CREATE TABLE readings (mm int)"], ["DROP FUNCTION one, least_mm"],
+                         ["ALTER TABLE readings ALTER mm SET DEFAULT one(), ADD CHECK (mm >= least_mm())"])
+    f.sync()
+    north.run(["INSERT INTO readings DEFAULT VALUES", function.format("one"), "DROP TABLE readings"])
+    names = "SELECT proname FROM pg_proc WHERE proname IN ('one', 'least_mm')"
+    arrives(f, south, names, [("one",)])
+    south.rows("DROP FUNCTION one")
+    arrives(f, north, names, [])

@@ -375,6 +375,10 @@ impl Catalog {
 
     /// Any object by its OID, parts of tables included.
     pub fn definition(&self, oid: Oid) -> Option<Definition> {
+        // A function can outlast its drop.
+        if let Some(function) = self.function(oid) {
+            return Some(Definition::Function(Function::clone(function)));
+        }
         let heading = self.objects.live(oid)?.heading();
         let table = || self.table(heading.parent);
         Some(match heading.kind {

@@ -63,7 +63,11 @@ impl Transaction {
     pub fn define(&self, definition: Definition, context: &dyn Context) -> Result<()> {
         let old = self.catalog().definition(definition.oid());
         match (definition, &old) {
-            (definition, Some(old)) if definition == *old => Ok(()),
+            (definition, Some(old))
+                if definition == *old && self.catalog().objects.live(old.oid()).is_some() =>
+            {
+                Ok(())
+            }
             (Definition::Column(column), None) => self.add_column(column, None, context),
             (Definition::Column(column), Some(Definition::Column(old))) => {
                 self.change_column(column, old, context)
@@ -143,6 +147,9 @@ impl Transaction {
             .find(|oid| is_dropped(*oid) && catalog.definition(*oid).is_none())
         {
             return Err(vanished(gone));
+        }
+        if heading.kind == ObjectKind::Function && is_dropped(oid) {
+            cells.insert(stored::REVIVED, stored::to_bytes(&true));
         }
         if old.is_none() && heading.is_part() {
             let last = catalog
@@ -256,6 +263,7 @@ impl Transaction {
                     .for_each(|index| self.stage(index, cells.clone()));
             }
             Definition::Function(_) => {
+                cells.insert(stored::REVIVED, stored::to_bytes(&false));
                 cells.insert(
                     stored::DROPPED,
                     stored::to_bytes(&catalog.known_mentions(oid)),
