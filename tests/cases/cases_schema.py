@@ -633,3 +633,56 @@ def kept_function_goes_with_its_last_use(f):
     arrives(f, south, names, [("one",)])
     south.rows("DROP FUNCTION one")
     arrives(f, north, names, [])
+
+
+@case("loss", "SCHEMA-19")
+def rebuild_keeps_what_was_listed(f):
+    """A table has a late value of a dropped column and an update of a deleted row. A rebuild cannot copy those, so they stay listed."""
+    depot = migrated_while_offline(f, LIMITS, ["UPDATE limits SET mph = 7000 + id"], ["DELETE FROM limits WHERE id = 2", "ALTER TABLE limits DROP mph"])
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE limits; DROP TABLE limits; ALTER TABLE rebuilt RENAME TO limits; COMMIT"])
+    expect_kept(f, depot, ["7001", "7002"], "limits")
+
+
+def merged_past_the_lock(f, before, after):
+    """As `merged_during`, on a depot where another session commits too, so that the transaction sees the tablet's writes."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10), (3, 30)", "CREATE TABLE log (n int)")
+    with connect(depot.port) as admin:
+        for sql in ["BEGIN", *before]:
+            admin.execute(sql)
+        tablet.run(["INSERT INTO readings VALUES (2, 7001)", "UPDATE readings SET mm = 7002 WHERE id = 1", "DELETE FROM readings WHERE id = 3"])
+        f.sync()
+        depot.rows("INSERT INTO log VALUES (1)")
+        for sql in [*after, "COMMIT"]:
+            admin.execute(sql)
+    f.sync()
+    return depot
+
+
+@case("loss", "SCHEMA-1")
+def busy_rebuild_lists_what_it_missed(f):
+    """An insert, an update and a delete arrive between the copy and the DROP, and the transaction can see them."""
+    depot = merged_past_the_lock(f, ["CREATE TABLE rebuilt AS TABLE readings"], ["DROP TABLE readings", "ALTER TABLE rebuilt RENAME TO readings"])
+    expect_kept(f, depot, ["7001", "7002", "_deleted"], "readings")
+
+
+@case("loss", "SCHEMA-1")
+def delete_under_table_lock_lists_what_it_missed(f):
+    """A transaction locks a table, archives it and deletes every row."""
+    depot = merged_past_the_lock(f, ["LOCK TABLE readings", "CREATE TABLE archive AS TABLE readings"], ["DELETE FROM readings"])
+    expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
+
+
+@case("loss", "SCHEMA-1")
+def delete_after_for_update_lists_what_it_missed(f):
+    """A transaction locks a row, and later deletes it."""
+    depot = merged_past_the_lock(f, ["SELECT * FROM readings WHERE id = 1 FOR UPDATE"], ["DELETE FROM readings WHERE id = 1"])
+    expect_kept(f, depot, ["7002"], "readings")
+
+
+@case("loss", "SCHEMA-1")
+def migration_finishes_beside_merges(f):
+    """A row that arrives between the copy of a column and its NOT NULL does not fail the migration, and is listed."""
+    depot = merged_during(f, ["BEGIN", "ALTER TABLE readings ADD depth int", "UPDATE readings SET depth = mm"],
+                          ["ALTER TABLE readings ALTER depth SET NOT NULL", "ALTER TABLE readings DROP mm"], True)
+    arrives(f, depot, "SELECT depth FROM readings WHERE id = 1", [("10",)], 5)
+    expect_kept(f, depot, ["7001", "7002"], "readings")

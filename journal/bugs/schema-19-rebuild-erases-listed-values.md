@@ -1,0 +1,12 @@
+# SCHEMA-19: a migration that copied a table erased the values that were listed for it
+
+**How it showed.** Two migrations in a row. What came late for the first was listed, and the second then dropped the table. No copy can have
+had those values, and nobody had dismissed them.
+
+**Cause.** DROP and TRUNCATE erased every cell that their node had.
+
+**Fix.** If the transaction has used the table before, they leave the cells that are only listed.
+
+**Test.** `rebuild_keeps_what_was_listed`, and the second part of `siding-lab migrations`. It cost nothing.
+
+**What is left.** A DROP by itself, and a DELETE, still take a row's listed values with them, as the way to be rid of those.
