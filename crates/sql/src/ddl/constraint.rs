@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use siding_syntax::ast::{self, ReferentialAction};
+use siding_syntax::parse_expression;
+use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::{
     Constraint, ConstraintKind, Deferral, Definition, ForeignKey, Index, IndexKey, ObjectKind,
     Relation,
@@ -73,7 +75,10 @@ pub fn shape_of(table: &Table, kind: &ConstraintKind) -> String {
         ConstraintKind::PrimaryKey { index } | ConstraintKind::Unique { index } => {
             index.to_string()
         }
-        ConstraintKind::Check(condition) => condition.sql.clone(),
+        ConstraintKind::Check(condition) => match parse_expression(&condition.sql) {
+            Ok(expr) => by_column_oids(table, &expr),
+            Err(_) => condition.sql.clone(),
+        },
         ConstraintKind::ForeignKey(key) => {
             let columns = key
                 .columns
@@ -82,6 +87,27 @@ pub fn shape_of(table: &Table, kind: &ConstraintKind) -> String {
             format!("{:?} {}", Vec::from_iter(columns), key.parent)
         }
     }
+}
+
+/// The text of an expression with OIDs for its columns, which stays the same when one is renamed.
+pub fn by_column_oids(table: &Table, expr: &ast::Expr) -> String {
+    struct Columns<'a>(&'a Table);
+
+    impl Visitor for Columns<'_> {
+        fn expression(&mut self, expr: &mut ast::Expr) {
+            if let ast::Expr::Column(path, _) = expr
+                && let Some(position) = path.last().and_then(|name| self.0.position(name))
+            {
+                *expr = ast::Expr::column(&self.0.columns[position].oid.to_string());
+            } else {
+                walk_expression(self, expr);
+            }
+        }
+    }
+
+    let mut expr = expr.clone();
+    Columns(table).expression(&mut expr);
+    expr.to_string()
 }
 
 pub fn named<'a>(table: &'a Table, name: &str) -> Result<&'a Constraint> {

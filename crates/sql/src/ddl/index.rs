@@ -6,6 +6,7 @@ use siding_tables::catalog::{Definition, Index, IndexKey, KeySource, ObjectKind}
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Error, Result, bail, error};
 
+use super::constraint::by_column_oids;
 use super::expression::{check_immutable, collation, fields};
 use super::storage;
 use crate::runner::Runner;
@@ -76,12 +77,17 @@ pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
 }
 
 /// What tells an index from another that a peer gives the same name: the rule that it enforces, if any.
-fn shape_of(written: &ast::CreateIndex) -> String {
+fn shape_of(table: &Table, written: &ast::CreateIndex) -> String {
     if !written.unique {
         return String::new();
     }
-    let keys = Vec::from_iter(written.keys.iter().map(|key| key.expr.to_string()));
-    let filter = written.filter.as_ref().map(ToString::to_string);
+    let keys = Vec::from_iter(
+        written
+            .keys
+            .iter()
+            .map(|key| by_column_oids(table, &key.expr)),
+    );
+    let filter = written.filter.as_ref().map(|it| by_column_oids(table, it));
     format!("{keys:?} {filter:?} {}", written.nulls_not_distinct)
 }
 
@@ -145,7 +151,7 @@ impl Runner {
                 ObjectKind::Index,
                 table.oid,
                 &name,
-                &shape_of(written),
+                &shape_of(table, written),
             )?,
             name,
         )?;
