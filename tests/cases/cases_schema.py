@@ -1,9 +1,11 @@
 """Schema changes that meet each other, offline writes or open transactions; and constraints and isolation on one node.
 
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
+import itertools
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import psycopg
 from rig import Profile, answer, case, connect, expected_failure, fleet, listed, until
@@ -686,3 +688,54 @@ def migration_finishes_beside_merges(f):
                           ["ALTER TABLE readings ALTER depth SET NOT NULL", "ALTER TABLE readings DROP mm"], True)
     arrives(f, depot, "SELECT depth FROM readings WHERE id = 1", [("10",)], 5)
     expect_kept(f, depot, ["7001", "7002"], "readings")
+
+
+@case("loss", "SCHEMA-1")
+def alembic_rebuild_beside_a_tablet_and_a_dump(f):
+    """Alembic rebuilds a table while a tablet inserts. Nothing is lost, and each dump from another depot restores with the rows that were always there."""
+    north, south = two_depots(f, "CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT -i, 0 FROM generate_series(1, 1000) i")
+    tablet = f.add("tablet", [north], (1,))
+    f.settle()
+    url = lambda node: f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{node.port}/siding"  # noqa: E731
+    script = Path(__file__).parent.parent / "clients/rebuild_with_alembic.py"
+    written, dumps = set(), []
+
+    def dump_all_along():
+        while alembic.poll() is None:
+            dumps.append(subprocess.run(["/usr/lib/postgresql/15/bin/pg_dump", "--clean", "--if-exists", url(south)], capture_output=True, text=True))
+    with subprocess.Popen(["/usr/bin/python3", script, url(north)]) as alembic, connect(tablet.port) as clerk:
+        (dumper := threading.Thread(target=dump_all_along)).start()
+        for key in itertools.takewhile(lambda _: alembic.poll() is None, itertools.count(1)):
+            if ask(clerk, f"INSERT INTO readings (id, mm) VALUES ({key}, {key})") == "INSERT 0 1":
+                written.add(key)
+            time.sleep(0.005)
+        dumper.join()
+    f.require(alembic.returncode == 0, "Alembic failed")
+    f.sync()
+    kept = {mm for mm, in north.rows("SELECT mm FROM readings UNION SELECT (row_data->>'mm')::int FROM siding.conflicts")}
+    f.expect(written <= kept, f"kept-or-listed: {len(written - kept)} of {len(written)} inserts are gone")
+    spare = f.add("spare")
+    for dump in dumps:
+        f.expect(dump.returncode == 0, f"dump-finishes: {dump.stderr}")
+        subprocess.run(["/usr/lib/postgresql/15/bin/psql", "-qv", "ON_ERROR_STOP=1", url(spare)], input=dump.stdout, text=True, check=True, stdout=subprocess.DEVNULL)
+        f.expect((count := spare.one("SELECT count(mm) FROM readings WHERE id < 0")) == 1000, f"dump-is-whole: it has {count} of 1000 rows")
+
+
+@case("loss", "SCHEMA-20")
+def deleted_row_is_listed_with_its_last_write(f):
+    """A tablet updates a column before and after a depot replaces it, and the row is deleted meanwhile. The entry has the second value."""
+    tables = [f"limits{n}" for n in range(8)]  # The order of two columns' cells depends on their table's name.
+    depot, tablet = f.pair(*(f"CREATE TABLE {t} (id int PRIMARY KEY, mph int); INSERT INTO {t} VALUES (1, 20)" for t in tables))
+    tablet.cut()
+    for t in tables:
+        tablet.rows(f"UPDATE {t} SET mph = 7001")
+        depot.run([f"ALTER TABLE {t} DROP mph, ADD mph int"])
+    tablet.heal()
+    f.sync()
+    tablet.cut()
+    for t in tables:
+        tablet.rows(f"UPDATE {t} SET mph = 7002")
+        depot.run([f"BEGIN; TABLE {t}; TRUNCATE {t}; COMMIT"])
+    tablet.heal()
+    f.sync()
+    arrives(f, depot, "SELECT DISTINCT row_data->>'mph' FROM siding.conflicts", [("7002",)], 5)

@@ -7,9 +7,11 @@
 //!
 //! A run has a few rounds. In each, the depots sync, some tablets sync and then write, and one or two
 //! nodes run some steps of a migration under random settings. So a write can be several rounds late.
+//! `live.rs` then runs migrations of several statements on the same fleet, while it is connected.
 
 mod kinds;
 mod ledger;
+mod live;
 mod nodes;
 mod schema;
 mod verdict;
@@ -137,7 +139,8 @@ fn run_seed(options: &Options, postgres: &Postgres, seed: u64) -> Result<Tally> 
         problems: Vec::new(),
         tally: Tally::default(),
     };
-    if let Err(error) = run.play() {
+    let played = run.play();
+    if let Err(error) = played.and_then(|()| live::run(&run.nodes, seed, &mut run.script)) {
         run.problems.push(format!("{error:#}"));
     }
     if !run.problems.is_empty() {

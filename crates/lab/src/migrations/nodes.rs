@@ -78,6 +78,15 @@ impl Nodes {
         Ok(())
     }
 
+    /// Connects these nodes until they are next told to sync.
+    pub fn heal(&self, names: &[Name]) -> Result<()> {
+        for name in names {
+            self.links[name].heal();
+            self.nodes[name].wait_for_sync()?;
+        }
+        Ok(())
+    }
+
     pub fn crash(&mut self, name: Name) -> Result<()> {
         let node = self.nodes.get_mut(name).context("there is no such node")?;
         node.kill();

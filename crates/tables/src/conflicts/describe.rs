@@ -294,7 +294,10 @@ impl<'a> Describer<'a> {
         let shown = document.columns().filter(|cell| {
             cell.column != ColumnId::YIELDED && !cell.value.is_empty() && is_shown(cell)
         });
-        let shown = Shown::Cells(shown.map(|cell| cell.column).collect());
+        // Of two cells with one name, the later write is shown.
+        let mut shown = Vec::from_iter(shown);
+        shown.sort_by_key(|cell| cell.version);
+        let shown = Shown::Cells(shown.iter().map(|cell| cell.column).collect());
         self.add(
             kind,
             &Subject {
