@@ -1,8 +1,11 @@
 """SQL on one node. Every expected answer is PostgreSQL 15's."""
+import os
+import socket
 import threading
 
 import psycopg
-from rig import answer, case, connect, expected_failure, until
+from fleet import PASSWORD
+from rig import answer, case, connect, until
 
 SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
 
@@ -206,7 +209,6 @@ def window_arguments_escape_the_memory_limit(f):
     stays_small(f, "texts", "SELECT max(n) FROM (SELECT count(repeat('x', 3000) || i) OVER () n FROM generate_series(1, 450000) i) q")
 
 
-@expected_failure
 @case("crash", "SQL-14")
 def short_statements_double_in_the_binder(f):
     """A statement of under 2 kB cannot take all memory by having the binder copy its parts again and again."""
@@ -219,7 +221,6 @@ def short_statements_double_in_the_binder(f):
                 + " FROM t", table)
 
 
-@expected_failure
 @case("crash", "SQL-15")
 def other_buffers_escape_the_memory_limit(f):
     """An index scan's ranges, a row that is being sent, RAISE's message and json_populate_recordset's rows are counted."""
@@ -246,7 +247,6 @@ def lock_timeout_set_in_a_function_is_ignored(f):
                ("SELECT touch()", "ERROR 55P03"))
 
 
-@expected_failure
 @case("stuck", "SQL-23")
 def some_functions_ignore_statement_timeout(f):
     """A statement with a time-out of one second has ended after ten seconds of CPU time."""
@@ -297,7 +297,6 @@ def plpgsql_counts_and_loop_variables_are_wrong(f):
             (block("n int := 9;", "FOR n IN SELECT id FROM t WHERE id > 5 LOOP END LOOP; RETURN n;"), "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-11")
 def sql_function_keeps_its_first_reading_of_a_literal(f):
     """A function in SQL reads 'now', 'today' and local times anew for each statement that calls it."""
@@ -310,7 +309,6 @@ def sql_function_keeps_its_first_reading_of_a_literal(f):
             "SET TIME ZONE 'Etc/GMT-14'", ("SELECT day() = current_date", "t"), ("SELECT opening()", "2024-01-01 00:00:00+14"))
 
 
-@expected_failure
 @case("wrong", "SQL-13")
 def union_of_rows_takes_the_first_rows_fields(f):
     """Anonymous rows keep their own field names and values in UNION ALL and VALUES."""
@@ -333,7 +331,6 @@ def guarded_expressions_are_evaluated_anyway(f):
             ("SELECT EXISTS (SELECT 8 / n FROM t ORDER BY 1)", "t"))
 
 
-@expected_failure
 @case("wrong", "SQL-21")
 def volatile_window_key_is_evaluated_twice(f):
     """A window's partitions and peers are those of the values that its rows were sorted by."""
@@ -342,7 +339,6 @@ def volatile_window_key_is_evaluated_twice(f):
             ("SELECT max(r) FROM (SELECT dense_rank() OVER (ORDER BY floor(random() * 2)) AS r FROM generate_series(1, 1000)) q", "2"))
 
 
-@expected_failure
 @case("wrong", "SQL-17")
 def cascade_skips_a_key_that_is_only_respelled(f):
     """ON UPDATE CASCADE passes on a new key that compares equal to the old, as a change of case in a citext does."""
@@ -352,7 +348,6 @@ def cascade_skips_a_key_that_is_only_respelled(f):
             ("SELECT name FROM shifts", "Smith"))
 
 
-@expected_failure
 @case("wrong", "SQL-16")
 def triggers_that_do_not_fire(f):
     """UPDATE OF a generated column fires, and an AFTER trigger's WHEN is judged as each row is written."""
@@ -366,7 +361,6 @@ def triggers_that_do_not_fire(f):
             "INSERT INTO lines SELECT generate_series(1, 4)", ("SELECT count(*) FROM log WHERE name = 'third'", "1"))
 
 
-@expected_failure
 @case("wrong", "SQL-18")
 def values_that_must_be_refused_are_stored(f):
     """Domains are checked in a function's composite result and in an array literal, and nothing is rounded or cut to fit."""
@@ -380,7 +374,6 @@ def values_that_must_be_refused_are_stored(f):
             ("SELECT to_number('4959557.34', '990.00')", "ERROR 22003"))
 
 
-@expected_failure
 @case("wrong", "SQL-20")
 def settings_end_up_with_other_values(f):
     """RESET ALL keeps the role, a time zone's interval keeps its unit, and SET outlasts a function's own SET clause."""
@@ -393,7 +386,6 @@ def settings_end_up_with_other_values(f):
             "BEGIN", "SET LOCAL app.crew = '7'", "COMMIT", ("SELECT current_setting('app.crew') = ''", "t"))
 
 
-@expected_failure
 @case("wrong", "SQL-19")
 def lock_table_on_a_view_locks_no_table(f):
     """LOCK TABLE on a view also locks the tables that it reads."""
@@ -404,7 +396,6 @@ def lock_table_on_a_view_locks_no_table(f):
         script(f, other, "SET lock_timeout = '200ms'", ("INSERT INTO t VALUES (1)", "ERROR 55P03"))
 
 
-@expected_failure
 @case("crash", "SQL-22")
 def two_catalogs_panic(f):
     """pg_authid and pg_statio_user_tables can be read."""
@@ -413,3 +404,28 @@ def two_catalogs_panic(f):
     for name in "pg_authid", "pg_statio_user_tables":
         found = answer(node, f"SELECT * FROM {name}")
         f.expect(isinstance(found, list), f"{name}: {found}")
+
+
+@case("wrong", "SQL-24")
+def empty_query_and_finished_portal(f):
+    """An empty Query commits what an Execute without Sync began, and a portal that has run does not claim to run again."""
+    def exchange(*messages):
+        wire.sendall(b"".join(kind + (len(body) + 4).to_bytes(4, "big") + body for kind, body in messages))
+        kinds = b""
+        while not kinds.endswith(b"Z"):
+            kinds += replies.read(1)
+            replies.read(int.from_bytes(replies.read(4), "big") - 4)
+        return kinds.decode()
+
+    node = f.add("node")
+    node.run(["CREATE TABLE t (id int)"])
+    plain = dict(host="127.0.0.1", port=node.port, user="siding", dbname="siding", password=PASSWORD, sslmode="disable")
+    with psycopg.connect(**plain) as conn, socket.socket(fileno=os.dup(conn.pgconn.socket)) as wire:
+        wire.settimeout(60)
+        replies = wire.makefile("rb")
+        execute = (b"E", bytes(5))
+        insert = [(b"P", b"\0INSERT INTO t VALUES (1)\0\0\0"), (b"B", bytes(8)), execute]
+        f.expect((got := exchange(*insert, (b"Q", b"\0"))) == "12CIZ", f"the empty query gave {got}")
+        f.expect((got := node.one("SELECT count(*) FROM t")) == 1, f"committed: {got} rows")
+        f.expect((got := exchange(*insert, execute, (b"S", b""))) == "12CEZ", f"the second Execute gave {got}")
+        replies.close()

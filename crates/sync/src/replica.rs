@@ -40,6 +40,8 @@ use crate::staging::shortage::{Shortages, Unfitting};
 use crate::staging::transfer::{Transfer, TransferState};
 use crate::staging::view::InboxView;
 
+const HIDING_PAUSE: Duration = Duration::from_secs(2);
+
 /// The node's side of sync.
 pub struct Replica {
     pub(crate) store: Arc<Store>,
@@ -48,7 +50,7 @@ pub struct Replica {
     pub(crate) blobs: Arc<Exchange>,
     pub(crate) retention: Retention,
     pub(crate) schedule: Mutex<Schedule>,
-    pub(crate) quotas: Quotas,
+    pub(crate) quotas: Arc<Quotas>,
     pub(crate) shortages: Shortages,
     pub(crate) chunks: ChunkCache,
     pub(crate) relays: Mutex<Relays>,
@@ -67,6 +69,10 @@ pub(crate) struct Schedule {
     scheduler: Scheduler,
     /// Scopes that have been handed over, and are to be dropped.
     pub scope_drop: Option<ScopeDrop>,
+    /// Scopes that cannot be handed over yet, and are to be hidden.
+    pub to_hide: BTreeSet<ScopeId>,
+    /// When that may next be done. It fails on a full disk, and must not be tried without a pause.
+    hide_after: Option<Instant>,
     /// How far the latest hand-over has come.
     pub bookmark: Option<Bookmark>,
     /// The sequence of the last snapshot that the transfers were judged by.
@@ -75,6 +81,13 @@ pub(crate) struct Schedule {
 }
 
 impl Replica {
+    /// Takes in that `peer` lacks commits of this node's that it was seen to have.
+    pub fn note_loss(&self, peer: NodeId) {
+        self.blobs.doubt_keeper(peer);
+        // Or a restart would bring back the belief. On a disk that takes no writes, the next save does it.
+        _ = self.store.save_tally();
+    }
+
     /// Picks up the transfers that the last run left. `wake` is called, from any thread and perhaps
     /// with locks held, when sessions or [`Replica::next_apply_task`] may have something new to do.
     pub fn open(
@@ -85,20 +98,24 @@ impl Replica {
         now: Instant,
     ) -> Result<Arc<Replica>> {
         assert!((1..=MAX_ITEMS as u64).contains(&config.longest_chunk_positions()));
+        if let Err(error) = store.hide_restored_scopes() {
+            tracing::warn!(%error, hint = "check the disk", "could not hide the scopes that this node has lost");
+        }
         let wake = Arc::<dyn Fn() + Send + Sync>::from(wake);
         let blobs = Exchange::new(
             store.clone(),
             authority.clone(),
             config.blobs,
             config.daily_bytes_per_scope,
+            config.staging_bytes_per_peer,
             wake.clone(),
         );
         Ok(Arc::new(Self {
             inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
+            quotas: blobs.row_quotas.clone(),
             blobs,
             retention: Retention::open(&config.staging_directory, now)?,
             schedule: Mutex::default(),
-            quotas: Quotas::new(config.daily_bytes_per_scope),
             shortages: Shortages::default(),
             chunks: ChunkCache::new(config.chunk_cache_bytes),
             relays: Mutex::default(),
@@ -146,7 +163,7 @@ impl Replica {
         let mut schedule = self.schedule.lock();
         self.inbox.lock().tidy(now);
         self.retention.tidy(now);
-        match self.next_work(&mut schedule) {
+        match self.next_work(&mut schedule, now) {
             Ok(next) => {
                 let (work, turn) = next?;
                 schedule.scheduler.set_running(turn, true);
@@ -165,12 +182,28 @@ impl Replica {
         }
     }
 
-    fn next_work(&self, schedule: &mut Schedule) -> Result<Option<(Work, ApplyTurn)>> {
+    fn next_work(
+        &self,
+        schedule: &mut Schedule,
+        now: Instant,
+    ) -> Result<Option<(Work, ApplyTurn)>> {
         if schedule.scope_drop.is_some() {
             let due = schedule
                 .scope_drop
                 .take_if(|_| schedule.scheduler.is_idle());
             return Ok(due.map(|scopes| (Work::DropScopes(Box::new(scopes)), ApplyTurn::Both)));
+        }
+        if !schedule.to_hide.is_empty() && schedule.hide_after.is_none_or(|due| due <= now) {
+            let shown = self.store.snapshot().shown_scopes();
+            schedule.to_hide.retain(|scope| shown.contains(*scope));
+            if !schedule.to_hide.is_empty() {
+                if !schedule.scheduler.is_idle() {
+                    return Ok(None);
+                }
+                schedule.hide_after = Some(now + HIDING_PAUSE);
+                let scopes = std::mem::take(&mut schedule.to_hide);
+                return Ok(Some((Work::HideScopes(scopes), ApplyTurn::Both)));
+            }
         }
         if self.blobs.take_news_for_rows() {
             self.inbox.lock().mark_changed();
@@ -271,6 +304,8 @@ impl Replica {
             let transfers = &view.transfers;
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
         }
+        let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
+        unwanted.extend(view.transfers.select(has_lapsed));
         for transfer in view.transfers.iter() {
             if !transfer.is_overtaken
                 && view.is_overtaken(transfer)?
@@ -376,6 +411,12 @@ impl Replica {
     /// Why nothing is being taken from `peer`, if that is because of this node's disk.
     pub fn shortage(&self, peer: &NodeId) -> Option<siding_store::Error> {
         self.shortages.error(peer)
+    }
+
+    /// Why nothing more is being taken from `peer`, if that is because of its quota.
+    pub fn debt(&self, peer: &NodeId, now: Instant) -> Option<Error> {
+        let rights = self.authority.rights(peer)?;
+        self.quotas.check(*peer, &rights.read, now).err()
     }
 
     /// Throws `batches` away, and takes nothing more from their peers until there is room.

@@ -1,7 +1,9 @@
 //! Binding expressions. Calls and subqueries have files of their own.
 
 use siding_syntax::ast::{self, Current, IsTest, Literal, Quantifier};
-use siding_values::{Coercion, Error, Expr, ExprKind, Result, Subscript, Test, Type, bail, error};
+use siding_values::{
+    Coercion, Context, Error, Expr, ExprKind, Result, Subscript, Test, Type, bail, error,
+};
 
 use super::scope::{Column, Place, fields_of};
 use super::{Binder, at, column_name};
@@ -66,6 +68,7 @@ impl Binder<'_> {
     pub(super) fn expression(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr as Ast;
         crate::check_stack()?;
+        self.count_parts(1)?;
         super::collation::check_agreement(expr)?;
         match expr {
             Ast::Literal(literal, position) => self.literal(literal).map_err(at(*position)),
@@ -118,7 +121,13 @@ impl Binder<'_> {
                 negated,
                 position,
             } => {
-                let is_in = Expr::in_list(self.expression(operand)?, self.expressions(list)?, self);
+                let is_in = Expr::in_list(
+                    self.operand(operand)?,
+                    list.iter()
+                        .map(|item| self.operand(item))
+                        .collect::<Result<_>>()?,
+                    self,
+                );
                 Ok(negate_if(*negated, is_in.map_err(at(*position))?))
             }
             Ast::QuantifiedArray {
@@ -200,13 +209,29 @@ impl Binder<'_> {
             (Some(ast::Expr::Row(_)), ast::Expr::Subquery(_)) => self.subquery_expression(whole),
             (Some(left), _) => Expr::binary(
                 symbol(name)?,
-                self.expression(left)?,
-                self.expression(right)?,
+                self.operand(left)?,
+                self.operand(right)?,
                 self,
             ),
             (None, _) => Expr::prefix(symbol(name)?, self.expression(right)?, self),
         };
         bound.map_err(at(name.position))
+    }
+
+    /// Binds one side of a comparison.
+    ///
+    /// Only rows that are written as `ROW(...)` compare field by field, where a NULL makes the result NULL. A subquery's
+    /// whole row is bound to the same expression, but is one value, in which NULLs are equal.
+    fn operand(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let bound = self.expression(expr)?;
+        let is_whole_row = matches!(expr, ast::Expr::Column(..) | ast::Expr::Star(..))
+            && matches!(bound.kind, ExprKind::Row(_))
+            && bound.ty.is(&Type::RECORD);
+        Ok(if is_whole_row {
+            bound.relabelled()
+        } else {
+            bound
+        })
     }
 
     fn booleans(&mut self, operands: &[ast::Expr], construct: &str) -> Result<Vec<Expr>> {
@@ -246,13 +271,15 @@ impl Binder<'_> {
         negated: bool,
         symmetric: bool,
     ) -> Result<Expr> {
-        let operand = copyable(self.expression(operand)?)?;
+        let operand = copyable(self.operand(operand)?)?;
         let (low, high) = (
-            copyable(self.expression(low)?)?,
-            copyable(self.expression(high)?)?,
+            copyable(self.operand(low)?)?,
+            copyable(self.operand(high)?)?,
         );
-        let compare =
-            |symbol, bound: &Expr| Expr::binary(symbol, operand.clone(), bound.clone(), self);
+        let compare = |symbol, bound: &Expr| {
+            self.note_copy(&operand)?;
+            Expr::binary(symbol, operand.clone(), bound.clone(), self)
+        };
         let test = |low, high| match negated {
             false => Ok::<_, Error>(Expr::and(vec![compare(">=", low)?, compare("<=", high)?])),
             true => Ok(Expr::or(vec![compare("<", low)?, compare(">", high)?])),
@@ -307,6 +334,11 @@ impl Binder<'_> {
     fn cast(&mut self, operand: &ast::Expr, target: &ast::TypeName) -> Result<Expr> {
         let ty = self.data_type(target)?;
         let (operand, position) = match operand {
+            ast::Expr::Array(items, position)
+                if ty.is(&Type::OIDVECTOR) || ty.is(&Type::INT2VECTOR) =>
+            {
+                (self.vector_text(items, &ty)?, *position)
+            }
             ast::Expr::Array(items, position) if ty.base().is_array() => {
                 (self.array(items, Some(ty.base()))?, *position)
             }
@@ -316,6 +348,16 @@ impl Binder<'_> {
         operand
             .coerce(&ty, Coercion::Explicit, self)
             .map_err(at(position))
+    }
+
+    /// `ARRAY[...]` as the text of an `oidvector` or an `int2vector`, which refuses a NULL when it is read.
+    fn vector_text(&mut self, items: &[ast::Expr], vector: &Type) -> Result<Expr> {
+        let element = vector.element().expect("a vector has elements");
+        let array = self.array(items, Some(&element.array()?))?;
+        self.system_call(
+            "array_to_string",
+            vec![array, Expr::string(" "), Expr::string("NULL")],
+        )
     }
 
     pub(super) fn data_type(&mut self, name: &ast::TypeName) -> Result<Type> {
@@ -408,9 +450,7 @@ fn no_sets(construct: &str, expr: Expr) -> Result<Expr> {
 }
 
 pub fn copyable(expr: Expr) -> Result<Expr> {
-    let mut size = 0;
-    expr.walk(&mut |_| size += 1);
-    if size > COPY_LIMIT {
+    if expr.size() > COPY_LIMIT {
         bail!(STATEMENT_TOO_COMPLEX, "an expression is too complex");
     }
     Ok(expr)
