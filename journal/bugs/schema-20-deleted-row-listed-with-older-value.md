@@ -7,4 +7,4 @@ whichever cell had the greater id.
 
 **Fix.** It shows the later write, as that of a living row does.
 
-**Test.** `deleted_row_is_listed_with_its_last_write`. It cost nothing.
+**Test.** `deleted_row_is_listed_with_its_last_write`. It needs the fix of SCHEMA-19 to keep both writes. It cost nothing.

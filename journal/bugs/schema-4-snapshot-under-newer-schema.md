@@ -7,7 +7,7 @@
 
 **Fix.** Such a transaction keeps its schema once a peer's change of it arrives, so a reader finishes with its own snapshot. If it writes
 a table that has changed, or runs DDL, it gets 40001. It still sees its own node's DDL, as in PostgreSQL, but gets 40001 rather than NULLs
-from a table that was rewritten after its snapshot. So does a stable function whose caller's snapshot is older than a peer's change.
+from a table that was rewritten or replaced after its snapshot. So does a stable function whose caller's snapshot is older than a peer's change.
 
 **Tests.** The cases of SCHEMA-4 and PROM-2.
 

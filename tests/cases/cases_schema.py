@@ -738,3 +738,17 @@ def deleted_row_is_listed_with_its_last_write(f):
     tablet.heal()
     f.sync()
     arrives(f, depot, "SELECT DISTINCT row_data->>'mph' FROM siding.conflicts", [("7002",)], 5)
+
+
+@case("wrong", "SCHEMA-4")
+def snapshot_meets_its_own_nodes_migration(f):
+    """Another session migrates a table after a snapshot was taken, but before its first read. That read is right, or fails."""
+    node = f.add("alone")
+    node.run(INVOICES)
+    copy = "BEGIN; ALTER TABLE invoices ADD copy int; UPDATE invoices SET copy = net; ALTER TABLE invoices DROP net; ALTER TABLE invoices RENAME copy TO net; COMMIT"
+    for migration in REWRITE, REBUILD, copy:
+        with connect(node.port) as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            before = answer(node, "SELECT id, net FROM invoices")
+            node.run([migration])
+            f.expect((got := ask(reader, "SELECT id, net FROM invoices")) in (before, "ERROR 40001"), f"one-snapshot: {before} was read as {got}")
