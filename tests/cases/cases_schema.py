@@ -752,3 +752,13 @@ def snapshot_meets_its_own_nodes_migration(f):
             before = answer(node, "SELECT id, net FROM invoices")
             node.run([migration])
             f.expect((got := ask(reader, "SELECT id, net FROM invoices")) in (before, "ERROR 40001"), f"one-snapshot: {before} was read as {got}")
+
+
+@case("wrong", "SCHEMA-21")
+def domain_follows_its_enum(f):
+    """A domain's check takes a label that was added later, and its default follows a rename."""
+    node = f.add("alone")
+    node.run(["CREATE TYPE state AS ENUM ('new')", "CREATE DOMAIN label AS text CHECK (VALUE::state IS NOT NULL)", "CREATE DOMAIN phase AS state DEFAULT 'new'",
+              "CREATE TABLE jobs (label label, phase phase)", "ALTER TYPE state ADD VALUE 'parked'", "ALTER TYPE state RENAME VALUE 'new' TO 'open'"])
+    got = answer(node, "INSERT INTO jobs (label) VALUES ('parked') RETURNING *")
+    f.expect(got == [("parked", "open")] and not listed(node), f"as-postgresql: it gives {got}, and lists {listed(node)}")

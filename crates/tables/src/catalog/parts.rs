@@ -265,7 +265,7 @@ impl Catalog {
                     continue;
                 };
                 for check in domain.checks.iter().filter(|check| check.validated) {
-                    let mut condition = check.condition.bound.clone();
+                    let mut condition = self.with_current_labels(&check.condition.bound);
                     condition.map_columns(|_| position);
                     checks.push(RowCheck {
                         settings: self.settings_of(domain.oid, &condition),

@@ -13,7 +13,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use siding_values::{DomainType, EnumType, Field, TypeName};
+use siding_values::{Constant, DomainType, EnumType, Field, TypeName, cell};
 
 use super::stored::Cells;
 use super::*;
@@ -212,11 +212,39 @@ impl Catalog {
                 checks: domain
                     .checks
                     .iter()
-                    .map(|check| (check.name.clone(), check.condition.bound.clone()))
+                    .map(|check| {
+                        (
+                            check.name.clone(),
+                            self.with_current_labels(&check.condition.bound),
+                        )
+                    })
                     .collect(),
-                default: domain.default.as_ref().map(|default| default.bound.clone()),
+                default: domain
+                    .default
+                    .as_ref()
+                    .map(|default| self.with_current_labels(&default.bound)),
             }),
         }
+    }
+
+    /// A domain's check or default, with the enums in it as they are now.
+    pub(super) fn with_current_labels(&self, stored: &Expr) -> Expr {
+        let mut expression = stored.clone();
+        expression.walk_mut(&mut |node| {
+            let element = node.ty.element().filter(|_| node.ty.is_array());
+            let ty = element.as_ref().unwrap_or(&node.ty);
+            // A domain's check can mention the domain itself, so domains are left alone.
+            if ty.as_enum().is_none() || ty.as_domain().is_some() {
+                return;
+            }
+            node.ty = self.current(&node.ty);
+            if let ExprKind::Constant(Constant(value)) = &mut node.kind
+                && let Ok(current) = cell::decode(&cell::to_vec(value), &node.ty)
+            {
+                *value = current;
+            }
+        });
+        expression
     }
 
     /// A type carries its definition, so a stored one must be brought up to date.
