@@ -185,7 +185,15 @@ impl Catalog {
         else {
             return None;
         };
-        let key = constraint.foreign_key()?;
+        let key = self.with_any_parent_index(constraint.foreign_key()?)?;
+        Some(Constraint {
+            kind: ConstraintKind::ForeignKey(key),
+            ..constraint
+        })
+    }
+
+    /// A foreign key with the first of its parent's unique indexes that fits it.
+    fn with_any_parent_index(&self, key: &ForeignKey) -> Option<ForeignKey> {
         let is_unique =
             |part: &&Definition| matches!(part, Definition::Index(index) if index.unique);
         let indexes = self.live_parts(key.parent).filter(is_unique);
@@ -193,9 +201,16 @@ impl Catalog {
             parent_index: index.oid(),
             ..key.clone()
         });
-        Some(Constraint {
-            kind: ConstraintKind::ForeignKey(keys.find(|key| self.has_parent_index(key))?),
-            ..constraint
+        keys.find(|key| self.has_parent_index(key))
+    }
+
+    /// Whether a table has a foreign key whose own index was dropped, and which so depends on the parent's others.
+    pub(super) fn has_key_without_its_index(&self, table: Oid) -> bool {
+        self.objects.parts(table).any(|part| match part.live() {
+            Some(Definition::Constraint(constraint)) => constraint
+                .foreign_key()
+                .is_some_and(|key| self.objects.live(key.parent_index).is_none()),
+            _ => false,
         })
     }
 
@@ -250,7 +265,7 @@ impl Catalog {
                     continue;
                 };
                 for check in domain.checks.iter().filter(|check| check.validated) {
-                    let mut condition = check.condition.bound.clone();
+                    let mut condition = self.with_current_labels(&check.condition.bound);
                     condition.map_columns(|_| position);
                     checks.push(RowCheck {
                         settings: self.settings_of(domain.oid, &condition),
@@ -349,6 +364,10 @@ impl Catalog {
                 columns[position].generated = Some(generated);
             }
         }
+        let stored = Vec::from_iter(columns.iter().map(|it| it.generated.clone()));
+        for generated in columns.iter_mut().filter_map(|it| it.generated.as_mut()) {
+            inline_generated(&mut generated.bound, &stored, 0);
+        }
         columns
     }
 
@@ -386,7 +405,14 @@ impl Catalog {
                     constraint.kind = ConstraintKind::Unique { index: *index };
                 }
                 ConstraintKind::PrimaryKey { .. } => has_primary_key = true,
-                ConstraintKind::ForeignKey(key) if !self.has_parent_index(key) => continue,
+                ConstraintKind::ForeignKey(key) if !self.has_parent_index(key) => {
+                    // Another node may have dropped the index only to make it again.
+                    let is_dropped = self.objects.live(key.parent_index).is_none();
+                    match self.with_any_parent_index(key).filter(|_| is_dropped) {
+                        Some(revived) => *key = revived,
+                        None => continue,
+                    }
+                }
                 ConstraintKind::Check(condition) => {
                     self.fit_or_disable(&mut condition.bound, columns)
                 }
@@ -521,4 +547,22 @@ fn failure(data_type: &Type) -> Expr {
     };
     let failing = cast(Expr::constant(Value::text(reason), Type::TEXT), Type::INT4);
     Expr::new(ExprKind::Relabel(Box::new(failing)), data_type.clone())
+}
+
+/// Puts the expressions of the generated columns that `expression` reads in their places, so that it reads only cells.
+/// It reads any only if one node added a column as plain and another as generated. A cycle fails.
+fn inline_generated(expression: &mut Expr, generated: &[Option<Expression>], depth: usize) {
+    const DEPTH_MAX: usize = 4;
+    expression.walk_mut(&mut |node| {
+        if let ExprKind::Column(position) = node.kind
+            && let Some(inner) = &generated[position]
+        {
+            if depth == DEPTH_MAX || !inner.bound.ty.base().is(node.ty.base()) {
+                *node = failure(&node.ty);
+            } else {
+                *node = inner.bound.clone();
+                inline_generated(node, generated, depth + 1);
+            }
+        }
+    });
 }
