@@ -10,9 +10,12 @@ there already.
 item for each place. Cells that come for a place which another row has, or which they would overfill, get a new place of the receiver's own
 (`store/src/write/room.rs`). They are not refused, since an honest mate may be the one that brings them.
 
-**Tests.** The three tests in `hostile/poison.rs`, and `many_large_heads_do_not_stop_the_fleet`.
+Heads cannot be deleted, and a new node keeps them all in memory, so a tablet may also bring a node only 16 MB of its own for each of its scopes
+(`sync/src/apply/head_allowance.rs`).
 
-**Cost, and what is left.** One more look-up for each head that is sent, and for each item that arrives from behind a head. Left: two peers' batches
-that bring different rows for one *new* place, and are merged at the same moment, still leave one of those rows unsendable from that node. Two signed
-cells that a thief has put at one place on two nodes both spread, but those nodes' fingerprints go on differing. Nothing but the quota limits how many
-heads a tablet can make, and several million would fill a manifest.
+**Tests.** The three in `hostile/poison.rs`, `many_large_heads_do_not_stop_the_fleet` and `a_tablet_cannot_make_heads_without_end`.
+
+**Cost, and what is left.** One more look-up for each head that is sent, each that a tablet brings, and each item that arrives from behind a head; and
+a local key for each tablet. **Left, as SEC-20:** two peers' batches that bring different rows for one *new* place, and are merged at the same moment,
+leave one of those rows unsendable from that node. Also, two signed cells that a thief has put at one place on two nodes both spread, but those nodes'
+fingerprints go on differing; and a thief gets the allowance of heads anew from each mate that it reaches, which then passes them on.

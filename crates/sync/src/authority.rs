@@ -35,6 +35,11 @@ pub trait Authority: Send + Sync {
         false
     }
 
+    /// Stands for this peer's enrolment, which it cannot shed by changing its key.
+    fn seat(&self, peer: &NodeId) -> u64 {
+        u64::from_be_bytes(*peer.0.first_chunk().expect("a key has 32 bytes"))
+    }
+
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this
     /// one may change.
     fn check_sender(&self, _peer: &NodeId, _item: &Item) -> Result<(), String> {

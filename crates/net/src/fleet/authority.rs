@@ -177,6 +177,10 @@ impl siding_sync::Authority for Authority {
         })
     }
 
+    fn seat(&self, peer: &NodeId) -> u64 {
+        self.member(*peer).map_or(0, |member| member.seat)
+    }
+
     fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
         let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
             return Ok(());

@@ -552,3 +552,30 @@ fn rows_read_together_are_those_read_one_by_one() {
         );
     }
 }
+
+/// A thief relays a fresh head with a row of its own, and its batch is merged with the genuine one.
+#[test]
+#[should_panic(expected = "cannot be sent")] // Open bug: SEC-20
+fn two_rows_that_arrive_at_one_new_place_can_both_be_sent() {
+    let (author, depot) = (Node::depot(), Node::depot());
+    let key = author.insert(Location::GLOBAL, 1)[0];
+    let mut publication = depot.fetch(&author);
+    let cells = author.store.snapshot().document(key).unwrap().into_cells();
+    let (scope, place) = (cells[0].scope, cells[0].place);
+    let squatter = RowKey::new(key.table, RowId(key.row.0 + RowId::STEP));
+    let mut batch = depot.store.batch();
+    batch
+        .add(Item {
+            key: squatter,
+            scope,
+            place,
+            cells,
+        })
+        .unwrap();
+    publication.batches.push(batch);
+    depot.store.publish(publication).unwrap();
+
+    let items = depot.store.snapshot().item_keys(scope, Dot::MIN..=Dot::MAX);
+    let mut keys = items.map(|item| item.unwrap().1);
+    assert!(keys.any(|it| it == key), "the genuine row cannot be sent");
+}

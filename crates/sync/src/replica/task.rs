@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use siding_store::{DotSet, NodeId, ScopeSet, Snapshot};
 
+use crate::apply::head_allowance;
 use crate::apply::merge::{find_forbidden, merge};
 use crate::apply::scheduler::ApplyTurn;
 use crate::error::{Error, Result};
@@ -86,17 +87,24 @@ fn apply(
 ) -> Result<()> {
     let Replica { store, inbox, .. } = replica;
     let transfers = Vec::from_iter(claimed.iter().map(|(transfer, _)| transfer));
-    if let Some((culprit, error)) = find_forbidden(&*replica.authority, &transfers) {
-        // The others may have counted on it, so they are judged again.
-        let outcome = |id| (id == culprit).then(|| TransferState::Failed(error.clone()));
-        inbox.lock().stop_applying(std::mem::take(claimed), outcome);
-        return Err(error);
-    }
+    let verdict = match find_forbidden(&*replica.authority, &transfers) {
+        Some(forbidden) => Err(forbidden),
+        None => head_allowance::charge(store, &*replica.authority, &transfers),
+    };
+    let charges = match verdict {
+        Ok(charges) => charges,
+        Err((culprit, error)) => {
+            // The others may have counted on it, so they are judged again.
+            let outcome = |id| (id == culprit).then(|| TransferState::Failed(error.clone()));
+            inbox.lock().stop_applying(std::mem::take(claimed), outcome);
+            return Err(error);
+        }
+    };
 
     let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
     let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
     // Without an outcome, the batch would be tried again for ever, and `siding.peers` would not say why.
-    let attempt = AssertUnwindSafe(|| merge(store, claimed, gained, clear_cache));
+    let attempt = AssertUnwindSafe(|| merge(store, claimed, gained, &charges, clear_cache));
     let attempt = || catch_unwind(attempt).unwrap_or(Err(Error::MergePanicked));
     let merged = if may_withdraw {
         replica.blobs.keep_through_withdrawal(attempt)

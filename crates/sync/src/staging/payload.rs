@@ -8,6 +8,7 @@ use siding_store::{
     Batch, Dot, Head, Item, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store, VersionVector,
 };
 
+use crate::apply::head_allowance::weight;
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::error::{Error, Result};
 use crate::proto::chunk;
@@ -327,6 +328,19 @@ impl Payload {
             return Err(Error::Forbidden(
                 "a head is not signed by its writer".into(),
             ));
+        }
+        if checker.tablet.is_some() {
+            let stored = checker.store.snapshot().head(scope, writer)?;
+            if stored.as_ref().is_none_or(|it| it.position < head.position) {
+                let growth = weight(&head) - stored.as_ref().map_or(0, weight);
+                if growth != 0 {
+                    *addition
+                        .requirements
+                        .head_growth
+                        .entry(head.origin.node)
+                        .or_default() += growth;
+                }
+            }
         }
         addition.requirements.dependencies.extend(&head.needs);
         addition

@@ -93,6 +93,8 @@ pub(crate) struct Requirements {
     pub signers: Signers,
     /// Its writes to rows that the sender can have had only before they had scopes.
     pub late_edits: LateEdits,
+    /// For a tablet's, how much each signer's heads would add to those that are stored.
+    pub head_growth: BTreeMap<NodeId, i64>,
     /// The ordinary large values that its rows refer to. They are kept for as long as these live.
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
@@ -428,6 +430,9 @@ impl Transfer {
         known.blobs.extend(added.blobs);
         known.may_withdraw |= added.may_withdraw;
         self.memory += known.signers.merge(added.signers);
+        for (signer, bytes) in added.head_growth {
+            *known.head_growth.entry(signer).or_default() += bytes;
+        }
         self.memory += known.late_edits.merge(added.late_edits);
 
         if addition.is_last {
