@@ -183,7 +183,6 @@ def check_meets_type_change_stops_tablet(f, trigger=True):
     arrives(f, north, "SELECT body FROM notes", [("a week of work",)])
 
 
-@expected_failure
 @case("stuck", "SCHEMA-8")
 def same_named_domain_stops_sync(f, trigger=True):
     """Two depots create a domain of one name over different types, and one indexes an expression of it. Every merge panics."""
@@ -309,7 +308,6 @@ def open_insert_misses_merged_constraint(f, trigger=True):
 LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, mph int)", "INSERT INTO limits VALUES (1, 20), (2, 40)"]
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def late_delete_undone_by_table_rebuild(f, trigger=True):
     """A tablet deletes a row offline while a depot copies the table and drops the old one. The row is back everywhere, and nothing is listed."""
@@ -320,7 +318,6 @@ def late_delete_undone_by_table_rebuild(f, trigger=True):
     f.expect(not rows or listed(depot), f"kept-or-listed: the tablet deleted it, but there is {rows} and nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def late_null_undone_by_column_copy(f, trigger=True):
     """A tablet clears a value offline while a depot copies the column and drops the old one. The value is back, and nothing is listed."""
@@ -330,7 +327,6 @@ def late_null_undone_by_column_copy(f, trigger=True):
     f.expect(kph is None or listed(depot), f"kept-or-listed: the tablet lifted the limit, but it is {kph} and nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def cascade_undoes_late_reparenting(f, trigger=True):
     """A tablet gives a child another parent offline. A depot renumbers the old parent, and its cascade takes the child back, unlisted."""
@@ -341,7 +337,6 @@ def cascade_undoes_late_reparenting(f, trigger=True):
     f.expect(name == "Crimple" or listed(depot), f"kept-or-listed: the tablet moved the survey to Crimple, but it is under {name} and nothing is listed")
 
 
-@expected_failure
 @case("promise", "SCHEMA-12")
 def serial_to_identity_repeats_keys(f, trigger=True):
     """A depot turns a serial into an identity column and calls setval(max(id)). A tablet is then given again each key that it took offline."""
@@ -371,7 +366,6 @@ def second_create_table_removes_scope(f, trigger=True):
     f.expect(not rows, f"stays-in-scope: a tablet of region 2 has {rows}; the rules are {answer(north, 'SELECT * FROM siding.rules')}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-8")
 def same_named_domain_blanks_values(f, trigger=True):
     """Two depots create a domain of one name over different types. The loser's values read NULL, in a NOT NULL column, and are not listed."""
@@ -382,7 +376,6 @@ def same_named_domain_blanks_values(f, trigger=True):
     f.expect("B-12" in str(seen), f"kept-or-listed: the table and siding.conflicts have {seen}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-8")
 def same_named_composite_swaps_fields(f, trigger=True):
     """Two depots create a composite type of one name with its fields in another order. Latitude becomes longitude, and nothing is listed."""
@@ -393,7 +386,6 @@ def same_named_composite_swaps_fields(f, trigger=True):
     f.expect(lat == 54 or listed(north), f"kept-or-listed: the latitude was 54, is {lat}, and nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-8")
 def same_named_column_changes_values(f, trigger=True):
     """Two depots add one column with different types or defaults. Committed values are rounded, cut short or replaced, and not listed."""
@@ -424,7 +416,6 @@ def concurrent_constraint_vanishes(f):
 
 # Duplicated keys
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def cascade_deletes_children_of_twin(f, trigger=True):
     """Two regions make one key, and a depot renumbers one row. Deleting the other then deletes the renumbered row's children too."""
@@ -443,7 +434,6 @@ def cascade_deletes_children_of_twin(f, trigger=True):
     f.expect("of region 2" in str(seen), f"kept-or-listed: region 2's defect is still there, but its reading is gone: {seen}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def tablet_cascade_deletes_children_of_unseen_twin(f, trigger=True):
     """Two regions make one key, with children in an unscoped table. A tablet deletes its own row, and the other region's children go too."""
@@ -460,7 +450,6 @@ def tablet_cascade_deletes_children_of_unseen_twin(f, trigger=True):
     f.expect("of region 2" in str(seen), f"kept-or-listed: region 2's defect is still there, but its order is gone: {seen}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-7")
 def renumbered_twin_leaves_children_unlisted(f):
     """The documented repair of a duplicate, within one scope. The renumbered row's children silently become the other row's."""
@@ -479,7 +468,6 @@ def renumbered_twin_leaves_children_unlisted(f):
 
 # One node
 
-@expected_failure
 @case("wrong", "SCHEMA-9")
 def check_judged_without_settings_is_not_enforced(f, trigger=True):
     """A CHECK relies on the database's search_path or time zone. Valid rows are listed on a lone node, and UPDATE may then break the CHECK."""
@@ -492,12 +480,11 @@ def check_judged_without_settings_is_not_enforced(f, trigger=True):
         conn.execute("CREATE TABLE gauges (mm int CHECK (in_gauge(mm))); INSERT INTO gauges VALUES (1435)")
         conn.execute("CREATE TABLE shifts (began timestamptz, day date, CHECK (began::date = day)); INSERT INTO shifts VALUES ('2027-07-01 00:30', '2027-07-01')")
         entries = listed(node)
-        f.expect("gauges" not in str(entries), f"listed-rightly: {entries}")
+        f.expect(not entries, f"listed-rightly: {entries}")
         for sql in "UPDATE gauges SET mm = 9999", "UPDATE shifts SET day = '1999-01-01'":
             f.expect((got := ask(conn, sql)) == "ERROR 23514", f"enforced: {sql} gives {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-13")
 def cascade_ignores_constraint_it_waited_for(f, trigger=True):
     """A DELETE's referential action waits for a migration of the child, and then writes by the old definition, past a new NOT NULL."""
@@ -600,3 +587,40 @@ def dropped_scope_column_opens_no_table(f):
     north.rows("INSERT INTO defects VALUES (1)")
     f.sync()
     f.expect(not (rows := tablet.rows("SELECT * FROM defects")), f"stays-in-scope: a tablet has {rows}")
+
+
+@case("loss", "SCHEMA-5")
+def undone_offline_work_is_listed_until_dismissed(f):
+    """A delete, a NULL and two new parents that a depot's migration undoes are listed alike everywhere, and nothing else is."""
+    depot, tablet = f.pair(*LIMITS, "CREATE TABLE signs (id int PRIMARY KEY, mph int)", "INSERT INTO signs VALUES (1, 20), (2, 40)",
+                           "CREATE TABLE bridges (id int PRIMARY KEY)", "INSERT INTO bridges VALUES (1), (2), (3)",
+                           "CREATE TABLE surveys (id int PRIMARY KEY, bridge int REFERENCES bridges ON UPDATE CASCADE ON DELETE SET NULL)",
+                           "INSERT INTO surveys VALUES (1, 1), (2, 3), (3, 2)", "UPDATE surveys SET bridge = 1 WHERE id = 3")
+    tablet.cut()
+    tablet.run(["DELETE FROM limits WHERE id = 1", "UPDATE signs SET mph = NULL WHERE id = 1", "INSERT INTO signs VALUES (3, NULL)",
+                "UPDATE surveys SET bridge = 2 WHERE id < 3"])
+    depot.run(["SELECT pg_sleep(0.1)", "BEGIN; CREATE TEMP TABLE kept AS TABLE limits; TRUNCATE limits; INSERT INTO limits TABLE kept; COMMIT",
+               "ALTER TABLE signs DROP mph", "UPDATE bridges SET id = 101 WHERE id = 1", "DELETE FROM bridges WHERE id = 3"])
+    tablet.heal()
+    f.sync()
+    entries = "SELECT table_name, row_data::text, written_by FROM siding.conflicts ORDER BY 1, 2"
+    wanted = [("limits", '{"id": 1, "_deleted": true}', "tablet"), ("signs", '{"id": 1, "mph": null}', "tablet"),
+              ("surveys", '{"id": 1, "bridge": 2}', "tablet"), ("surveys", '{"id": 2, "bridge": 2}', "tablet")]
+    for node in depot, tablet, f.add("newcomer", [depot]):
+        arrives(f, node, entries, wanted)
+    tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    arrives(f, depot, entries, [])
+    f.expect(not (found := depot.rows("SELECT * FROM siding.check()")), f"check: {found}")
+
+
+@case("loss", "SCHEMA-7")
+def unscoped_twins_keep_their_own_children(f):
+    """Duplicates in tables with no scopes. One is renumbered, with or without a cascade, and the other is deleted."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, author text)",
+                         "CREATE TABLE readings (defect int REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE, author text)",
+                         "CREATE TABLE orders (defect int REFERENCES defects ON DELETE CASCADE, author text)"],
+                     *([f"INSERT INTO {table} VALUES (7, '{name}')" for table in ("defects", "readings", "orders")] for name in ("north", "south")))
+    f.sync()
+    north.run(["UPDATE defects SET id = 8 WHERE author = 'south'", "DELETE FROM defects WHERE author = 'north'"])
+    arrives(f, north, "SELECT * FROM readings", [("8", "south")], 5)
+    arrives(f, north, "SELECT table_name, row_data->>'author' FROM siding.conflicts", [("orders", "south")], 5)

@@ -13,6 +13,7 @@
 mod admission;
 mod bookings;
 mod certificate;
+mod disowning;
 mod error;
 mod invite;
 mod lapse;
@@ -24,6 +25,7 @@ mod namesakes;
 mod review;
 mod roster;
 mod slots;
+mod succession;
 mod terms;
 #[cfg(test)]
 mod tests;

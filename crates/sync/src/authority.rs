@@ -51,6 +51,23 @@ pub trait Authority: Send + Sync {
         Ok(())
     }
 
+    /// The same for one scope of a move, just before it is applied. Its signer may have been
+    /// introduced by the same batch, and so have been unknown until now.
+    fn check_late_mover(
+        &self,
+        _peer: &NodeId,
+        _signer: NodeId,
+        _scope: ScopeId,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Is given a peer's catalog items just before they are checked for applying. It may commit
+    /// statements that make some of them harmless.
+    fn disarm(&self, _peer: &NodeId, _items: &[&Item]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// The members that are not revoked, each with the scopes that it is to hold. None if they
     /// cannot be read.
     fn members(&self) -> Vec<(NodeId, ScopeSet)>;
@@ -58,6 +75,13 @@ pub trait Authority: Send + Sync {
     /// Whether a node is one of the [members](Self::members), rather than revoked or replaced.
     fn is_standing(&self, node: &NodeId) -> bool {
         self.members().iter().any(|(member, _)| member == node)
+    }
+
+    /// Whether a node is revoked or replaced, so that nothing is safe for being there. Unlike
+    /// [`is_standing`](Self::is_standing), it goes by a peer's credential if the roster has yet to
+    /// list that peer.
+    fn has_left(&self, node: &NodeId) -> bool {
+        !self.is_standing(node)
     }
 
     /// Is given all unapplied catalog items while a batch is held back. If they take a scope from

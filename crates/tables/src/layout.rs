@@ -18,7 +18,8 @@ use siding_values::{
 use smallvec::SmallVec;
 
 use crate::catalog::identity::stable_hash;
-use crate::catalog::{Column, Index, KeySource, Oid, Table};
+use crate::catalog::{Column, Constraint, Index, KeySource, Oid, Table};
+use crate::choices::Choice;
 use crate::conflicts::checks::RowCheck;
 use crate::errors::from_store;
 use crate::large::{self, ByteUse, HeldBlob, Owner};
@@ -39,6 +40,8 @@ pub(crate) struct Layout {
     pub dropped_inputs: Vec<DroppedInput>,
     /// The foreign keys that the table once had, and has not been given again.
     pub dropped_keys: Vec<DroppedKey>,
+    /// One for each column that a referential action can write.
+    pub choices: Vec<Choice>,
     /// What each column reads in a row that has no cell for it.
     pub missing: Vec<Value>,
     /// For each column, whether such a row is listed, since there is no value that it should read.
@@ -70,6 +73,7 @@ impl Layout {
     pub fn new<'a>(
         columns: &[Column],
         indexes: &[Arc<Index>],
+        constraints: &[Arc<Constraint>],
         checks: Vec<RowCheck>,
         dropped_keys: Vec<DroppedKey>,
         columns_ever: impl Iterator<Item = (&'a Column, bool)>,
@@ -108,6 +112,7 @@ impl Layout {
             witnesses,
             dropped_inputs,
             dropped_keys,
+            choices: Choice::all(columns, constraints),
             needs_cell: missing.iter().map(Option::is_none).collect(),
             missing: missing.into_iter().map(Option::unwrap_or_default).collect(),
             indexes: indexes
@@ -240,6 +245,7 @@ impl Table {
     pub(crate) fn is_null_if_missing(&self, position: usize) -> bool {
         self.layout.missing[position].is_null()
             && !self.layout.needs_cell[position]
+            && !self.columns[position].storage.was_added
             && self.columns[position].storage.fill().is_none()
     }
 }
@@ -253,6 +259,7 @@ impl Column {
                 storage.cell,
                 &storage.history,
                 storage.retyped,
+                storage.has_rival_type,
                 column.may_lack_bytes(),
             );
             stable_hash(&(&column.data_type, storage, derived))
@@ -313,10 +320,34 @@ impl Column {
     fn decode(&self, owner: &Owner, bytes: &[u8], loads_from: ByteUse) -> Result<Option<Value>> {
         match self.read(owner, bytes, loads_from) {
             Err(error) if loads_from == ByteUse::Always && large::is_unreadable(&error) => {
-                Ok(Some(large::stand_in(owner.row, self, error)))
+                let reference = BlobRef::decode(bytes).expect("only loading can fail");
+                Ok(Some(owner.stand_in(reference, &self.data_type, error)))
             }
             read => read,
         }
+    }
+
+    /// Whether a cell was written under a rival type of the column, and has lost something by the cast to the one that won.
+    pub(crate) fn is_cut_short(&self, bytes: &[u8]) -> bool {
+        let (named, written) = cell::split_conversion(bytes);
+        if !self.storage.has_rival_type || named.is_some() || BlobRef::decode(bytes).is_some() {
+            return false;
+        }
+        let history = &self.storage.history;
+        let data_type = history
+            .written_type(history.last_rewrite(), None)
+            .unwrap_or(&self.data_type);
+        let Ok(read) = cell::decode(written, data_type).map(|it| cell::to_vec(&it)) else {
+            return false;
+        };
+        if read == written {
+            return false;
+        }
+        let Ok((value, written_type)) = cell::decode_untyped(written, &|oid| oid.to_string())
+        else {
+            return false;
+        };
+        !cell::decode(&read, &written_type).is_ok_and(|back| back == value)
     }
 
     /// The value of a row that has no cell, or `None` if there is no right one.
@@ -489,7 +520,7 @@ impl Decoder {
             row[position] = match &column.generated {
                 Some(expression) => match evaluate(&expression.bound, &generated.row, &NoSession) {
                     Err(error) if large::is_unreadable(&error) => {
-                        large::stand_in(id, column, error)
+                        large::generated_stand_in(id, column, error)
                     }
                     value => value.unwrap_or_default(),
                 },

@@ -12,7 +12,7 @@ use super::expression::is_set_call;
 use super::scope::{Column, Place};
 use super::window::apply_windows;
 use super::{Binder, Output, is_volatile};
-use crate::plan::{Expand, Node, SetCall, SortKey, Step};
+use crate::plan::{Expand, FrameBound, Node, SetCall, Slot, SortKey, Step, Window};
 
 /// PostgreSQL's limit on a select list.
 const TARGET_LIMIT: usize = 1664;
@@ -41,6 +41,7 @@ impl Binder<'_> {
         }
         self.name_windows(&select.windows)?;
         let mut columns = self.targets(Place::SELECT_LIST, &select.targets)?;
+        self.tell_volatile_columns_apart(&mut columns);
         let remembered = self.level().subqueries.take();
         let mut node = source.filter(self.filter(&select.filter)?);
         self.level().subqueries = remembered;
@@ -49,6 +50,7 @@ impl Binder<'_> {
             .as_ref()
             .map(|having| self.condition(Place::HAVING, having))
             .transpose()?;
+        self.level().repeats_select_list = true;
         let order = self.placed(Place::SELECT_LIST, |binder| {
             binder.order_by(&query.order_by, &mut columns)
         })?;
@@ -73,10 +75,9 @@ impl Binder<'_> {
                 .chain(windows.iter_mut().flat_map(|it| it.expressions_mut()));
             node = self.group(node, group_by.unwrap_or_default(), above.collect())?;
         }
-        node = apply_windows(
-            node.filter(having.map(Expr::conjuncts).unwrap_or_default()),
-            windows,
-        );
+        node = node.filter(having.map(Expr::conjuncts).unwrap_or_default());
+        node = self.compute_window_keys(node, &mut windows, &mut clauses);
+        node = apply_windows(node, windows);
         // As in PostgreSQL, sets that nothing is ordered or told apart by are expanded only afterwards.
         let is_unordered = clauses.order.is_empty() && !clauses.distinct_on.is_empty();
         let mut keys = clauses
@@ -108,6 +109,23 @@ impl Binder<'_> {
             node: self.limit(node, query, &clauses.order)?,
             columns: clauses.columns,
         })
+    }
+
+    /// Two columns that both say `random()` are two values, but all later steps find a column by its expression.
+    /// So each repeat is wrapped in one more cast that does nothing.
+    fn tell_volatile_columns_apart(&self, columns: &mut [Column]) {
+        for position in (1..columns.len()).rev() {
+            let (earlier, rest) = columns.split_at_mut(position);
+            let expr = &mut rest[0].expr;
+            if !is_volatile(expr, &self.subqueries) {
+                continue;
+            }
+            let repeats = earlier.iter().filter(|it| it.expr == *expr).count();
+            for _ in 0..repeats {
+                let inner = std::mem::replace(expr, Expr::boolean(false));
+                *expr = inner.relabelled();
+            }
+        }
     }
 
     /// Binds a select list or RETURNING.
@@ -208,6 +226,52 @@ impl Binder<'_> {
         node.project(assignments)
     }
 
+    /// A window's keys are read by its sort and again by the window, so volatile ones are computed into slots first.
+    /// As in PostgreSQL, a column of the result that equals such a key shows the same value.
+    fn compute_window_keys(
+        &mut self,
+        node: Node,
+        windows: &mut [Window],
+        clauses: &mut Clauses,
+    ) -> Node {
+        let mut assignments: Vec<(Slot, Expr)> = Vec::new();
+        for window in windows.iter() {
+            for key in window
+                .partition
+                .iter()
+                .chain(window.order.iter().map(|key| &key.expr))
+            {
+                if is_volatile(key, &self.subqueries)
+                    && assignments.iter().all(|(_, known)| known != key)
+                {
+                    assignments.push((self.new_slot("", "", key.ty.clone()), key.clone()));
+                }
+            }
+        }
+        let read_slot = |user: &mut Expr| {
+            if let Some((slot, _)) = assignments.iter().find(|(_, key)| key == user) {
+                *user = self.read(*slot);
+            }
+        };
+        clauses.expressions().for_each(read_slot);
+        for window in windows {
+            window.partition.iter_mut().for_each(read_slot);
+            window
+                .order
+                .iter_mut()
+                .for_each(|key| read_slot(&mut key.expr));
+            for call in &mut window.calls {
+                for bound in [&mut call.frame.start, &mut call.frame.end] {
+                    if let FrameBound::Distance { key, edge, .. } = bound {
+                        replace_within(key, &read_slot);
+                        replace_within(edge, &read_slot);
+                    }
+                }
+            }
+        }
+        node.project(assignments)
+    }
+
     /// A key that is volatile must not be evaluated again for the select list, and one with a subquery should not be.
     fn sort(&mut self, node: Node, clauses: &mut Clauses) -> Node {
         let is_costly = |expr: &&Expr| {
@@ -279,5 +343,13 @@ impl Binder<'_> {
             keys: clauses.distinct_on.clone(),
             adjacent: true,
         }))
+    }
+}
+
+/// Offers an expression to `replace`, and then each of its parts.
+fn replace_within(expr: &mut Expr, replace: &impl Fn(&mut Expr)) {
+    replace(expr);
+    for child in expr.children_mut() {
+        replace_within(child, replace);
     }
 }

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use siding_query::OutputColumn;
+use siding_query::{Command, OutputColumn};
 use siding_syntax::ast::FetchDirection;
-use siding_values::{Array, Context, Error, Result, SqlState, Type, Value, bail, error};
+use siding_values::{
+    Array, Coercion, Context, Error, Field, Result, SqlState, Type, Value, bail, can_coerce, error,
+};
 
 use super::program::{
     Action, Block, DeclaredType, Handlers, Loop, Program, Slot, Source, Sql, Step, Target,
@@ -363,6 +365,23 @@ impl<'a> Frame<'a> {
                 "cannot return non-composite value from function returning composite type"
             );
         }
+        if let (Some(record), Some(wanted)) = (value.as_record(), self.wanted.ty.fields()) {
+            let would_lose = |(found, wanted): (&Field, &Field)| {
+                !can_coerce(&found.ty, &wanted.ty, Coercion::Implicit)
+            };
+            let present = record
+                .fields()
+                .iter()
+                .zip(wanted)
+                .zip(&record.values)
+                .filter(|(_, value)| !value.is_null());
+            if present.map(|(pair, _)| pair).any(would_lose) {
+                bail!(
+                    DATATYPE_MISMATCH,
+                    "returned record type does not match expected record type"
+                );
+            }
+        }
         convert(self.runner, value, &ty, self.wanted.ty)
     }
 
@@ -386,6 +405,7 @@ impl<'a> Frame<'a> {
                 "the statement after RETURN QUERY does not return tuples"
             );
         }
+        super::check_returned_columns(results.columns().unwrap_or_default(), self.wanted.ty)?;
         while let Some((row, columns)) = results.next_with_columns(self.runner)? {
             self.add_row(row_as(self.runner, row, columns, self.wanted.ty)?)?;
         }
@@ -438,7 +458,7 @@ impl<'a> Frame<'a> {
             Loop::Rows {
                 source: Source::Cursor { cursor, .. },
                 ..
-            } if !self.may_end_transaction() => Some(*cursor),
+            } => Some(*cursor),
             _ => None,
         }
     }
@@ -480,8 +500,10 @@ impl<'a> Frame<'a> {
             }
             Loop::Rows { targets, source } if let Some(cursor) = self.cursor_of(kind) => {
                 self.open(cursor, source)?;
+                let pinned = self.runner.pin_cursor(self.cursor_name(cursor)?)?;
                 let mut is_first = true;
                 Box::new(move |frame| {
+                    let _for_the_whole_loop = &pinned;
                     let mut results = frame.runner.fetch(
                         frame.cursor_name(cursor)?,
                         FetchDirection::Forward(1),
@@ -498,9 +520,19 @@ impl<'a> Frame<'a> {
             }
             Loop::Rows { targets, source } => {
                 let results = self.start(source)?;
+                // A loop that may commit has read all of its rows before its body runs.
+                let in_use = match &results {
+                    Results::Running { plan, .. }
+                        if !self.may_end_transaction() && plan.command() == Command::Select =>
+                    {
+                        Some(self.runner.use_tables_of(plan))
+                    }
+                    _ => None,
+                };
                 let mut rows = LoopRows::new(self.runner, results, self.may_end_transaction());
                 let mut is_first = true;
                 Box::new(move |frame| {
+                    let _for_the_whole_loop = &in_use;
                     let row = rows.next(frame.runner)?;
                     frame.start_round(targets, row, rows.columns(), std::mem::take(&mut is_first))
                 })

@@ -14,6 +14,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::gc::forget::without_hidden;
 use crate::gc::live_set::Sieve;
 use crate::rocks::engine::Writes;
 use crate::store::{Shared, Size, Terms};
@@ -184,7 +185,7 @@ fn write_together(
     let mut rehearsals = Vec::new();
     for request in group {
         let Request { changes, terms, .. } = request;
-        if let Err(refusal) = terms.check(&lock, now.holdings()) {
+        if let Err(refusal) = terms.check(&lock, now.holdings(), now.hidden_scopes()) {
             outcomes.push(Err(refusal));
             continue;
         }
@@ -214,11 +215,13 @@ fn write_together(
             round.admit(*key, change.clone(), &mut sieve, &mut placer)?;
         }
         round.follow(&mut placer, usize::MAX)?;
+        let shown = without_hidden(now.holdings(), now.hidden_scopes());
+        let reach = placer.end_transaction(&now, &shown)?;
         outcomes.push(Ok(Some(Receipt {
-            reach: placer.end_transaction(&now, now.holdings())?,
+            reach: reach.clone(),
             sequence: facts.sequence,
         })));
-        accepted.push(terms);
+        accepted.push((terms, reach));
     }
     if accepted.is_empty() {
         return Ok(outcomes);

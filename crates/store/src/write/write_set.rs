@@ -18,8 +18,8 @@ use crate::write::outbox::Footprint;
 use crate::write::placer::NARROW_SCOPES_MAX;
 use crate::write::round::stored_children;
 use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey, ScopeId,
-    ScopeSet, Snapshot, TableId, Version,
+    Attempt, Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Location, Result, RowKey,
+    ScopeId, ScopeSet, Snapshot, TableId, Version,
 };
 
 /// The most that one write may put into a row, so that every item fits in a frame.
@@ -74,6 +74,10 @@ pub struct WriteSet {
     pub(crate) is_gated: bool,
     /// How long the transaction has waited for others, for the [`CommitHook`](crate::CommitHook) to know.
     pub waited: Duration,
+    /// For the hook too: what the transaction set out to write, even if it changed nothing.
+    pub attempt: Option<Attempt>,
+    /// And the scopes of the rows that it updated to the values which they had.
+    pub touched_scopes: BTreeSet<ScopeId>,
     /// The newest snapshot when the draft was begun.
     pub(crate) drafted_at: Snapshot,
     /// Whether rows were collected before that, while the transaction ran.
@@ -104,6 +108,8 @@ impl WriteSet {
             moved: Vec::new(),
             checked_at,
             is_gated: true,
+            attempt: None,
+            touched_scopes: BTreeSet::new(),
             waited,
             drafted_at,
             is_thinned,
@@ -183,12 +189,51 @@ impl WriteSet {
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed
     /// with the row's key. On a row that is deleted already, this erases the late updates.
     pub fn delete(&mut self, key: RowKey, seen: &Document, keep: &[ColumnId]) -> Result<()> {
+        self.write_delete(key, seen, keep, false)
+    }
+
+    /// The same for a row whose table is dropped, and which may live on in a copy. It loses to another node's
+    /// delete, so that [`Document::has_unseen_delete`] can tell of that one.
+    pub fn delete_yielding(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        keep: &[ColumnId],
+    ) -> Result<()> {
+        self.write_delete(key, seen, keep, true)
+    }
+
+    fn write_delete(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        keep: &[ColumnId],
+        yields: bool,
+    ) -> Result<()> {
         let Some(scope) = seen.scope() else {
             return Ok(());
         };
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
-            cells.push(self.cell(seen, scope, ColumnId::DELETED, seen.digests()));
+            let mut deleted = self.cell(seen, scope, ColumnId::DELETED, seen.digests());
+            if yields {
+                deleted.version = Version::YIELDING;
+            }
+            cells.push(deleted);
+        }
+        let mark = |version, value: &[u8]| Cell {
+            scope,
+            column: ColumnId::YIELDED,
+            version,
+            place: Dot::PENDING,
+            erased: true,
+            value: CellValue::from_slice(value),
+            seal: None,
+        };
+        if yields {
+            cells.push(mark(Version::YIELDING, &[1]));
+        } else if seen.has_unseen_delete() {
+            cells.push(mark(Version::YIELDING.converted(), &[]));
         }
         cells.extend(
             seen.columns()
