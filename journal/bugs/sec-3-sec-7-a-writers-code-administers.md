@@ -8,9 +8,10 @@ checks, domains, a trigger's condition and replaced functions were ways in too.
 
 **Fix.** A node notes in its own key space who created each version of a function there. A transaction knows whether it is running foreign code: a
 trigger, a session with no client, a function that neither its login nor a superuser wrote, or a call that stored SQL makes. Such code cannot change
-roles, the database's settings or the fleet. See `sql/src/authors.rs`.
+roles, the database's settings or the fleet. See `sql/src/authors.rs`. A depot also signs a digest of each function that its superusers write, so that
+a migration's procedure works on every depot.
 
 **Tests.** The cases `default_sets_the_administrators_password`, `trigger_runs_with_the_administrators_rights` and `no_code_of_a_writer_administers`.
 
-**Cost, and what is left.** An administrator's own trigger, view or default can no longer administer either, nor can a function that was created on
-another node or before this fix, until it is replaced here. Each version of a function leaves a local key of about 50 bytes.
+**Cost, and what is left.** An administrator's own trigger, view or default can no longer administer either, nor can a function from a depot that has been
+revoked, until it is replaced. Each version of a function leaves a local key of about 50 bytes, and a function's definition has one more cell.

@@ -4,9 +4,10 @@
 //! replace a function. That code then runs in other roles' sessions. It may read and write rows
 //! there, but must not use that role's right to change roles or the fleet.
 //!
-//! So a node notes, in its own key space, who created each version of a function *here*. Only the
-//! client's own statements, and functions by its login or by a superuser that those call, have the
-//! right. Triggers, views, defaults and checks never have it, nor has anything that they call.
+//! So a node notes, in its own key space, who created each version of a function *here*, and a depot
+//! tells the fleet of its superusers' too. Only the client's own statements, and functions by its login
+//! or by such a superuser that those call, have the right.
+//! Triggers, views, defaults and checks never have it, nor has anything that they call.
 
 use siding_tables::catalog::Function;
 use siding_values::{Result, error};
@@ -32,30 +33,42 @@ fn author_key(function: &Function) -> Vec<u8> {
 
 impl Runner {
     /// Notes that the current role has written `function`, unless another's code has made it do so.
-    pub fn note_author(&self, function: &Function) {
+    pub fn note_author(&self, function: &Function) -> Result<()> {
         if self.runs_foreign_code.get() {
-            return;
+            return Ok(());
         }
-        let author = if self.is_superuser() {
-            SUPERUSER.to_owned()
-        } else {
-            self.current_user()
-        };
-        self.transaction
-            .put_local(&author_key(function), author.into_bytes());
+        let key = author_key(function);
+        if !self.is_superuser() {
+            self.transaction
+                .put_local(&key, self.current_user().into_bytes());
+            return Ok(());
+        }
+        self.transaction.put_local(&key, SUPERUSER.into());
+        if self.transaction.holds_everything() {
+            self.transaction
+                .endorse(function.oid, &key[KEY_PREFIX.len()..])?;
+        }
+        Ok(())
     }
 
     /// Has a function keep its author, if that is who has altered or renamed it.
     pub fn keep_author(&self, old: &Function, new: &Function) -> Result<()> {
         if self.is_own_function(old)? {
-            self.note_author(new);
+            self.note_author(new)?;
         }
         Ok(())
     }
 
-    /// Whether this session's login, or a superuser of this node, has written `function`.
+    /// Whether this session's login, or a superuser of this node or of a depot, has written `function`.
     pub fn is_own_function(&self, function: &Function) -> Result<bool> {
-        let author = self.transaction.local(&author_key(function))?;
+        let key = author_key(function);
+        if self
+            .transaction
+            .is_endorsed(function.oid, &key[KEY_PREFIX.len()..])?
+        {
+            return Ok(true);
+        }
+        let author = self.transaction.local(&key)?;
         let login = &self.session.activity.user;
         Ok(author.is_some_and(|name| name == SUPERUSER.as_bytes() || name == login.as_bytes()))
     }
@@ -79,7 +92,7 @@ impl Runner {
             "a trigger, a view, a default, a check or another role's function cannot {action}"
         );
         Err(error.with_hint(
-            "Run the statement directly, or from a function that a superuser has created or replaced on this node.",
+            "Run the statement directly, or from a function that a superuser has created on this node or on a depot.",
         ))
     }
 }

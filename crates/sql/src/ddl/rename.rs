@@ -156,12 +156,14 @@ impl Runner {
         ) {
             self.check_type_name(schema, &name)?;
         }
+        let before = self.catalog();
+        self.store(definition.clone())?;
         if let Definition::Function(new) = &definition
-            && let Some(old) = self.catalog().function(new.oid)
+            && let Some(old) = before.function(new.oid)
         {
             self.keep_author(old, new)?;
         }
-        self.store(definition)
+        Ok(())
     }
 
     fn rename_column(&self, relation: &Name, old: &str, new: &str, if_exists: bool) -> Result<()> {

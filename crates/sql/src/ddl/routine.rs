@@ -87,7 +87,7 @@ impl Runner {
         self.keeping_inlined_bodies(|| {
             self.store(Definition::Function(Function::clone(&function)))
         })?;
-        self.note_author(&function);
+        self.note_author(&function)?;
         if self.overloads_called(&function) != called {
             return Err(Error::unsupported(
                 "an overload that a column's default or a trigger's condition would switch to",
@@ -316,8 +316,8 @@ impl Runner {
         let old = self.function(signature)?;
         let mut function = Function::clone(&old);
         self.apply_function_options(&mut function.routine, options)?;
-        self.keep_author(&old, &function)?;
-        self.keeping_inlined_bodies(|| self.store(Definition::Function(function)))
+        self.keeping_inlined_bodies(|| self.store(Definition::Function(function.clone())))?;
+        self.keep_author(&old, &function)
     }
 
     pub(super) fn function(&self, signature: &ast::Signature) -> Result<Arc<Function>> {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use siding_members::{Roster, Scopes};
 use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
@@ -13,7 +14,7 @@ use crate::catalog::identity::{self, Heading, cell_id, is_temporary};
 use crate::catalog::stored::{self, Cells};
 use crate::catalog::*;
 use crate::connection::definition_bytes;
-use crate::errors::vanished;
+use crate::errors::{from_members, from_store, vanished};
 use crate::locks::{Mode, Subject, TableLock, Wait};
 
 impl Transaction {
@@ -153,6 +154,31 @@ impl Transaction {
         self.stage(oid, cells);
         require_bytes_unneeded(&definition, &catalog, &self.catalog())?;
         self.connection.0.check_memory()
+    }
+
+    /// Tells the fleet that a superuser has written the function `oid`, which this transaction has
+    /// defined, and that it has this digest.
+    pub fn endorse(&self, oid: Oid, digest: &[u8]) -> Result<()> {
+        if !is_temporary(oid) && !self.is_endorsed(oid, digest)? {
+            self.stage(oid, Cells::from([(stored::ENDORSEMENT, digest.to_vec())]));
+        }
+        Ok(())
+    }
+
+    /// Whether a depot in good standing has [endorsed](Self::endorse) the function with this digest.
+    pub fn is_endorsed(&self, oid: Oid, digest: &[u8]) -> Result<bool> {
+        let now = self.database().store().snapshot();
+        let definition = now.document(stored::key(oid)).map_err(from_store)?;
+        let cell = definition
+            .cell(stored::ENDORSEMENT)
+            .filter(|cell| cell.value[..] == *digest);
+        let Some(seal) = cell.and_then(|cell| cell.seal.as_ref()) else {
+            return Ok(false);
+        };
+        let signer = Roster::new(&now)
+            .member(seal.signer)
+            .map_err(from_members)?;
+        Ok(signer.is_some_and(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything))
     }
 
     fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
