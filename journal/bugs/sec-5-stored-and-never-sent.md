@@ -11,7 +11,7 @@ item for each place. Cells that come for a place which another row has, or which
 (`store/src/write/room.rs`). They are not refused, since an honest mate may be the one that brings them.
 
 Heads cannot be deleted, and a new node keeps them all in memory, so a tablet may also bring a node only 16 MB of its own for each of its scopes
-(`sync/src/apply/head_allowance.rs`).
+(`sync/src/staging/head_allowance.rs`).
 
 **Tests.** The three in `hostile/poison.rs`, `many_large_heads_do_not_stop_the_fleet` and `a_tablet_cannot_make_heads_without_end`.
 

@@ -6,6 +6,7 @@
 //! whoever must compare them with the store. The sending side has [`retained`] frames.
 
 pub(crate) mod files;
+pub(crate) mod head_allowance;
 pub(crate) mod inbox;
 pub(crate) mod late_edits;
 pub(crate) mod moves;

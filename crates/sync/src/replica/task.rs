@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use siding_store::{DotSet, NodeId, ScopeId, ScopeSet, Snapshot};
 
-use crate::apply::head_allowance;
 use crate::apply::merge::{find_forbidden, merge};
 use crate::apply::scheduler::ApplyTurn;
 use crate::error::{Error, Result};
 use crate::replica::Replica;
 use crate::staging::files::StagingFile;
+use crate::staging::head_allowance;
 use crate::staging::payload::Payload;
 use crate::staging::shortage::Unfitting;
 use crate::staging::transfer::{Transfer, TransferState};

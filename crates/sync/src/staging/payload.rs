@@ -8,7 +8,6 @@ use siding_store::{
     Batch, Dot, Head, Item, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store, VersionVector,
 };
 
-use crate::apply::head_allowance::weight;
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::error::{Error, Result};
 use crate::proto::chunk;
@@ -16,6 +15,7 @@ use crate::proto::frame::Frame;
 use crate::proto::manifest::{Cursor, Manifest, Span};
 use crate::reconcile::sets::position;
 use crate::staging::files::{Finding, FramePart, StagingFile, UnflushedFile, assert_unlocked};
+use crate::staging::head_allowance::weight;
 use crate::staging::late_edits::Tablet;
 use crate::staging::moves;
 use crate::staging::transfer::{Addition, TransferHandle};
