@@ -15,6 +15,7 @@ use crate::proto::frame::Frame;
 use crate::proto::manifest::{Cursor, Manifest, Span};
 use crate::reconcile::sets::position;
 use crate::staging::files::{Finding, FramePart, StagingFile, UnflushedFile, assert_unlocked};
+use crate::staging::head_allowance::weight;
 use crate::staging::late_edits::Tablet;
 use crate::staging::moves;
 use crate::staging::transfer::{Addition, TransferHandle};
@@ -339,6 +340,19 @@ impl Payload {
             return Err(Error::Forbidden(
                 "a head is not signed by its writer".into(),
             ));
+        }
+        if checker.tablet.is_some() {
+            let stored = checker.store.snapshot().head(scope, writer)?;
+            if stored.as_ref().is_none_or(|it| it.position < head.position) {
+                let growth = weight(&head) - stored.as_ref().map_or(0, weight);
+                if growth != 0 {
+                    *addition
+                        .requirements
+                        .head_growth
+                        .entry(head.origin.node)
+                        .or_default() += growth;
+                }
+            }
         }
         addition.requirements.dependencies.extend(&head.needs);
         addition
