@@ -218,14 +218,12 @@ def mending_on_a_disk_of(f, folders):
         f.expect(works, f"usable: after 60 s {answer(tablet, 'SELECT 1')}; {log(tablet).splitlines()[-1][28:260]}")
 
 
-@expected_failure
 @case("stuck", "STORE-5")
 def mending_locks_node_out_for_lack_of_room(f):
     """A working tablet with one bad block has a disk of three times its folder. It must get mended, or else go on working."""
     mending_on_a_disk_of(f, 3)
 
 
-@expected_failure
 @case("stuck", "STORE-6")
 def brief_contact_locks_damaged_tablet_out(f):
     """A working tablet with one bad block reaches its depot for a few seconds over a poor link. Offline again, it must still work."""
@@ -237,6 +235,45 @@ def brief_contact_locks_damaged_tablet_out(f):
     works = until(lambda: not tablet.state(insert(400011, 400011)), 60, 1)
     f.expect(works, f"usable: after 60 s offline {answer(tablet, 'SELECT 1')}")
     tablet.kill()
+
+
+@case("stuck", "STORE-6")
+def tablet_that_went_back_is_mended_later(f):
+    """The same tablet works on, and then gets a good link. It must be mended, with all that it wrote before and after going back."""
+    tablet = limping_tablet(f).start()
+    tablet.heal(Profile(1, 200, 0))
+    f.require(until(lambda: (tablet.dir / "damaged").exists(), 30), "set-up: the database was not set aside")
+    tablet.cut()
+    f.require(until(lambda: not tablet.state(insert(400011, 400011)), 90, 1), "usable: the tablet did not go back")
+    tablet.heal()
+    f.require(until(lambda: "salvaged the rows" in log(tablet), 120), "mended: it never was")
+    comes_back(tablet, 30)
+    f.sync()
+    found = answer(tablet, "SELECT count(*) FROM readings")
+    f.expect(found == [("300011",)] and not listed(tablet), f"durable: {found} of 300011 rows, and {listed(tablet)} is listed")
+
+
+@case("stuck", "STORE-5")
+def copy_that_turns_out_not_to_fit_is_given_up(f):
+    """There is room when the tablet sets its database aside, and none a moment later. It must go back, and stay there."""
+    tablet = limping_tablet(f)
+    with small_disk(f, tablet, int(folder_mb(tablet) * 8)) as disk:
+        tablet.start().heal(Profile(1, 200, 0))
+        f.require(until(lambda: (tablet.dir / "damaged").exists(), 30), "set-up: the database was not set aside")
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (8 << 20)))
+        tablet.heal()
+        works = until(lambda: not tablet.state(insert(400011, 400011)), 90, 1)
+        f.expect(works, f"usable: after 90 s {answer(tablet, 'SELECT 1')}")
+        f.expect(not until(lambda: (tablet.dir / "damaged").exists(), 12, 0.2), "usable: it tried again with no more room")
+
+
+@case("held")
+def mending_fits_on_the_documented_disk(f):
+    """A disk of four times the folder is enough to be mended."""
+    tablet = limping_tablet(f)
+    with small_disk(f, tablet, int(folder_mb(tablet) * 4) + 1):
+        tablet.start().heal()
+        f.expect(until(lambda: "salvaged the rows" in log(tablet), 90), f"mended: {log(tablet).splitlines()[-1]}")
 
 
 @case("stuck", "STORE-7")

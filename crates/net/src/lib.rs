@@ -36,7 +36,7 @@ pub use error::{Error, Result};
 pub use fleet::catching_up::note_restored;
 pub use fleet::collection::Collection;
 pub use fleet::last_seen::LastSeen;
-pub use network::Network;
+pub use network::{CopyProgress, Network};
 pub use peer::pace::Transfer;
 pub use peer::report::PeerReport;
 pub use peer::schedule::SyncMode;

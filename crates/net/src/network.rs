@@ -81,6 +81,18 @@ async fn watch_dialler(node: Arc<Node>, _dialler: Dialler) {
     node.break_down("the socket that calls peers has failed");
 }
 
+/// What [`Network::copy_progress`] found.
+#[derive(Default)]
+pub struct CopyProgress {
+    /// The last sign of life from any peer that still has something to send.
+    pub heard_at: Option<std::time::Instant>,
+    /// The rows that have come from those peers.
+    pub rows: u64,
+    /// Whether all rows of a batch are here, and it is being merged or its large values fetched.
+    pub is_merging: bool,
+    pub lacks_room: bool,
+}
+
 impl Network {
     /// Founds or joins a fleet if the store is in none, and starts listening and dialling. It does not wait for peers.
     pub fn start(store: Arc<Store>, config: Config) -> Result<Self> {
@@ -258,6 +270,33 @@ impl Network {
         self.node.store.is_damaged()
             && self.has_full_peer()
             && self.node.store.has_room_for_a_copy()
+            && self.has_steady_contact()
+    }
+
+    /// After an attempt has failed, the node sets its database aside only for a connection that has lasted. A damaged
+    /// part can end each one early, so in the end any contact will do.
+    fn has_steady_contact(&self) -> bool {
+        let pause = self.node.store.pause_before_mending();
+        let has_lasted = |connection: &Arc<Connection>| connection.age() >= pause;
+        self.node.catch_up.started.elapsed() >= 4 * pause
+            || self.node.connections().iter().any(has_lasted)
+    }
+
+    /// How the new copy of a damaged database is coming along.
+    pub fn copy_progress(&self) -> CopyProgress {
+        let mut progress = CopyProgress::default();
+        for connection in self.node.connections() {
+            let status = connection.status();
+            progress.lacks_room |= status.out_of_room;
+            if !status.caught_up && !status.out_of_room {
+                progress.heard_at = progress
+                    .heard_at
+                    .max(Some(connection.line.reading().heard_at));
+                progress.rows = progress.rows.saturating_add(status.rows_received);
+                progress.is_merging |= status.receiving.is_some_and(|it| it.done == it.total);
+            }
+        }
+        progress
     }
 
     /// Whether a peer that could supply a new copy of all of this node's scopes is connected, or was a moment ago. A

@@ -2,7 +2,8 @@
 //!
 //! Whatever needs a damaged part fails, and the rest goes on working. Once a peer that holds all of this node's scopes is
 //! connected, the node restarts itself: the store sets the damaged database aside, takes a new copy from the peer and saves the
-//! unsynced writes. Without such a peer only an operator can choose between a backup and `siding salvage`.
+//! unsynced writes. If the copy stops coming or does not fit, it goes back to the damaged database.
+//! Without such a peer only an operator can choose between a backup and `siding salvage`.
 //!
 //! While writes fail, reads go on. If they still fail once the disk is good, the node restarts too, as PostgreSQL does after a
 //! failed fsync: only the files can then tell what was written. So it does, once, if compaction is about to fill the disk.
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use siding_members::Membership;
-use siding_net::Network;
+use siding_net::{CopyProgress, Network};
 use siding_store::{Error, Store, Writing};
 use signal_hook::iterator::Handle;
 
@@ -31,6 +32,9 @@ const TROUBLE_INTERVAL: Duration = Duration::from_millis(100);
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(12);
 /// Keeps a failure that a restart does not cure from making the node useless for reading too.
 const SHORTEST_RUN: Duration = Duration::from_secs(3);
+/// How long a node that has set a usable database aside waits when no peer is sending, and when one is there and gets nowhere.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(15);
+const STALL_PATIENCE: Duration = Duration::from_secs(90);
 const FIRST_RECHECK_PAUSE: Duration = Duration::from_secs(5);
 const LONGEST_RECHECK_PAUSE: Duration = Duration::from_secs(24 * 3600);
 
@@ -85,6 +89,41 @@ impl Rechecks {
     }
 }
 
+/// Tells when a new copy has stopped coming. Logins are refused for as long as the node waits for it.
+struct CopyWatch {
+    heard_at: Instant,
+    advanced_at: Instant,
+    rows: u64,
+}
+
+impl CopyWatch {
+    fn new() -> Self {
+        Self {
+            heard_at: Instant::now(),
+            advanced_at: Instant::now(),
+            rows: 0,
+        }
+    }
+
+    fn has_stalled(&mut self, progress: &CopyProgress) -> bool {
+        if progress.rows > self.rows || progress.is_merging {
+            self.advanced_at = Instant::now();
+        }
+        self.rows = progress.rows;
+        self.heard_at = self
+            .heard_at
+            .max(progress.heard_at.unwrap_or(self.heard_at));
+        // Merging what has come needs no link.
+        if progress.is_merging {
+            self.heard_at = Instant::now();
+        }
+        let has_no_other_source = progress.lacks_room && progress.heard_at.is_none();
+        has_no_other_source
+            || self.heard_at.elapsed() > SILENCE_PATIENCE
+            || self.advanced_at.elapsed() > STALL_PATIENCE
+    }
+}
+
 fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
     let (started, (alarm, alarms)) = (Instant::now(), mpsc::channel());
     store.on_trouble(move || _ = alarm.send(()));
@@ -94,6 +133,7 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
         _ = store.read_through();
     }
     let mut rechecks = Rechecks::new();
+    let mut copy = CopyWatch::new();
     let (mut has_told, mut stuck_since) = (false, None);
     loop {
         if store.is_damaged() && !std::mem::replace(&mut has_told, true) {
@@ -102,8 +142,20 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
                  connected, if the disk has room for one. Otherwise stop it, and put a backup in its place or run `siding salvage`"
             );
         }
-        if network.can_be_mended() && store.condemn().is_ok() {
+        if network.can_be_mended() && store.begin_mending().is_ok() {
             return;
+        }
+        let is_mending = store.can_give_up_mending();
+        if is_mending {
+            let progress = network.copy_progress();
+            if copy.has_stalled(&progress)
+                && store.give_up_mending(progress.lacks_room).unwrap_or(false)
+            {
+                return tracing::warn!(
+                    progress.lacks_room,
+                    "no new copy could be had, so the node goes back to its damaged database, and will try again"
+                );
+            }
         }
         if store.has_outgrown_disk() {
             return tracing::warn!(
@@ -123,7 +175,7 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
             Writing::DiskIsBad => stuck_since = None,
             Writing::Works => {
                 stuck_since = None;
-                if !store.is_damaged() {
+                if !store.is_damaged() && !is_mending {
                     has_told = false;
                     _ = alarms.recv();
                 }

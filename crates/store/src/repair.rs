@@ -2,4 +2,5 @@
 
 pub(crate) mod check;
 pub(crate) mod losses;
+pub(crate) mod reprieve;
 pub(crate) mod salvage;

@@ -58,7 +58,7 @@ pub(crate) struct CatchUp {
     pub run: Run,
     /// Whether the first copy has come in during this run.
     pub joined: watch::Sender<bool>,
-    started: Instant,
+    pub started: Instant,
     state: Mutex<State>,
 }
 

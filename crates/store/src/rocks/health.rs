@@ -170,11 +170,6 @@ impl Store {
         room_for(&self.shared.engine.folder.rows()).used
     }
 
-    /// Whether a new copy would fit beside the database.
-    pub fn has_room_for_a_copy(&self) -> bool {
-        free_bytes(self.folder()).is_none_or(|free| free > self.bytes_on_disk() + RESERVED_BYTES)
-    }
-
     /// Reads every key, which checks the checksum of every block that a query could need.
     pub fn read_through(&self) -> Result<()> {
         let mut cursor = self
