@@ -1,4 +1,5 @@
 """The store: failing and full disks, damage and salvage, and commits beside merges, with tables that are large enough to be packed."""
+import errno
 import random
 import shutil
 import struct
@@ -9,7 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
-from rig import Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, now, until
+from rig import Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, now, until
 
 READINGS = ["CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL, mm int, note text)",
             "SELECT siding.set_scope_column('readings', 'region')"]
@@ -352,6 +353,7 @@ def compaction_goes_on_when_a_running_node_outgrows_its_disk(f):
             first = r.randrange(290000)
             states.append(depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 2999}"))
             time.sleep(0.5 if states[-1] else 0.05)
+            f.require(states.count("53100") < 40, f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
         f.note(f"{sum(map(bool, states))} updates failed; {folder_mb(depot):.0f} MB, and {shutil.disk_usage(disk).free >> 20} MB free")
         f.expect(not any(states[-20:]), f"recovers: the last updates got {set(states[-20:])}")
         f.expect("short of room" in log(depot), "says so: the log has no warning")
@@ -508,6 +510,99 @@ def merge_beside(f, clients, width=500, rows=100000):
 def small_commits_outrun_merge_and_stall_others(f):
     """A tablet merges 100,000 rows while two clients commit 500 rows at a time. Commits to another table must not stall."""
     merge_beside(f, 2)
+
+
+# Once the file $FAULT has "N E", the Nth later call that changes a file of the database fails with errno E. With 0 the process is killed.
+FAULT_AT_A_CALL = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int calls;
+static int fails(const char *path) {
+    int at, error, was = errno;
+    FILE *fault = (strstr(path, "/rows") || strstr(path, "/scratch")) && !strstr(path, "/LOG") ? fopen(getenv("FAULT"), "r") : 0;
+    if (!fault) return errno = was, 0;
+    int is_due = fscanf(fault, "%d %d", &at, &error) == 2 && __sync_add_and_fetch(&calls, 1) == at;
+    fclose(fault);
+    if (!is_due) return 0;
+    unlink(getenv("FAULT"));
+    calls = 0;
+    if (!error) kill(getpid(), SIGKILL);
+    return errno = error, 1;
+}
+static int fd_fails(int fd) {
+    char name[64], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    return readlink(name, path, sizeof path - 1) > 0 && fails(path);
+}
+ssize_t write(int fd, const void *bytes, size_t n) { return fd_fails(fd) ? -1 : syscall(SYS_write, fd, bytes, n); }
+ssize_t pwrite64(int fd, const void *bytes, size_t n, off_t at) { return fd_fails(fd) ? -1 : syscall(SYS_pwrite64, fd, bytes, n, at); }
+int fsync(int fd) { return fd_fails(fd) ? -1 : syscall(SYS_fsync, fd); }
+int fdatasync(int fd) { return fd_fails(fd) ? -1 : syscall(SYS_fdatasync, fd); }
+int link(const char *from, const char *to) { return fails(to) ? -1 : syscall(SYS_linkat, -100, from, -100, to, 0); }
+int rename(const char *from, const char *to) { return fails(to) ? -1 : syscall(SYS_renameat2, -100, from, -100, to, 0); }
+"""
+
+
+def faults_in_merges(f, error, rows=6000):
+    """Each merge meets the fault one call later than the last, until one ends without it."""
+    depot, tablet = f.pair(*READINGS, "CREATE INDEX ON readings (mm)", "CREATE TABLE own (n int)", insert(1, rows))
+    fault = f.dir / "fault"
+    tablet.stop()
+    tablet.env = {"LD_PRELOAD": preloaded(f, FAULT_AT_A_CALL), "FAULT": str(fault)}
+    tablet.start()
+    for call in range(1, 1000):
+        tablet.cut()
+        f.require(until(lambda: not tablet.state(f"INSERT INTO own VALUES ({call})"), 60, 0.2), f"recovers: no write after call {call - 1}")
+        depot.rows(f"WITH gone AS (DELETE FROM readings WHERE id = {call}) UPDATE readings SET mm = {call} WHERE id > {call}")
+        before, after = ([(str(n), str(rows - n))] for n in (call - 1, call))
+        fault.write_text(f"{call} {error}")
+        tablet.heal()
+
+        def is_merged():
+            if tablet.proc.poll() is not None:
+                f.require(not error, f"stays-up: the node exited at call {call}")
+                tablet.start()
+            found = answer(tablet, "SELECT mm, count(*) FROM readings GROUP BY 1")
+            f.require(isinstance(found, str) or found in (before, after), f"whole: {found} after a fault at call {call}")
+            return found == after
+        f.require(until(is_merged, 90, 0.05), f"recovers: no merge after a fault at call {call}: {errors(tablet)}")
+        f.require("damaged" not in log(tablet), f"sound: a fault at call {call} was taken for damage")
+        if fault.exists():
+            break
+        until(is_merged, 30, 0.05)
+    fault.unlink(missing_ok=True)
+    until(is_merged, 30, 0.05)
+    f.sync()
+    f.note(call - 1, "calls")
+    found = answer(depot, "SELECT count(DISTINCT n) FROM own")
+    f.expect(found == [(str(call),)], f"durable: the depot has {found} of the tablet's {call} commits")
+
+
+@by_hand("it takes minutes")
+@case("held")
+def a_kill_at_each_file_call_of_a_merge(f):
+    """The merge is shown whole or not at all, and no commit of the tablet's is lost."""
+    faults_in_merges(f, 0)
+
+
+@by_hand("it takes minutes")
+@case("stuck", "STORE-3")
+def a_fault_at_each_file_call_of_a_merge(f):
+    """The same with EIO, after which the node must recover by itself."""
+    faults_in_merges(f, errno.EIO)
+
+
+@by_hand("it takes minutes")
+@case("stuck", "STORE-3")
+def a_full_disk_at_each_file_call_of_a_merge(f):
+    """The same with ENOSPC."""
+    faults_in_merges(f, errno.ENOSPC)
 
 
 COLUMNS = ["region", "a0", "a1", "a2", "a3", "a4", "s", "u"]
