@@ -197,7 +197,6 @@ def writing_other_bytes_over_a_lost_attachment_works(f):
     repair_lost_attachment(f, key=2)
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_counts_a_keeper_that_is_gone(f):
     """The depot that signed for some photographs is lost and revoked. reached_depot() is true as soon as the other has their rows."""
@@ -219,7 +218,6 @@ def reached_depot_counts_a_keeper_that_is_gone(f):
     f.expect((n := local(second)) == 5, f"reached_depot: true while the only depot had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     """The keeper is restored to before some photographs. A tablet behind a regional depot goes on saying that they have reached it."""
@@ -242,7 +240,6 @@ def reached_depot_behind_a_regional_depot_ignores_a_restore(f):
     f.expect((n := local(depot)) == 5, f"reached_depot: true while the only keeper had {n} of 5 photographs")
 
 
-@expected_failure
 @case("loss", "PHOTO-3")
 def revoked_depot_says_its_attachments_have_reached_a_depot(f):
     """A depot is retired while another has only the rows of its photographs. reached_depot() is true there, so its disk is wiped."""
@@ -258,7 +255,6 @@ def revoked_depot_says_its_attachments_have_reached_a_depot(f):
     f.expect(not delivered(retired) or local(staying) == 5, f"reached_depot: true while the only other depot has {local(staying)} of 5 photographs")
 
 
-@expected_failure
 @case("promise", "PHOTO-20")
 def second_loss_in_a_dismissed_row_is_never_listed(f):
     """A lost photograph is dismissed and taken again. When the new one is lost too, siding.conflicts says nothing."""
@@ -276,7 +272,6 @@ def second_loss_in_a_dismissed_row_is_never_listed(f):
         depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
 
 
-@expected_failure
 @case("wrong", "PHOTO-19")
 def attachment_missed_by_a_racing_using_reads_null(f):
     """A USING races with set_attachment. New photographs read as NULL or as the old one, and siding.dismiss then destroys them."""
@@ -295,6 +290,11 @@ def attachment_missed_by_a_racing_using_reads_null(f):
     for row, key in [(1, 9), (2, 2)]:
         found = read(first, row)
         f.expect(found == digest(key) or isinstance(found, str), f"bytes-or-error: row {row} gives {found}, and not {digest(key)}")
+    first.run(["UPDATE photos SET note = 'seen'", "SELECT siding.dismiss(row_id) FROM siding.conflicts", "TABLE siding.attachments"])
+    original = "siding.read_attachment(row_id, row_data -> 'jpeg' ->> 'blake3')"
+    first.run([f"UPDATE photos SET jpeg = {original} FROM siding.conflicts WHERE row_id = _row_id", "SELECT siding.dismiss(row_id) FROM siding.conflicts"])
+    f.expect([read(first, 1), read(first, 2)] == [digest(9), digest(2)], f"repairable: {read(first, 1)}, {read(first, 2)}")
+    f.expect(not listed(first), f"dismissed: {listed(first)}")
 
 
 @expected_failure
@@ -310,7 +310,6 @@ def removed_photograph_of_a_moved_row_is_never_freed(f):
     f.expect(until(lambda: not files(depot) and not files(tablet), 40), f"freed: {len(files(depot))} and {len(files(tablet))} files are left")
 
 
-@expected_failure
 @case("stuck", "PHOTO-14")
 def attachments_use_up_a_keepers_inodes(f):
     """A keeper goes on fetching small attachments until its file system has no inode left. It can then write nothing, nor take rows."""
@@ -488,7 +487,6 @@ def damaged_dead_value_keeps_new_tablets_out(f):
     forget_damage(f)
 
 
-@expected_failure
 @case("loss", "PHOTO-8")
 def salvage_drops_a_missing_value_unlisted(f):
     """A damaged tablet also lacks the file of an undelivered value. The rest of its transaction arrives, and nothing is listed."""
@@ -508,6 +506,8 @@ def salvage_drops_a_missing_value_unlisted(f):
     is_told = until(lambda: listed(depot) or listed(tablet), 20, 0.5)
     shown = "the photograph from before the repair" if read(depot, 1) == digest(1) else read(depot, 1)
     f.expect(is_told, f"listed: nothing is, and the row that says 'after the repair' has {shown}")
+    f.sync()
+    f.expect("XX001" in read(depot, 1), f"bytes-or-error: {read(depot, 1)}")
     forget_damage(f)
 
 
@@ -525,14 +525,12 @@ def return_with_photographs(f, *depot_flags):
     f.expect(arrived, f"converges: the depot shows {count(depot)} rows and has {len(files(depot))} of 15 files; {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "PHOTO-11")
 def quota_cuts_off_a_batch_before_its_values_come(f):
     """A batch with more ordinary values than --peer-quota-mb has begun. The next commit ends the connection, and none of it arrives."""
     return_with_photographs(f, "--peer-quota-mb", "10")
 
 
-@expected_failure
 @case("stuck", "PHOTO-12")
 def values_beyond_the_staging_limit_never_arrive(f):
     """A tablet's backlog has more ordinary values than --staging-mb, in commits of 1 MB. None of its work is ever delivered."""
@@ -557,7 +555,6 @@ def rewrite_on_a_slow_link(f, is_connected):
     f.expect(until(lambda: count(depot, "note = '44'"), 60, 0.5), f"converges: after 60 s the depot shows write {depot.one('SELECT note FROM photos')} of 44")
 
 
-@expected_failure
 @case("promise", "PHOTO-13")
 def every_dead_version_of_a_large_value_is_sent(f):
     """A value that crosses the link in 4 s is rewritten 45 times. All versions are sent, and the nodes still differ 60 s after the last."""
@@ -603,7 +600,6 @@ def read_old_snapshots(f, *tablet_flags):
     f.expect(not failures, f"snapshot: {len(failures)} of 200 open transactions have lost their value: {failures[:1]}")
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def strict_commits_free_values_under_open_snapshots(f):
     """A strict tablet rewrites a large value quickly. Its depot deletes files that open transactions there still need."""
@@ -616,7 +612,6 @@ def ordinary_commits_leave_values_to_open_snapshots(f):
     read_old_snapshots(f)
 
 
-@expected_failure
 @case("promise", "PHOTO-17")
 def refused_strict_commit_frees_a_value_under_an_open_snapshot(f):
     """The same without a race: a strict commit that would put an old value back is refused, and the depot deletes that value."""
@@ -652,7 +647,6 @@ def copy_documents(f, index):
     f.expect((peak := tablet.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
 
 
-@expected_failure
 @case("crash", "PHOTO-16")
 def index_on_large_values_takes_twice_their_size_in_memory(f):
     """A tablet's first copy of 400 MB of jsonb documents that have a GIN index takes over 800 MB of memory."""
@@ -763,11 +757,43 @@ def back_up_damaged_value(f, *options):
     f.expect((found := read(depot, 1)) == digest(1), f"kept: the second backup exited with {code}, and replaced the only sound copy: {found}")
 
 
-@expected_failure
 @case("loss", "PHOTO-6")
 def one_file_backup_overwrites_the_last_sound_copy(f):
     """A photograph is damaged on the only depot. The next backup --one-file replaces the one that had it, and exits with 0."""
     back_up_damaged_value(f, "--one-file")
+
+
+@case("loss", "PHOTO-6")
+def backup_that_lacks_a_value_says_so(f):
+    """A value is damaged before any backup has it. The backup fails but is written, and its restore tells of the loss."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    take(depot, [1])
+    damaged = files(depot)[0]
+    take(depot, [2])
+    flip_a_bit(damaged)
+    for options in ([], ["--one-file"]):
+        done = back_up(f, depot, *options)
+        f.expect(done.returncode != 0 and "lacks 1 large" in done.stderr, f"says-so: exit code {done.returncode}, {done.stderr}")
+    depot.kill()
+    shutil.rmtree(depot.dir)
+    done = siding(f, "restore", "--data", depot.dir, f.dir / "nightly.backup")
+    f.require(done.returncode == 0 and "lacks 1 large" in done.stderr, f"says-so: exit code {done.returncode}, {done.stderr}")
+    f.expect(read(depot.start(), 2) == digest(2) and "XX001" in read(depot, 1), f"bytes-or-error: {read(depot, 1)}, {read(depot, 2)}")
+    forget_damage(f)
+
+
+@case("loss", "PHOTO-6")
+def backup_of_either_form_keeps_the_copies_of_the_other(f):
+    """Values are lost one by one on the only depot, while its backups change between the two forms. The last has them all."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    take(depot, range(6))
+    for path, options in zip(files(depot), [[], ["--one-file"], ["--one-file"], [], [], ["--one-file"]]):
+        f.require((done := back_up(f, depot, *options)).returncode == 0, f"backs-up: {done.stderr}")
+        path.unlink()
+    restore(f, depot)
+    f.expect(all(read(depot, i) == digest(i) for i in range(6)), f"kept: {local(depot)} of 6")
 
 
 @case("held")
@@ -776,7 +802,6 @@ def backup_with_a_directory_keeps_the_last_sound_copy(f):
     back_up_damaged_value(f)
 
 
-@expected_failure
 @case("loss", "PHOTO-7")
 def backup_omits_attachments_of_a_dropped_scope(f):
     """A tablet has the only copy of a photograph whose scope it has lost. Its backup silently lacks it."""
@@ -813,7 +838,6 @@ def seed_before_a_row_returns(f, is_seeded_while_away):
     forget_damage(f)
 
 
-@expected_failure
 @case("promise", "PHOTO-18")
 def seeded_tablet_shows_rows_without_their_values(f):
     """Rows were in another scope when a seed was made, and have come back. The seeded tablet shows them without their ordinary values."""
@@ -856,7 +880,6 @@ def run_import(f, url, depot):
     return siding(f, "import", "--from", url, "--to", f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{depot.port}/siding")
 
 
-@expected_failure
 @case("loss", "PHOTO-24")
 def import_copies_a_reloaded_table_as_empty(f):
     """A job reloads a table with TRUNCATE and INSERT as the import starts. The import succeeds with neither the old rows nor the new."""
@@ -876,7 +899,6 @@ def import_copies_a_reloaded_table_as_empty(f):
     f.expect(done.returncode != 0 or found in ([("40",)], [("60",)]), f"one-moment: the table has {found}; {done.stdout.splitlines()[-1:]}")
 
 
-@expected_failure
 @case("wrong", "PHOTO-26")
 def import_changes_generated_values_silently(f):
     """A stored column that is generated by upper() has other values after the import, which reports no difference."""
@@ -887,9 +909,24 @@ def import_changes_generated_values_silently(f):
     found = answer(depot, "SELECT code FROM stations")
     is_told = done.returncode != 0 or "What will be different" in done.stdout
     f.expect(found == expected or is_told, f"same-values: {found}, and not {expected}")
+    f.expect(found == expected or "public.stations.code" in done.stderr, f"named: {done.stderr}")
 
 
-@expected_failure
+@case("held")
+def import_accepts_generated_values_that_are_the_same(f):
+    """The control: generated columns of several types, on a server that writes them in other forms than the node does."""
+    depot = f.add("depot")
+    with postgres() as (url, source):
+        source.execute("""CREATE TABLE visits (at timestamptz, n float8, b bytea, a timestamptz GENERATED ALWAYS AS (at) STORED,
+            third float8 GENERATED ALWAYS AS (n / 3) STORED, bb bytea GENERATED ALWAYS AS (b || b) STORED);
+            INSERT INTO visits VALUES (now(), 1, 'x'), (NULL, NULL, NULL);
+            CREATE TABLE parts (n int, twice int GENERATED ALWAYS AS (2 * n) STORED) PARTITION BY LIST (n);
+            CREATE TABLE part PARTITION OF parts DEFAULT; INSERT INTO parts VALUES (1);
+            ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'; ALTER DATABASE postgres SET bytea_output = escape""")
+        done = run_import(f, url, depot)
+    f.expect(done.returncode == 0, f"imports: {done.stderr[-300:]}")
+
+
 @case("wrong", "PHOTO-27")
 def import_doubles_backslashes_in_the_schema(f):
     """With standard_conforming_strings off in the source, defaults and CHECK constraints come out with their backslashes doubled."""
@@ -905,7 +942,6 @@ def import_doubles_backslashes_in_the_schema(f):
     f.expect((found := answer(depot, "INSERT INTO assets DEFAULT VALUES RETURNING folder")) == [("C:\\photos",)], f"same-defaults: {found}")
 
 
-@expected_failure
 @case("wrong", "PHOTO-25")
 def import_is_silent_about_the_servers_date_order(f):
     """The server reads dates day first, as British ones do. The import reports no difference, and 3 April is then stored as 4 March."""
@@ -923,7 +959,6 @@ def import_is_silent_about_the_servers_date_order(f):
 # Found on the way
 
 
-@expected_failure
 @case("wrong", "PHOTO-28")
 def whole_rows_of_subqueries_compare_as_null(f):
     """Comparing whole rows of two subqueries gives NULL if a field is NULL. PostgreSQL gives true or false, as both do for tables."""

@@ -89,7 +89,6 @@ def replace_depots(f, are_rebuilt):
     f.expect(taken == [("300000",)], f"depot-inserts: {taken}")
 
 
-@expected_failure
 @case("stuck", "STRICT-2")
 def no_serial_values_after_depots_are_rebuilt(f):
     """Each of two depots loses its folder once and joins again. New tablets, and the depots, must still get serial values."""
@@ -121,7 +120,6 @@ def enrol_many(f, founder_retires):
         tablet.stop()
 
 
-@expected_failure
 @case("stuck", "STRICT-2")
 def no_serial_values_after_the_founder_retires(f):
     """The only depot moves to a new server by an invite. The 96th to 110th tablets that it enrols must be able to insert."""
@@ -158,7 +156,6 @@ def insert_after_restore(f, calls_setval):
     f.expect(not refused, f"inserts: after catching up, {len(refused)} of 50 inserts failed with {set(refused)}")
 
 
-@expected_failure
 @case("promise", "STRICT-3")
 def setval_after_a_restore_repeats_keys(f):
     """The only depot is restored and calls setval(max(id)) before its tablets are back. Its bigserial must not repeat their rows' keys."""
@@ -171,7 +168,6 @@ def restore_without_setval_repeats_nothing(f):
     insert_after_restore(f, calls_setval=False)
 
 
-@expected_failure
 @case("promise", "STRICT-7")
 def restored_founder_repeats_bigserial_keys(f):
     """The only depot is restored, and the day's migration is run again. Its bigserial must not repeat the keys that tablets bring back."""
@@ -210,7 +206,6 @@ def inserts_offline(f, tablet):
     f.expect(found == [], f"inserts-offline: {found}")
 
 
-@expected_failure
 @case("promise", "STRICT-8")
 def loan_is_lost_with_a_scope(f):
     """A tablet that lives on borrowed values is moved to another region, goes offline and restarts. It must still insert."""
@@ -222,7 +217,6 @@ def loan_is_lost_with_a_scope(f):
     inserts_offline(f, tablet)
 
 
-@expected_failure
 @case("promise", "STRICT-8")
 def loan_is_lost_in_a_copy(f):
     """The same for one whose folder is put back from a copy in the field."""
@@ -242,7 +236,6 @@ def loan_outlasts_a_restart(f):
     inserts_offline(f, tablet)
 
 
-@expected_failure
 @case("stuck", "STRICT-9")
 def smallint_reference_stops_all_inserts(f):
     """A new table refers by a smallint to a serial that has passed 32,767. As in PostgreSQL, the parent must go on taking rows."""
@@ -254,7 +247,6 @@ def smallint_reference_stops_all_inserts(f):
         f.expect(until(lambda: not node.state(insert), 10, 1), f"inserts: {node.name}: {answer(node, insert)}")
 
 
-@expected_failure
 @case("promise", "STRICT-10")
 def restored_tablet_repeats_a_week_of_keys(f):
     """A tablet is restored from a backup that is 48,000 inserts old, a week of 20 a minute, and works offline. Its keys must be new."""
@@ -277,7 +269,6 @@ def restored_tablet_repeats_a_week_of_keys(f):
 # Strict mode
 
 
-@expected_failure
 @case("promise", "STRICT-4")
 def strict_retry_is_acknowledged_without_peers(f):
     """A strict UPDATE ends in doubt, and the client sends it again while the link is still down. Success must mean that the peer shows it."""
@@ -288,7 +279,6 @@ def strict_retry_is_acknowledged_without_peers(f):
     f.expect(state or shown == "closed", f"strict: the commit succeeded, and the required peer shows '{shown}'")
 
 
-@expected_failure
 @case("promise", "STRICT-4")
 def strict_update_of_relayed_value_skips_peers(f):
     """A cut-off strict depot writes the value that a tablet has just brought it. Success must mean that its peer shows that value."""
@@ -338,7 +328,6 @@ def load_behind_a_quorum(f, lag):
             client.join()
 
 
-@expected_failure
 @case("stuck", "STRICT-5")
 def strict_peer_that_lags_is_cut_off(f):
     """A bulk load puts a peer outside the quorum 20,000 strict commits behind. Once its link is fast it must catch up, while commits go on."""
@@ -351,7 +340,6 @@ def strict_peer_that_lags_less_catches_up(f):
     load_behind_a_quorum(f, lag=5000)
 
 
-@expected_failure
 @case("loss", "STRICT-11")
 def unconfirmed_commit_is_dropped_for_a_restored_writer(f):
     """A commit gets 08007, 'do not run it again', and its writer is restored. The peer must show it or keep it in doubt."""
@@ -367,7 +355,6 @@ def unconfirmed_commit_is_dropped_for_a_restored_writer(f):
     f.expect(is_kept, "durable: the only copy of a committed transaction was thrown away")
 
 
-@expected_failure
 @case("wrong", "STRICT-12")
 def unconfirmed_commit_notifies_nobody(f):
     """A transaction that gets 08007 is committed and visible, so its NOTIFY must be delivered."""
@@ -397,7 +384,6 @@ def return_with_a_new_invite(f, days):
     f.expect(delivered, f"delivers: with a fresh invite in --join: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-6")
 def expired_new_invite_shuts_a_tablet_out(f):
     """A revoked tablet is given a new invite, and next connects eight days later. One more invite must let it deliver its work."""
@@ -427,7 +413,6 @@ def return_to_a_new_server(f, days):
     f.expect(delivered, f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-1")
 def tablet_is_refused_for_greeting_the_new_depot(f):
     """The depot moves to a new server while a tablet is away, and the old one is revoked. Back 31 days later, the tablet must deliver."""
@@ -469,7 +454,6 @@ def meet_a_mate(f, is_distrusted):
     f.expect(delivered, f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-1")
 def tablet_is_refused_for_greeting_a_mate(f):
     """In the field a tablet meets a mate whom all depots know, and whose inviter is then distrusted. Its work must still be delivered."""
@@ -480,3 +464,122 @@ def tablet_is_refused_for_greeting_a_mate(f):
 def tablet_greets_a_mate_of_a_revoked_depot(f):
     """The control: the inviter is only revoked."""
     meet_a_mate(f, is_distrusted=False)
+
+
+def outlive_the_inviter(f, days=0, is_distrusted=False, changes_schema=False):
+    """A depot enrols a crew while it is cut off, and is lost. One of the crew returns to the founder with a new invite."""
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    depot = f.add("depot", [founder])
+    f.settle()
+    founders_invite = founder.one("SELECT siding.create_invite(ARRAY['1'])")
+    depot.cut()
+    restart(depot)
+    depot.rows("SELECT * FROM siding.create_invites(5, ARRAY['1'])")
+    if changes_schema:
+        depot.rows("CREATE TABLE forged (id int)")
+    mate = f.add("mate", [depot], (1, 2))
+    guest = f.add("guest", [depot], (1,), start=False)
+    guest.invite = founders_invite
+    guest.start()
+    tablet = f.add("tablet", [depot], (1,))
+    mate.rows(add_defects(3))
+    f.sync(mate, guest, tablet)
+    depot.kill()
+    tablet.rows(add_defects(10))
+    founder.rows("SELECT siding.revoke('depot')")
+    if is_distrusted:
+        founder.rows("SELECT siding.distrust('depot')")
+    restart(founder, env=skewed(days * DAY))
+    for node in (tablet, mate):
+        node.stop()
+        node.peers, node.links, node.env = [founder], {founder.name: Link(f.emu, founder.sync_port, LAN)}, skewed(days * DAY)
+    tablet.invite = founder.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.start()
+    return founder, tablet, mate
+
+
+def expect_only_the_work_arrives(f, founder, tablet, mate):
+    f.require(until(lambda: founder.one("SELECT count(*) FROM defects") == 13, 60, 0.5), f"delivers: {errors(tablet)}")
+    f.sync(tablet)
+    f.expect(not tablet.state(add_defects(1)), "inserts: after joining again")
+    mate.start()
+    f.expect(not mate.sync(5), "refused: the lapsed depot's invite has let a node in")
+    restart(mate, invite=founder.one("SELECT siding.create_invite(ARRAY['1', '2'])"))
+    f.expect(until(lambda: answer(mate, "SELECT count(*) FROM defects") == [("14",)], 60, 0.5), f"joins: {errors(mate)}")
+
+
+@case("stuck", "STRICT-20")
+def crew_of_a_distrusted_depot_delivers(f):
+    """The lost depot is distrusted. Its enrolments, which no other depot has, must not shut out a tablet with a new invite."""
+    expect_only_the_work_arrives(f, *outlive_the_inviter(f, is_distrusted=True))
+
+
+@case("stuck", "STRICT-20")
+def crew_of_a_lapsed_depot_delivers(f):
+    """The same when the tablet returns 31 days after the depot was revoked."""
+    expect_only_the_work_arrives(f, *outlive_the_inviter(f, days=31))
+
+
+@case("held")
+def control_schema_of_a_distrusted_depot_is_refused(f):
+    """A change of the schema that only the distrusted depot's crew has is still refused."""
+    founder, tablet, _ = outlive_the_inviter(f, is_distrusted=True, changes_schema=True)
+    f.expect(until(lambda: "lapsed" in str(errors(tablet)), 60, 0.5), f"refused: {errors(tablet)}")
+    f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
+
+
+@case("stuck", "STRICT-21")
+def revoked_node_that_only_listens_takes_its_invite_up(f):
+    """A depot that calls nobody is revoked, and started with a new invite. It must join when it is called."""
+    hub = f.add("hub")
+    hub.run(DEFECTS)
+    depot = f.add("depot", [hub])
+    f.settle()
+    hub.stop()
+    depot.rows("SELECT siding.revoke('hub')")
+    hub.invite = depot.one("SELECT siding.create_invite()")
+    hub.start()
+    hub.rows(add_defects(10))
+    f.expect(until(lambda: depot.one("SELECT count(*) FROM defects") == 10, 60, 0.5), f"delivers: {errors(depot)}")
+
+
+def replace_sequence(f, table):
+    depot, tablet = f.pair(table)
+    tablet.cut()
+    tablet.rows("INSERT INTO notes (body) SELECT 'offline' FROM generate_series(1, 3000)")
+    depot.run(["CREATE SEQUENCE fresh AS integer OWNED BY notes.id", "ALTER TABLE notes ALTER id SET DEFAULT nextval('fresh')"])
+    tablet.heal()
+    f.sync()
+    state = tablet.state("INSERT INTO notes (body) SELECT 'back' FROM generate_series(1, 100)")
+    counts = answer(tablet, "SELECT count(*), count(DISTINCT id) FROM notes")
+    f.expect(counts == [("3100", "3100")], f"serial-keys: rows and distinct keys: {counts}, after {state}")
+
+
+@case("promise", "SCHEMA-12")
+def new_default_repeats_keys(f):
+    """A column is given another sequence, with no setval. A tablet must not be given the keys that it took offline again."""
+    replace_sequence(f, "CREATE TABLE notes (id serial PRIMARY KEY, body text)")
+
+
+@case("promise", "SCHEMA-12")
+def new_default_repeats_keys_without_an_index(f):
+    """The same for a column that no index begins with."""
+    replace_sequence(f, "CREATE TABLE notes (id serial, body text, PRIMARY KEY (body, id))")
+
+
+@case("promise", "SCHEMA-12")
+def new_default_repeats_the_founders_keys(f):
+    """The same when another depot replaces the sequence, and the founder has gone on counting 1, 2, 3 meanwhile."""
+    founder = f.add("founder")
+    founder.run(["CREATE TABLE notes (id serial PRIMARY KEY)", "INSERT INTO notes DEFAULT VALUES"])
+    depot = f.add("depot", [founder])
+    f.settle()
+    depot.cut()
+    founder.rows("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 1000)")
+    depot.run(["CREATE SEQUENCE fresh AS integer OWNED BY notes.id", "ALTER TABLE notes ALTER id SET DEFAULT nextval('fresh')",
+               "SELECT setval('fresh', max(id)) FROM notes"])
+    depot.heal()
+    f.sync()
+    found = answer(founder, "INSERT INTO notes DEFAULT VALUES RETURNING id")
+    f.expect(found == [("1002",)], f"serial-keys: {found}")

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeSet, Snapshot};
+use siding_store::{ColumnId, Dependency, Document, NodeId, RowKey, ScopeId, ScopeSet, Snapshot};
 
 use crate::admission::Enrolment;
 use crate::bookings::usable_slot;
@@ -423,15 +423,43 @@ impl History {
         first.chain(later).collect()
     }
 
+    pub fn is_disowned(&self, invite: InviteId) -> bool {
+        self.states(Kind::Disowned.column(&invite))
+    }
+
+    pub fn has_disowned(&self) -> bool {
+        self.times
+            .iter()
+            .any(|(column, _)| Kind::Disowned.has(*column))
+    }
+
+    pub fn was_disowned_in(&self, scope: ScopeId) -> bool {
+        self.certificates.iter().any(|certificate| {
+            self.is_disowned(certificate.claim.invite)
+                && certificate.offer().scopes.holdings().contains(scope)
+        })
+    }
+
+    /// Not by a disowned certificate.
     pub fn ever_held(&self) -> ScopeSet {
         let granted = self
             .certificates
             .iter()
+            .filter(|certificate| !self.is_disowned(certificate.claim.invite))
             .map(|certificate| &certificate.offer().scopes);
         let all = granted.chain(self.changes.iter().map(|change| &change.scopes));
         all.fold(ScopeSet::only([]), |held, scopes| {
             held.union(&scopes.holdings())
         })
+    }
+
+    pub fn has_had_right_to_invite(&self) -> bool {
+        let mut offers = self.certificates.iter().map(Certificate::offer);
+        offers.any(|offer| offer.rights.with(&offer.scopes).members)
+            || self
+                .changes
+                .iter()
+                .any(|change| change.scopes == Scopes::Everything)
     }
 
     /// Each statement that gave the node rights, whether or not it still has them.

@@ -213,7 +213,7 @@ impl<'p> Shared<'p> {
         let memory = &self.memory;
         let operator: Input = match &node.step {
             Step::Unit => Box::new(simple::Unit::default()),
-            Step::Scan(scan) => Box::new(scan::TableScan::new(scan)),
+            Step::Scan(scan) => Box::new(scan::TableScan::new(scan, memory)),
             Step::Fetch(scan) => Box::new(scan::FetchColumns::new(input(0), scan)),
             Step::Gather(gather) => {
                 Box::new(gather::Gathering::new(input(0), &node.inputs[0], gather))
@@ -225,6 +225,7 @@ impl<'p> Shared<'p> {
                 generation, slots, ..
             } => Box::new(common::WorkRows::new(*generation, slots)),
             Step::Filter(conditions) => Box::new(simple::Filter::new(input(0), conditions)),
+            Step::Restart(slot) => Box::new(common::Restart::new(input(0), *slot)),
             Step::Gate(conditions) => Box::new(simple::Gate::new(input(0), conditions)),
             Step::Project(assignments) => Box::new(simple::Project::new(input(0), assignments)),
             Step::Expand(expand) => Box::new(expand::ExpandSets::new(input(0), expand, memory)),

@@ -87,6 +87,10 @@ pub struct Exchange {
     config: BlobConfig,
     /// For attachments. They have their own, so that they cannot use up that of the rows.
     quotas: Quotas,
+    /// For rows and their ordinary values.
+    pub(crate) row_quotas: Arc<Quotas>,
+    /// How far a batch's values may take its sender into debt before they are slowed.
+    credit_for_rows: u64,
     /// Never held while a blob is read or written, and no other lock of sync's is taken under it.
     state: Mutex<State>,
     /// Held throughout [`Exchange::tend`], and taken before `state`.
@@ -97,6 +101,7 @@ pub struct Exchange {
 }
 
 struct State {
+    node: NodeId,
     blobs: Arc<Blobs>,
     role: Role,
     links: BTreeMap<LinkId, Link>,
@@ -112,6 +117,10 @@ struct State {
     full_until: Option<Instant>,
     /// Nor is it while the disk is nearly full, so that rows still fit.
     is_nearly_full: bool,
+    /// A node that is shut out of its fleet is no keeper.
+    is_shut_out: bool,
+    /// The keepers that have been restored, and whose receipts are yet to be taken back.
+    doubted_keepers: BTreeSet<NodeId>,
     wake_tender: Wake,
 }
 
@@ -124,6 +133,8 @@ enum Event {
         from: NodeId,
         had_row: bool,
     },
+    /// Another keeper has told this one that it has the blob.
+    Copied(BlobId, NodeId),
     /// A merge may have taken rows' values out of the global scope.
     Withdrawn,
     /// The blob has failed a check.
@@ -140,9 +151,11 @@ impl Exchange {
         authority: Arc<dyn Authority>,
         config: BlobConfig,
         daily_bytes_per_scope: u64,
+        credit_for_rows: u64,
         wake_rows: Arc<dyn Fn() + Send + Sync>,
     ) -> Arc<Self> {
         let state = State {
+            node: store.node(),
             blobs: store.blobs().clone(),
             role: Role {
                 listens: config.listens,
@@ -156,6 +169,8 @@ impl Exchange {
             counter: store.writers()[0].0 >> 1,
             full_until: None,
             is_nearly_full: false,
+            is_shut_out: false,
+            doubted_keepers: BTreeSet::new(),
             wake_tender: Box::new(|| {}),
         };
         let exchange = Arc::new(Self {
@@ -163,6 +178,8 @@ impl Exchange {
             authority,
             config,
             quotas: Quotas::new(daily_bytes_per_scope),
+            row_quotas: Arc::new(Quotas::new(daily_bytes_per_scope)),
+            credit_for_rows,
             state: Mutex::new(state),
             chores: Mutex::default(),
             has_news_for_rows: Arc::default(),
@@ -190,6 +207,22 @@ impl Exchange {
             ..state.role
         };
         state.set_role(role);
+    }
+
+    /// Whether this node is shut out of its fleet, so that nothing is safe for being here.
+    pub fn set_shut_out(&self, is_shut_out: bool) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.is_shut_out, is_shut_out) != is_shut_out {
+            (state.wake_tender)();
+        }
+    }
+
+    /// Takes in that a node's folder is older than what it once had. What it has signed for is
+    /// offered again.
+    pub fn doubt_keeper(&self, keeper: NodeId) {
+        let mut state = self.state.lock();
+        state.doubted_keepers.insert(keeper);
+        (state.wake_tender)();
     }
 
     /// Takes in that a blob has failed a check, and has it fetched again if it belongs here.

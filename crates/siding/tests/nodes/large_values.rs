@@ -3,6 +3,7 @@
 //! To show that a statement does not touch a value, these tests take the values' files away first.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, Write};
 use std::os::unix::fs::MetadataExt;
@@ -109,6 +110,17 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
         let mut client = node.connect().unwrap();
         let row = client.query_one("SELECT jpeg FROM photos WHERE id = 1", &[]);
         let first: Vec<u8> = row.unwrap().get(0);
+        let inodes = || {
+            BTreeSet::from_iter(
+                blob_files(&node)
+                    .iter()
+                    .map(|it| it.metadata().unwrap().ino()),
+            )
+        };
+        let before = inodes();
+        let save = "UPDATE photos SET seen = 4, jpeg = $1 WHERE id = 1";
+        assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
+        assert_eq!(inodes(), before, "the same bytes were stored again");
 
         without_blobs(&node, || {
             node.fails("SELECT jpeg FROM photos WHERE id = 1", kind.unreadable());
@@ -132,8 +144,6 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
                 20
             );
             node.expect("SELECT count(caption) FROM all_photos()", &["20"]);
-            let save = "UPDATE photos SET seen = 4, jpeg = $1 WHERE id = 1";
-            assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
             node.run("UPDATE photos SET region = 2, id = id WHERE id > 10");
             node.run("INSERT INTO photos (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET seen = 5");
             node.run("DO $$ DECLARE p record; BEGIN FOR p IN SELECT * FROM photos FOR UPDATE LOOP PERFORM p.id; END LOOP; END $$");
@@ -328,9 +338,14 @@ fn backups_hold_large_values_and_copy_each_once() {
             node.rows(DIGESTS)
         );
         without_blobs(&node, || {
-            let printed = succeeds(siding("backup", node.data()).arg(&whole));
+            let printed = refuses(siding("backup", node.data()).arg(fleet.folder().join("bare")));
             assert_says(&printed, "18 large values are left out");
+            succeeds(siding("backup", node.data()).arg(&whole));
         });
+        assert_eq!(
+            restored(&fleet, "e", &whole).rows(DIGESTS),
+            node.rows(DIGESTS)
+        );
     }
 }
 
@@ -348,7 +363,12 @@ fn a_seed_has_the_large_values_of_its_scopes_and_no_others() {
                 .arg(&seed),
         );
         succeeds(siding("restore", &folder).arg(&seed));
-        assert_eq!(files_in(&folder.join("blobs")).len(), 2);
+        // The row that has left may come back, and its ordinary value would not be sent again.
+        let expected = match kind {
+            Kind::Ordinary => 3,
+            Kind::Attachment => 2,
+        };
+        assert_eq!(files_in(&folder.join("blobs")).len(), expected);
 
         let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
         link.cut();
@@ -581,7 +601,7 @@ fn an_attachment_that_does_not_fit_a_raced_type_is_an_error_until_it_is_replaced
 }
 
 #[test]
-fn a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do() {
+fn a_damaged_value_that_no_peer_has_is_listed_and_holds_up_nothing() {
     let fleet = fleet();
     let depot = found(&fleet, &Kind::Ordinary.schema());
     let (tablet, link) = enrol(&fleet, "tablet", &depot, &["1"]);
@@ -592,21 +612,20 @@ fn a_node_that_is_stuck_on_a_damaged_value_says_which_row_and_what_to_do() {
         .remove(0);
     flip_a_byte(&blob_files(&tablet)[0]);
     link.heal();
-    let advice = format!(
-        "SELECT last_error LIKE '%_row_id {row}%delete the row%' FROM siding.peers WHERE last_error > ''"
-    );
-    depot.eventually(&advice, &["t"]);
-    tablet.eventually(&advice, &["t"]);
-    let listed =
-        "SELECT kind, table_name, row_id, row_data -> 'jpeg' ->> 'hint' LIKE '%delete the row%'
-                  FROM siding.conflicts";
-    tablet.expect(listed, &[&format!("incomplete|photos|{row}|t")]);
+    depot.eventually("SELECT count(*) FROM photos", &["2"]);
+    let listed = "SELECT kind, table_name, row_id FROM siding.conflicts";
+    tablet.expect(listed, &[&format!("incomplete|photos|{row}")]);
+    depot.eventually(listed, &[&format!("incomplete|photos|{row}")]);
+    for node in [&depot, &tablet] {
+        node.fails("SELECT jpeg FROM photos WHERE id = 1", "XX001");
+    }
 
     tablet.run(&format!(
         "UPDATE photos SET jpeg = NULL WHERE _row_id = '{row}'"
     ));
     tablet.expect(listed, &[]);
-    depot.eventually("SELECT count(*) FROM photos", &["2"]);
+    depot.eventually(listed, &[]);
+    depot.expect("SELECT count(*), count(jpeg) FROM photos", &["2|0"]);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use crate::replica::Replica;
 use crate::session::Session;
 use crate::session::questions::Ticket;
 
-/// More than any node has sessions, each with one commit at a time.
+/// A peer outside the quorum can lag by this many commits. It takes no more copies until it has caught up.
 const MOST_OPEN: usize = 16_384;
 const MOST_CONDITIONS: usize = 1 << 20;
 
@@ -34,12 +34,16 @@ enum Wait {
     Reach(Vec<Dependency>),
     /// A sync with the writer, and these heads, which bring the transaction if it was committed.
     Sync(Ticket, Vec<Dependency>),
+    /// A sync with a writer that has forgotten the transaction, after which it is either here or in
+    /// doubt.
+    Forgotten(Ticket),
     /// The disk to take writes again, to remove the prepared transaction.
     Room,
 }
 
 #[derive(Default)]
 struct Open {
+    /// With its large values.
     bytes: u64,
     wait: Wait,
     /// Whether the disk refused some of the prepared transaction. The rest is then not stored
@@ -50,6 +54,10 @@ struct Open {
 }
 
 impl Open {
+    fn count(&mut self, bytes: u64) {
+        self.bytes = self.bytes.saturating_add(bytes);
+    }
+
     fn has_blobs(&self) -> bool {
         self.blobs.iter().all(|fetch| fetch.is_done())
     }
@@ -98,13 +106,32 @@ impl Participant {
         may_answer: bool,
     ) -> Result<bool> {
         self.adopt()?;
-        let has_asked = requests
-            .iter()
-            .any(|request| matches!(request.0, Message::Decided { .. }));
+        let has_asked = requests.iter().any(|request| {
+            matches!(
+                request.0,
+                Message::Decided { .. } | Message::Forgotten { .. }
+            )
+        });
         let store = self.replica().store.clone();
         let (mut write_set, mut ended) = (store.draft(&store.snapshot()), Vec::new());
         let mut being_stored = BTreeSet::new();
+        let has_room = !self.lags_far();
         for Request(request) in requests {
+            let is_full = !has_room || self.open.len() >= MOST_OPEN;
+            match request {
+                Message::Part { id, number, .. }
+                    if !self.open.contains_key(&id) && (is_full || number > 0) =>
+                {
+                    continue;
+                }
+                // Its parts were turned away.
+                Message::Prepare { id, .. } if !self.open.contains_key(&id) => {
+                    self.channel.send(Message::NoRoom { id });
+                    continue;
+                }
+                Message::Confirm { id, .. } if is_full && !self.open.contains_key(&id) => continue,
+                _ => {}
+            }
             if let Message::Part { id, .. } | Message::Prepare { id, .. } = request {
                 if self.open.get(&id).is_some_and(|open| open.is_lost) {
                     continue;
@@ -206,7 +233,11 @@ impl Participant {
         let (id, bytes, wait) = match request {
             Message::Part { id, number, rows } => {
                 let blobs = prepared::check_rows(self.replica(), writer, &rows)?;
+                let blob_bytes = prepared::blob_bytes(&rows);
+                self.open.entry(id).or_default().count(blob_bytes);
                 if !blobs.is_empty() {
+                    // Before any of them is fetched.
+                    self.check_limits()?;
                     for blob in &blobs {
                         hold(write_set, *blob, &PreparedKey { writer, id }.header());
                     }
@@ -235,7 +266,10 @@ impl Participant {
             {
                 (id, 0, Wait::Sync(session.ask(), reach))
             }
-            Message::Decided { .. } => return Ok(()),
+            Message::Forgotten { id } if self.open.contains_key(&id) => {
+                (id, 0, Wait::Forgotten(session.ask()))
+            }
+            Message::Decided { .. } | Message::Forgotten { .. } => return Ok(()),
             Message::Discard { id } => {
                 ended.push(id);
                 (id, 0, Wait::Writer)
@@ -251,18 +285,33 @@ impl Participant {
             }
         };
         let open = self.open.entry(id).or_default();
-        (open.bytes, open.wait) = (open.bytes + bytes as u64, wait);
+        open.count(bytes as u64);
+        open.wait = wait;
         Ok(())
+    }
+
+    /// Whether committed transactions that are yet to be applied take half of what is allowed. New
+    /// ones are then turned away, so that an honest writer never comes to the limits.
+    fn lags_far(&self) -> bool {
+        let (mut conditions, mut bytes) = (0, 0);
+        for open in self.open.values() {
+            if let Wait::Reach(needs) | Wait::Sync(_, needs) = &open.wait {
+                conditions += needs.len();
+                bytes += open.bytes;
+            }
+        }
+        conditions > MOST_CONDITIONS / 2
+            || bytes > self.replica().config().staging_bytes_per_peer / 2
     }
 
     fn check_limits(&self) -> Result<()> {
         let conditions = self.open.values().map(|open| match &open.wait {
             Wait::Before(needs) | Wait::Reach(needs) | Wait::Sync(_, needs) => needs.len(),
-            Wait::Writer | Wait::Room => 0,
+            Wait::Writer | Wait::Forgotten(_) | Wait::Room => 0,
         });
-        let bytes: u64 = self.open.values().map(|open| open.bytes).sum();
-        if self.open.len() > MOST_OPEN
-            || conditions.sum::<usize>() > MOST_CONDITIONS
+        let sizes = self.open.values().map(|open| open.bytes);
+        let bytes = sizes.fold(0, u64::saturating_add);
+        if conditions.sum::<usize>() > MOST_CONDITIONS
             || bytes > self.replica().config().staging_bytes_per_peer
         {
             return Err(malformed("too much is undecided; see siding.in_doubt"));
@@ -304,6 +353,16 @@ impl Participant {
                             .filter(|dependency| !is_lost(dependency)),
                     );
                     if is_met(&snapshot, &kept)? {
+                        ended.push(id);
+                    }
+                }
+                Wait::Forgotten(ticket) if session.is_answered(*ticket) => {
+                    let writer = self.channel.peer;
+                    if prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })? {
+                        let forgotten = &self.channel.coordinator.forgotten;
+                        forgotten.lock().insert((writer, id));
+                        open.wait = Wait::Writer;
+                    } else {
                         ended.push(id);
                     }
                 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use siding_values::{Context, Error, Result, error};
+use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
 use super::attachments::require_bytes_unneeded;
@@ -20,6 +20,17 @@ impl Transaction {
     /// The OID for an object about to be created with this name in `parent`: a schema, table, type, or 0 for a
     /// schema. Another node that asks the same gets the same. A function's name should include its argument types.
     pub fn new_oid(&self, kind: ObjectKind, parent: Oid, name: &str) -> Result<Oid> {
+        self.new_oid_by_shape(kind, parent, name, "")
+    }
+
+    /// The same for an object that is another one, even under the same name, if it has another `shape`.
+    pub fn new_oid_by_shape(
+        &self,
+        kind: ObjectKind,
+        parent: Oid,
+        name: &str,
+        shape: &str,
+    ) -> Result<Oid> {
         if parent == TEMPORARY_SCHEMA || is_temporary(parent) {
             return Ok(self.database().new_temporary_oid());
         }
@@ -35,8 +46,13 @@ impl Transaction {
             }
             _ => false,
         };
+        let content = if shape.is_empty() {
+            name.to_owned()
+        } else {
+            format!("{name}\0{shape}")
+        };
         let mut candidates =
-            (0..u32::MAX).map(|generation| identity::oid(kind, parent, name, generation));
+            (0..u32::MAX).map(|generation| identity::oid(kind, parent, &content, generation));
         candidates
             .find(|oid| !is_taken(*oid))
             .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))
@@ -57,8 +73,30 @@ impl Transaction {
                 if let (Definition::Sequence(sequence), None) = (&definition, &old) {
                     self.start_sequence(sequence.oid)?;
                 }
+                self.keep_settings(&definition, old.as_ref(), context.settings());
                 self.validate(&definition, old.as_ref(), context)
             }
+        }
+    }
+
+    /// Stores the settings with a new CHECK, since it may hold only under them.
+    fn keep_settings(
+        &self,
+        definition: &Definition,
+        old: Option<&Definition>,
+        settings: &Settings,
+    ) {
+        let has_new_check = match (definition, old) {
+            (Definition::Constraint(new), None) => matches!(new.kind, ConstraintKind::Check(_)),
+            (Definition::Domain(new), None) => !new.checks.is_empty(),
+            (Definition::Domain(new), Some(Definition::Domain(old))) => {
+                new.checks.len() > old.checks.len()
+            }
+            _ => false,
+        };
+        if has_new_check && *settings != Settings::default() {
+            let cells = Cells::from([(stored::SETTINGS, stored::to_bytes(settings))]);
+            self.stage(definition.oid(), cells);
         }
     }
 
