@@ -296,6 +296,25 @@ def compaction_at_start_condemns_offline_tablet(f):
         tablet.kill()
 
 
+@expected_failure
+@case("stuck", "STORE-13")
+def two_damaged_depots_wait_for_each_other(f):
+    """Both depots of a fleet lose their list of files at once. Every row can be read, so they must come back with no operator."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 500)])
+    other = f.add("other", [depot])
+    f.settle()
+    for node in depot, other:
+        node.stop()
+    for node in depot, other:
+        flip(manifest(node), records(manifest(node))[1][0] + 9)
+        node.start(wait=False)
+    is_back = until(lambda: all(answer(node, "SELECT count(*) FROM readings") == [("500",)] for node in (depot, other)), 30, 0.5)
+    f.expect(is_back, f"recovers: after 30 s {answer(other, 'SELECT 1')}")
+    for node in depot, other:
+        node.kill()
+
+
 @contextmanager
 def timed(node, statement, pause=0.1):
     """Runs statement(0), statement(1)... meanwhile, and lists when each began, the seconds that it took, and its SQLSTATE."""
