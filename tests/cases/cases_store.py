@@ -296,7 +296,6 @@ def compaction_at_start_condemns_offline_tablet(f):
         tablet.kill()
 
 
-@expected_failure
 @case("stuck", "STORE-13")
 def two_damaged_depots_wait_for_each_other(f):
     """Both depots of a fleet lose their list of files at once. Every row can be read, so they must come back with no operator."""
@@ -309,8 +308,42 @@ def two_damaged_depots_wait_for_each_other(f):
     for node in depot, other:
         flip(manifest(node), records(manifest(node))[1][0] + 9)
         node.start(wait=False)
-    is_back = until(lambda: all(answer(node, "SELECT count(*) FROM readings") == [("500",)] for node in (depot, other)), 30, 0.5)
-    f.expect(is_back, f"recovers: after 30 s {answer(other, 'SELECT 1')}")
+    is_back = until(lambda: all(answer(node, "SELECT count(*) FROM readings") == [("500",)] for node in (depot, other)), 90, 0.5)
+    f.require(is_back, f"recovers: after 90 s {answer(other, 'SELECT 1')}")
+    other.rows(insert(501, 501))
+    f.sync()
+    f.expect(depot.one("SELECT count(*) FROM readings") == 501 and not listed(depot), "syncs: the depots differ, or list a loss")
+
+
+@case("stuck", "STORE-13")
+def offline_tablet_gets_over_a_bad_footer(f):
+    """The tablet cannot open its database, and has no peer. Every row can be read, so its crew must not be locked out."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size - 3)
+    tablet.start(wait=False)
+    f.require(until(lambda: not tablet.state(insert(4001, 4001)), 90, 0.5), f"usable: after 90 s {answer(tablet, 'SELECT 1')}")
+    f.expect(not tablet.one("SELECT siding.reached_depot()"), "reached: the depot has none of its commits")
+    tablet.heal()
+    f.sync()
+    f.expect(depot.one("SELECT count(*) FROM readings") == 4001 and not listed(depot), "durable: rows are missing, or listed")
+
+
+@expected_failure
+@case("stuck", "STORE-15")
+def two_depots_with_bad_blocks_never_mend_each_other(f):
+    """Both depots of a fleet have one bad block, in different rows. Between them they have every row."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 20000)])
+    other = f.add("other", [depot])
+    f.settle()
+    for node in depot, other:
+        node.stop()
+    for node, percent in (depot, 10), (other, 30):
+        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        node.start(wait=False)
+    query = "SELECT count(*), sum(length(note)) FROM readings"
+    is_mended = until(lambda: all(answer(node, query) == [("20000", "640000")] for node in (depot, other)), 30, 0.5)
+    f.expect(is_mended, f"mended: after 30 s {answer(depot, query)} and {answer(other, query)}")
     for node in depot, other:
         node.kill()
 

@@ -3,7 +3,7 @@
 //! Whatever needs a damaged part fails, and the rest goes on working. Once a peer that holds all of this node's scopes is
 //! connected, the node restarts itself: the store sets the damaged database aside, takes a new copy from the peer and saves the
 //! unsynced writes. If the copy stops coming or does not fit, it goes back to the damaged database.
-//! Without such a peer only an operator can choose between a backup and `siding salvage`.
+//! Without such a peer it salvages by itself if that loses nothing. Otherwise only an operator can choose between a backup and `siding salvage`.
 //!
 //! While writes fail, reads go on. If they still fail once the disk is good, the node restarts too, as PostgreSQL does after a
 //! failed fsync: only the files can then tell what was written. So it does, once, if compaction is about to fill the disk.
@@ -134,6 +134,7 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
     }
     let mut rechecks = Rechecks::new();
     let mut copy = CopyWatch::new();
+    let mut has_tried_alone = false;
     let (mut has_told, mut stuck_since) = (false, None);
     loop {
         if store.is_damaged() && !std::mem::replace(&mut has_told, true) {
@@ -157,6 +158,16 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
                 );
             }
         }
+        // A database that cannot be opened has no way back, but it may have lost nothing.
+        let may_be_whole = store.needs_salvage() && !is_mending && !has_tried_alone;
+        if may_be_whole && copy.has_stalled(&network.copy_progress()) {
+            has_tried_alone = true;
+            match store.salvage_if_whole() {
+                Ok(true) => return,
+                Ok(false) => {}
+                Err(error) => tracing::error!(%error, "could not salvage the damaged database"),
+            }
+        }
         if store.has_outgrown_disk() {
             return tracing::warn!(
                 "compaction is running out of room, and will go on in smaller steps"
@@ -175,7 +186,7 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
             Writing::DiskIsBad => stuck_since = None,
             Writing::Works => {
                 stuck_since = None;
-                if !store.is_damaged() && !is_mending {
+                if !store.is_damaged() && !is_mending && !may_be_whole {
                     has_told = false;
                     _ = alarms.recv();
                 }

@@ -31,6 +31,8 @@ pub(crate) struct DamagedDatabase {
     /// What the logs have, in the order of the keys.
     logged: Vec<Change>,
     gaps: Vec<Gap>,
+    /// Whether the list of files, or its copy, could say which tables there should be.
+    knows_its_tables: bool,
 }
 
 impl DamagedDatabase {
@@ -40,6 +42,7 @@ impl DamagedDatabase {
             tables: Vec::new(),
             logged: Vec::new(),
             gaps: Vec::new(),
+            knows_its_tables: false,
         };
         database.read_tables(rows)?;
         database.read_logs(rows)?;
@@ -48,6 +51,7 @@ impl DamagedDatabase {
 
     fn read_tables(&mut self, rows: &Path) -> Result<()> {
         let list = FileList::read(rows)?;
+        self.knows_its_tables = list.is_whole || list.has_every_commit;
         let present = numbered_files(rows, "", ".sst")?;
         let mut has_unlisted_successor = false;
         let mut last_sequence = 0;
@@ -116,6 +120,11 @@ impl DamagedDatabase {
             self.gaps.push(Gap::everything());
         }
         Ok(())
+    }
+
+    /// Whether the damage has taken no key at all, as when it is in a footer or in the list of files.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.knows_its_tables && !self.has_gaps()
     }
 
     pub(crate) fn has_gaps(&self) -> bool {
