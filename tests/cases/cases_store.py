@@ -503,7 +503,7 @@ def running_node_gets_over_a_passing_read_error(f):
     depot.run(READINGS + [insert(1, 100000)])
     time.sleep(2)
     depot.stop()
-    depot.start().stop()  # No compaction is then due at the next start.
+    depot.start().stop()  # A compaction may then be the one to meet the error.
     file = tables(depot)[-1]
     flip(file, file.stat().st_size // 5)
     depot.start()

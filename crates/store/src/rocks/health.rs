@@ -184,7 +184,14 @@ impl Store {
     /// A read can fail once and never again. This reads a damaged database through, and if all of it is sound then it no longer
     /// counts as damaged, and compaction goes on.
     pub fn recheck_damage(&self) -> Result<()> {
-        if self.is_damaged() && self.shared.engine.recheck(|| self.read_through())? {
+        // If it was a compaction that met the error, RocksDB refuses writes until it is opened again.
+        let read_and_write = || {
+            self.read_through()?;
+            let (_lock, mut writes) = (self.shared.commit_lock.lock(), Writes::default());
+            writes.put(keys::FLEET, &self.fleet().0);
+            self.shared.engine.write(writes)
+        };
+        if self.is_damaged() && self.shared.engine.recheck(read_and_write)? {
             tracing::warn!(hint = "test the disk", "every file can be read again");
         }
         Ok(())
