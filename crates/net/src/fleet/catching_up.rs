@@ -67,7 +67,7 @@ pub(crate) struct CatchUp {
     pub joined: watch::Sender<bool>,
     /// Whether a peer has met a later run than this one.
     is_restored: AtomicBool,
-    started: Instant,
+    pub started: Instant,
     state: Mutex<State>,
 }
 
