@@ -41,13 +41,19 @@ impl Simulation {
             }
         }
         let mut pairs = vec![(1, 0)];
+        // A node that does not listen cannot be called, and passes no attachments on.
+        let hub_listens = self
+            .fleet
+            .blob_configs
+            .get(&HUB)
+            .is_none_or(|it| it.listens);
         let depots = if self.fleet.roll[&self.fleet.id(1)].read == ScopeSet::Everything {
             2
         } else {
             1
         };
         for node in 2..NODES.len() {
-            let may_use_hub = node < HUB && !self.troubles.scope_changes;
+            let may_use_hub = node < HUB && hub_listens && !self.troubles.scope_changes;
             let homes = Vec::from_iter((0..depots).chain(may_use_hub.then_some(HUB)));
             pairs.push((node, *homes.choose(&mut self.random).unwrap()));
         }
