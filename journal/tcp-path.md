@@ -66,5 +66,4 @@ kernel's TCP meets the same rate, queue and loss as QUIC does. [docs/benchmarks.
 - With UDP blocked throughout, `fallback` misses its target by about a second in two runs of three. The transfer is not the cause, since blocking half way costs less.
   A SYN waits up to 2.4 s, and the handshakes take four round trips. We suspect too that Linux starts a connection which has lost SYNs with a window of one segment.
   Connecting afresh in that case showed no gain in short runs, was not measured in long ones, and is not kept.
-- UDP that is policed to a trickle still counts as working, and is used.
 - Only Basic authentication is spoken to a proxy.

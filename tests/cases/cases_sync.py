@@ -467,7 +467,6 @@ def with_tcp(f, tablet, depot):
     f.settle()
 
 
-@expected_failure
 @case("promise", "SYNC-13")
 def throttled_udp_is_kept_beside_open_tcp(f):
     """A network polices UDP to 32 kbit/s and leaves TCP alone. A backlog that TCP carries in a second takes over seven minutes."""

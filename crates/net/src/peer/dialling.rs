@@ -97,7 +97,7 @@ impl Dialling {
         let trouble = tokio::select! {
             trouble = connection.ended() => Some(trouble),
             () = connection.line.until_silent() => None,
-            link = self.paths.return_to_udp(&connection.line, &self.udp) => return Some(link),
+            link = self.paths.better_link(&connection, &self.udp) => return Some(link),
         };
         if connection.age() > SOUND_CONNECTION {
             self.troubled_since = None;

@@ -4,6 +4,9 @@
 //! outlive a change of address. So UDP has a head start, TCP is tried beside it, and the first to
 //! finish a handshake is used. While that is TCP, UDP is tried again now and then.
 //!
+//! Some networks let UDP through as a trickle. So a backlog that crawls by UDP tries TCP, and stays
+//! there until it has crossed if that is clearly faster.
+//!
 //! Tries by TCP have a back-off of their own, because what they cost varies a hundredfold: from one
 //! SYN to a proxy's dialogue and a chain of certificates. Each is followed by a pause that keeps
 //! them to a few megabytes a day.
@@ -17,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::error::Trouble;
 use crate::node::Node;
+use crate::peer::connection::Connection;
 use crate::peer::udp::UdpPath;
 use crate::timer::{sleep, sleep_until, timeout};
 use crate::transport::{
@@ -54,6 +58,17 @@ const LONGEST_HANDSHAKE_PAUSE: Duration = Duration::from_secs(600);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(600);
 /// A return to UDP that did not last this long makes the next one wait longer.
 const SOUND_RETURN: Duration = Duration::from_secs(60);
+/// How long a backlog is watched to tell its speed.
+const SAMPLE: Duration = Duration::from_secs(8);
+/// A backlog crawls at these many bytes a second. At fewer it is waiting for something else.
+const CRAWL: std::ops::Range<u64> = 300..40_000;
+/// It is not worth another connection if it has less than this left.
+const LONG_WAY: Duration = Duration::from_secs(15);
+/// How many times as fast as UDP a backlog must move to stay on TCP.
+const CLEARLY_FASTER: u64 = 2;
+/// The pauses before TCP is tried for a backlog again, if it did not answer and if it was no faster.
+const PAUSE_AFTER_NO_TCP: Duration = Duration::from_secs(120);
+const PAUSE_AFTER_SLOW_TCP: Duration = Duration::from_secs(1800);
 
 /// What a node says to a handshake.
 pub(crate) type Answer = Result<Link, OtherFleet>;
@@ -67,6 +82,10 @@ pub(crate) struct Paths {
     peer: Arc<PeerAddress>,
     /// When UDP last replaced TCP, and the pause with which the tries for that began.
     last_return: Option<(Instant, Duration)>,
+    /// The speed of the backlog for which UDP has just been left.
+    crawl: Option<u64>,
+    /// TCP is not tried for a backlog before this.
+    next_trial: Instant,
 }
 
 impl Paths {
@@ -78,6 +97,8 @@ impl Paths {
             tcp,
             index,
             last_return: None,
+            crawl: None,
+            next_trial: Instant::now(),
         }
     }
 
@@ -130,11 +151,58 @@ impl Paths {
         Some(connection.line.transport)
     }
 
-    /// Finds a link by UDP to replace `line`, if that is our own call by TCP. Otherwise it never ends.
-    pub async fn return_to_udp(&mut self, line: &Line, udp: &UdpPath) -> Link {
-        if line.transport == Transport::Udp || !line.dialled || !self.peer.has_udp() {
+    /// Finds a link by the other path to replace `connection`, if that is our own call and the other
+    /// path is better. Otherwise it never ends.
+    pub async fn better_link(&mut self, connection: &Connection, udp: &UdpPath) -> Link {
+        let (line, crawl) = (&connection.line, self.crawl.take());
+        if !line.dialled || !self.peer.has_udp() {
             return pending().await;
         }
+        if line.transport == Transport::Udp {
+            return self.leave_trickle(connection).await;
+        }
+        if let Some(crawl) = crawl {
+            let speed = speed_of(line).await;
+            let mut transfers = connection.paces.transfers().into_iter().flatten();
+            if speed >= CLEARLY_FASTER * crawl {
+                connection.paces.until_busy(false).await;
+            } else if transfers.any(|transfer| transfer.done < transfer.total) {
+                self.next_trial = Instant::now() + PAUSE_AFTER_SLOW_TCP;
+            }
+        }
+        self.return_to_udp(line, udp).await
+    }
+
+    /// Finds a link by TCP, once a backlog crawls by UDP.
+    async fn leave_trickle(&mut self, connection: &Connection) -> Link {
+        loop {
+            connection.paces.until_busy(true).await;
+            sleep_until(self.next_trial).await;
+            let speed = speed_of(&connection.line).await;
+            let mut transfers = connection.paces.transfers().into_iter().flatten();
+            let is_long = transfers
+                .any(|it| it.done < it.total && it.time_left.is_none_or(|left| left > LONG_WAY));
+            if !is_long || !CRAWL.contains(&speed) {
+                continue;
+            }
+            let bytes = self.node.peers.lock().dials[self.index].bytes.clone();
+            let usage = Arc::new(Usage::new(bytes));
+            let call = async {
+                let connected = self.tcp.connect(&self.peer, &usage).await?;
+                self.tcp
+                    .handshake(connected, &self.peer, usage.clone())
+                    .await
+            };
+            if let Ok(Ok(link)) = timeout(SAMPLE, call).await {
+                self.crawl = Some(speed);
+                return link;
+            }
+            self.next_trial = Instant::now() + PAUSE_AFTER_NO_TCP;
+        }
+    }
+
+    /// Finds a link by UDP to replace `line`, which is our own call by TCP.
+    async fn return_to_udp(&mut self, line: &Line, udp: &UdpPath) -> Link {
         // Some firewalls let a handshake through, and then block. Each switch costs what is in flight.
         let mut pause = match self.last_return {
             Some((at, first_pause)) if at.elapsed() < SOUND_RETURN => {
@@ -272,6 +340,17 @@ impl Paths {
         }
         dial.tcp_obstacle = obstacle;
     }
+}
+
+/// The bytes that `line` carries in a second, in both directions, over the next few.
+async fn speed_of(line: &Line) -> u64 {
+    let carried = || {
+        let reading = line.reading();
+        reading.bytes_sent + reading.bytes_received
+    };
+    let before = carried();
+    sleep(SAMPLE).await;
+    carried().saturating_sub(before) / SAMPLE.as_secs()
 }
 
 /// The time from the start of a try that has cost so many bytes to the start of the next.

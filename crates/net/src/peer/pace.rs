@@ -27,6 +27,8 @@ pub(crate) struct Paces {
     receiving: Mutex<Pace>,
     /// What the peer is to be told.
     arrived: watch::Sender<Option<Progress>>,
+    /// Whether a transfer has rows left to cross, in either direction.
+    is_busy: watch::Sender<bool>,
 }
 
 impl Paces {
@@ -36,6 +38,19 @@ impl Paces {
             .observe(status.receiving, Instant::now());
         self.arrived
             .send_if_modified(|told| std::mem::replace(told, status.receiving) != status.receiving);
+        self.note_backlog();
+    }
+
+    fn note_backlog(&self) {
+        let mut transfers = self.transfers().into_iter().flatten();
+        let is_busy = transfers.any(|transfer| transfer.done < transfer.total);
+        self.is_busy
+            .send_if_modified(|known| std::mem::replace(known, is_busy) != is_busy);
+    }
+
+    /// Waits until there is a transfer with rows left to cross, or until there is none.
+    pub async fn until_busy(&self, is_busy: bool) {
+        _ = self.is_busy.subscribe().wait_for(|it| *it == is_busy).await;
     }
 
     pub fn hear(&self, arrived: Option<Progress>) {
@@ -44,6 +59,7 @@ impl Paces {
             total,
         });
         self.sending.lock().observe(arrived, Instant::now());
+        self.note_backlog();
     }
 
     /// What there is to tell the peer, once it differs from `told`.
