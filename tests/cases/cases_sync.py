@@ -510,3 +510,36 @@ def first_copy_outgrows_its_frame(f):
     f.require(until(lambda: not depot.rows("SELECT * FROM siding.collection"), 3000, 1), "set-up: the rows were not collected")
     new = f.add("new", [depot], (1,), wait=False)
     joins(f, new, depot, 180)
+
+
+@expected_failure
+@case("wrong", "SYNC-17")
+def two_moved_rows_bring_half_a_transaction(f):
+    """One offline UPDATE closes two defects that have been handed to regions 3 and 4. A tablet of both hears from a mate of region 3, and shows one closed."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    writer, mate = f.add("writer", [depot], (1, 2)), listening(f, "mate", [depot], (3,))
+    reader = f.add("reader", [depot, mate], (3, 4))
+    f.settle()
+    leave(writer, depot)
+    depot.rows("UPDATE defects SET region = region + 2")
+    f.sync(mate, reader)
+    leave(reader, mate if CONTROL else depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    writer.heal()
+    f.sync(writer, mate)
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")
+
+
+@expected_failure
+@case("stuck", "SYNC-18")
+def lost_old_half_of_a_move_holds_tablet(f):
+    """A depot hands a defect from region 2 to region 1, and is restored before a node of region 2 has heard. The tablet has all that the client wrote."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS)
+    steps = [lambda: back_up(f, depot), lambda: depot.rows("UPDATE defects SET region = 1 WHERE id = 2")]
+    for step in steps[::-1] if CONTROL else steps:
+        step()
+    f.settle()
+    restore(f, depot)
+    tablet.rows("UPDATE defects SET note = 'mended' WHERE id = 2")
+    comes_to(f, "converges", depot, "SELECT region, note FROM defects WHERE id = 2", [("1", "mended")], 30)
