@@ -297,6 +297,13 @@ impl Replica {
             let transfers = &view.transfers;
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
         }
+        for &scope in view.snapshot.hidden_scopes() {
+            let reaches_it = |transfer: &Transfer| {
+                let mut repaired = transfer.manifest.repairs.iter();
+                transfer.scopes.contains(scope) || repaired.any(|scopes| scopes.contains(scope))
+            };
+            unwanted.extend(view.transfers.select(reaches_it));
+        }
         for transfer in view.transfers.iter() {
             if !transfer.is_overtaken
                 && view.is_overtaken(transfer)?

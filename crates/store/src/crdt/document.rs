@@ -187,6 +187,25 @@ impl Document {
         }
     }
 
+    /// Runs `change` on the row as it would be if its fragments in the `hidden` scopes had been given
+    /// up. They are then put back, hidden.
+    pub(crate) fn apart_from<T>(
+        &mut self,
+        hidden: &BTreeSet<ScopeId>,
+        change: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        if hidden.is_empty() {
+            return change(self);
+        }
+        self.hide(hidden);
+        let is_hidden = |cell: &mut Cell| hidden.contains(&cell.scope);
+        let apart = Vec::from_iter(self.unproven.extract_if(.., is_hidden));
+        let outcome = change(self);
+        self.hide(hidden);
+        self.join(Self::from_parts(Vec::new(), apart));
+        outcome
+    }
+
     /// Merges `other` in, with its unproven cells, and tells whether that changed anything.
     pub fn join(&mut self, other: Self) -> bool {
         join_cells(&mut self.cells, other.cells) | join_cells(&mut self.unproven, other.unproven)

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use crate::gc::live_set::Sieve;
 use crate::rocks::keys::{self, Sink};
 use crate::store::{Size, Terms};
 use crate::write::changes::Changes;
@@ -35,6 +36,21 @@ pub(crate) fn without_hidden<'a>(
         }
         _ => Cow::Borrowed(holdings),
     }
+}
+
+/// Sifts a change as if the `hidden` scopes had been given up. The sieve would take their cells for a thief's.
+pub(crate) fn sift_shown(
+    sieve: &mut Sieve<'_>,
+    key: RowKey,
+    (stored, change): (&mut Document, &mut Document),
+    hidden: &BTreeSet<ScopeId>,
+) -> Result<()> {
+    // Only a salvage writes there, to bring back what is still to be handed over.
+    if !hidden.is_empty() && change.all_cells().any(|cell| hidden.contains(&cell.scope)) {
+        stored.review_fragments(key);
+        return sieve.sift(key, stored, change);
+    }
+    stored.apart_from(hidden, |stored| sieve.sift(key, stored, change))
 }
 
 pub(crate) fn record_hidden(scopes: &BTreeSet<ScopeId>, sink: &mut impl Sink) {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::crdt::location::{drag, forward, has_wandered};
 use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
-use crate::gc::forget::without_hidden;
+use crate::gc::forget::{sift_shown, without_hidden};
 use crate::gc::live_set::Sieve;
 use crate::rocks::keys::{self, Sink};
 use crate::write::changes::value_bytes;
@@ -124,13 +124,9 @@ impl<'a> Round<'a> {
         sieve: &mut Sieve<'_>,
         placer: &mut Placer,
     ) -> Result<()> {
-        let may_hide = !self.hidden().is_empty();
+        let hidden = self.hidden();
         let stored = &mut self.load(key)?.new;
-        // The sieve would take hidden cells for a thief's.
-        if may_hide {
-            stored.review_fragments(key);
-        }
-        sieve.sift(key, stored, &mut change)?;
+        sift_shown(sieve, key, (stored, &mut change), hidden)?;
         self.merge(key, change, placer)
     }
 
