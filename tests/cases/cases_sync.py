@@ -130,7 +130,6 @@ def halves_at_two_depots_never_meet(f):
     comes_to(f, "converges", a, "SELECT note FROM defects ORDER BY id", [("mended",), ("b",)])
 
 
-@expected_failure
 @case("loss", "SYNC-2")
 def strict_peer_is_never_dialled_again(f):
     """A depot's address leads to the other depot for a while. A strict node never dials it again, and acknowledges commits that it lacks."""
@@ -156,7 +155,6 @@ def strict_peer_is_never_dialled_again(f):
     f.expect(state or not writer.sync(10) or answer(a, "SELECT id FROM notes") == [("1",)], "wait_for_sync: true, but a lacks the row")
 
 
-@expected_failure
 @case("stuck", "SYNC-3")
 def new_invite_is_ignored_after_issuer_is_lost(f):
     """A depot enrols a tablet, dies before it tells anybody, and is revoked. The tablet is refused for good, even with a new invite."""
@@ -300,7 +298,6 @@ def new_scope_stops_downloads(f):
     comes_to(f, "receives", tablet, "SELECT note FROM defects WHERE id = 3", [("urgent",)])
 
 
-@expected_failure
 @case("wrong", "SYNC-7")
 def emptied_depot_answers_after_one_tablet(f):
     """A depot that has no --peer is replaced. It answers as soon as one tablet has called, while the other depot's copy is still arriving."""
@@ -318,7 +315,6 @@ def emptied_depot_answers_after_one_tablet(f):
     f.expect(got == [("100002",)], f"catches-up-first: its first answer is {got}, and b has 100002")
 
 
-@expected_failure
 @case("wrong", "SYNC-8")
 def restored_tablet_answers_without_its_new_scope(f):
     """A tablet is restored to before it was moved to another region. It answers from its old rows, before its own later commits are back."""
@@ -336,7 +332,6 @@ def restored_tablet_answers_without_its_new_scope(f):
     f.expect(got == [("100000",)], f"catches-up-first: its first answer is {got}, and it had committed 100000")
 
 
-@expected_failure
 @case("wrong", "SYNC-8")
 def old_folder_gives_up_on_a_working_link(f):
     """A restored node answers from its old rows after 30 s, although its peer is connected and is sending at the link's full speed."""
@@ -352,7 +347,6 @@ def old_folder_gives_up_on_a_working_link(f):
     f.expect(got == [("3",)], f"catches-up-first: its first answer is {got}, and it had committed 3")
 
 
-@expected_failure
 @case("wrong", "SYNC-14")
 def reached_depot_is_false_for_ever(f):
     """A crew is moved to another region, and hands its last work to its old regional depot. reached_depot() never becomes true again."""
@@ -410,7 +404,6 @@ def only_work_that_relies_on_a_held_change_waits(f):
     comes_to(f, "converges", depot, "SELECT id FROM sites ORDER BY id", [("2",), ("3",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-16")
 def rejoined_depot_waits_for_itself(f):
     """A revoked depot joins again, with its own address among its peers. wait_for_sync() is then false until it is restarted."""

@@ -11,6 +11,7 @@
 
 mod access;
 mod conditions;
+mod defer;
 mod estimate;
 mod fetch;
 mod grouping;
@@ -140,6 +141,7 @@ impl Planner<'_> {
             Step::Recursive { .. }
             | Step::Write(_)
             | Step::Gate(_)
+            | Step::Restart(_)
             | Step::Fetch(_)
             | Step::Gather(_) => self.filter(self.combine(node, &[]), conditions),
             Step::Virtual(_) | Step::Common(_) => self.filter_whole(
@@ -167,7 +169,7 @@ impl Planner<'_> {
     fn is_repeatable(&self, node: &Node) -> bool {
         let mut is_repeatable = true;
         node.walk(&mut |node| {
-            is_repeatable &= !matches!(node.step, Step::Lock(_));
+            is_repeatable &= !matches!(node.step, Step::Lock(_) | Step::Restart(_));
             node.step
                 .for_each_expression(&mut |expr| is_repeatable &= !self.is_volatile(expr));
         });
@@ -371,14 +373,15 @@ impl Planner<'_> {
                     Step::Distinct { keys, .. } => only_keys(keys, condition),
                     _ => !reads_any(condition, is_own),
                 });
-        if matches!(node.step, Step::Lock(_)) {
-            // A row may have changed by the time that it is locked.
+        let is_lock = matches!(node.step, Step::Lock(_));
+        if is_lock {
+            // A row may have changed by the time that it is locked. Then it may fail a condition, or be out of order.
             above.extend_from_slice(&below);
         }
         let order = goal
             .order
             .iter()
-            .take_while(|key| !reads_any(&key.expr, is_own))
+            .take_while(|key| !is_lock && !reads_any(&key.expr, is_own))
             .cloned()
             .collect();
         let input = self.plan(
@@ -393,6 +396,7 @@ impl Planner<'_> {
         match &node.step {
             Step::Expand(_) => estimate.rows *= 100.0,
             Step::Distinct { keys, .. } => estimate.rows = self.groups(keys.iter(), estimate.rows),
+            Step::Lock(_) => estimate.sorted = 0,
             _ => {}
         }
         estimate.total += HASH_BUILD * estimate.rows.max(input.estimate.rows);

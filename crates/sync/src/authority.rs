@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
+use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Version};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,12 @@ pub trait Authority: Send + Sync {
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
+    /// Whether this peer's right to write in some of `scopes` has lapsed. It may have had it when it
+    /// sent a batch that is still waiting.
+    fn has_lapsed(&self, _peer: &NodeId, _scopes: &ScopeSet) -> bool {
+        false
+    }
+
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this
     /// one may change.
     fn check_sender(&self, _peer: &NodeId, _item: &Item) -> Result<(), String> {
@@ -40,6 +46,23 @@ pub trait Authority: Send + Sync {
         Ok(())
     }
 
+    /// The same for one scope of a move, just before it is applied. Its signer may have been
+    /// introduced by the same batch, and so have been unknown until now.
+    fn check_late_mover(
+        &self,
+        _peer: &NodeId,
+        _signer: NodeId,
+        _scope: ScopeId,
+    ) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Is given a peer's catalog items just before they are checked for applying. It may commit
+    /// statements that make some of them harmless.
+    fn disarm(&self, _peer: &NodeId, _items: &[&Item]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// The members that are not revoked, each with the scopes that it is to hold. None if they
     /// cannot be read.
     fn members(&self) -> Vec<(NodeId, ScopeSet)>;
@@ -47,6 +70,13 @@ pub trait Authority: Send + Sync {
     /// Whether a node is one of the [members](Self::members), rather than revoked or replaced.
     fn is_standing(&self, node: &NodeId) -> bool {
         self.members().iter().any(|(member, _)| member == node)
+    }
+
+    /// Whether a node is revoked or replaced, so that nothing is safe for being there. Unlike
+    /// [`is_standing`](Self::is_standing), it goes by a peer's credential if the roster has yet to
+    /// list that peer.
+    fn has_left(&self, node: &NodeId) -> bool {
+        !self.is_standing(node)
     }
 
     /// Is given all unapplied catalog items while a batch is held back. If they take a scope from
@@ -71,6 +101,16 @@ pub trait Review: Send + Sync {
 
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
+
+    /// Whether `node` has never had the rows that `transaction` took out of the global scope.
+    fn has_joined_after(&self, _node: NodeId, _transaction: Version) -> bool {
+        false
+    }
+
+    /// Whether whoever has one of these keys can have made the other.
+    fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
+        one == other
+    }
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or
     /// beyond.

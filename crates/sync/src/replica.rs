@@ -81,6 +81,13 @@ pub(crate) struct Schedule {
 }
 
 impl Replica {
+    /// Takes in that `peer` lacks commits of this node's that it was seen to have.
+    pub fn note_loss(&self, peer: NodeId) {
+        self.blobs.doubt_keeper(peer);
+        // Or a restart would bring back the belief. On a disk that takes no writes, the next save does it.
+        _ = self.store.save_tally();
+    }
+
     /// Picks up the transfers that the last run left. `wake` is called, from any thread and perhaps
     /// with locks held, when sessions or [`Replica::next_apply_task`] may have something new to do.
     pub fn open(
@@ -304,6 +311,8 @@ impl Replica {
             };
             unwanted.extend(view.transfers.select(reaches_it));
         }
+        let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
+        unwanted.extend(view.transfers.select(has_lapsed));
         for transfer in view.transfers.iter() {
             if !transfer.is_overtaken
                 && view.is_overtaken(transfer)?
