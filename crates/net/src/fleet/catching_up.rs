@@ -313,7 +313,7 @@ impl Node {
     ) -> Suppliers<'a> {
         // In this order, so that the scopes are no older than what the sessions say.
         let statuses = Vec::from_iter(connections.iter().map(|it| it.status()));
-        let held = self.store.snapshot().holdings().clone();
+        let held = self.store.snapshot().shown_scopes();
         let own = self.authority.member(self.id);
         let due = own.map_or_else(|| held.clone(), |own| own.holdings.clone());
         if due.union(&held) != due && !self.has_stranded_scopes() {
@@ -391,7 +391,7 @@ impl Node {
         let Some(own) = self.authority.member(self.id) else {
             return Ok(false);
         };
-        let holds_more = own.holdings.union(snapshot.holdings()) != own.holdings;
+        let holds_more = own.holdings.union(&snapshot.shown_scopes()) != own.holdings;
         // Nobody takes a stranded scope, so that wait would never end.
         Ok(holds_more && snapshot.replacement()? != 0 && !self.has_stranded_scopes())
     }

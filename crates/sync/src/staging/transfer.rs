@@ -446,7 +446,8 @@ impl Transfer {
     /// Whether its sender may no longer write what it brings.
     pub(crate) fn has_lapsed(&self, authority: &dyn Authority) -> bool {
         let scopes = self.manifest.repairs.as_ref().unwrap_or(&self.scopes);
-        authority.has_lapsed(&self.peer, scopes)
+        let senders = [self.peer, self.first_sender()];
+        senders.iter().any(|it| authority.has_lapsed(it, scopes))
     }
 
     /// Whether the session that has `handle` may add to it.
