@@ -133,7 +133,7 @@ impl Dialling {
             if is_checked && !self.node.is_doubled(self.index) {
                 doubted_since = None;
                 tokio::select! {
-                    link = self.paths.return_to_udp(&connection.line, &self.udp) => return link,
+                    link = self.paths.better_link(connection, &self.udp) => return link,
                     () = self.node.until_doubled(self.index) => {}
                 }
             }
