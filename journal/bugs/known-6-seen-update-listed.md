@@ -7,6 +7,7 @@ and every node listed it for good. `siding.settle` of an update that had also co
 
 **Fix.** Each head has the time of its writer's latest transaction. A cell of a collected row that somebody other than its author has placed is
 dropped if the author's head has passed its time. This is not done for a row that has moved, where the cell may have been forwarded from another scope.
+The first form of the fix missed a row whose moves had been collected too, and lost a listed update in seed 13000111 of the moved rows.
 
 **Tests.** The case `seen_update_listed_after_overtaking`, `an_update_that_is_announced_twice_is_not_listed_if_its_delete_saw_it`, and
 `an_update_that_is_settled_after_its_row_was_collected_is_listed_only_if_the_delete_missed_it`.
