@@ -359,6 +359,35 @@ def attachments_use_up_a_keepers_inodes(f):
         subprocess.run(["umount", "-l", disk])
 
 
+@case("promise", "PHOTO-30")
+def receipts_that_come_on_a_full_disk_free_the_photograph(f):
+    """A tablet's disk is full when the last receipt comes for a photograph whose row has left it. The file must go once there is room."""
+    depot, tablet = f.pair(TABLE, ATTACH, flags=PROMPT)
+    tablet.stop()
+    disk = f.dir / "disk"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "none", disk], stderr=subprocess.DEVNULL).returncode:
+        raise Skip("cannot mount a tmpfs")
+    try:
+        shutil.move(tablet.dir, disk / "data")
+        tablet.dir.symlink_to(disk / "data")
+        take(tablet.start(), [1], region=2)
+        f.require(until(lambda: delivered(tablet), 60), f"converges: {errors(tablet)}")
+        depot.rows(SCOPE)
+        f.require(until(lambda: len(files(tablet)) == 2, 60), "kept: it has no keep file")
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=1M"], stderr=subprocess.DEVNULL)
+        f.require(until(lambda: tablet.state("INSERT INTO photos (id, region, note) SELECT max(id) + 1, 1, repeat('x', 30000) FROM "
+                                             "(SELECT id FROM photos UNION SELECT 1) ids") == "53100", 60, 0.001), "full: it takes writes")
+        f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
+        time.sleep(8)  # The depot looks at its offers every 5 s.
+        (disk / "filler").unlink()
+        f.expect(until(lambda: not files(tablet), 40, 0.5), f"freed: {len(files(tablet))} files are left")
+    finally:
+        tablet.proc.kill()
+        tablet.proc.wait()
+        subprocess.run(["umount", "-l", disk])
+
+
 # Ordinary large values
 
 
