@@ -762,3 +762,46 @@ def domain_follows_its_enum(f):
               "CREATE TABLE jobs (label label, phase phase)", "ALTER TYPE state ADD VALUE 'parked'", "ALTER TYPE state RENAME VALUE 'new' TO 'open'"])
     got = answer(node, "INSERT INTO jobs (label) VALUES ('parked') RETURNING *")
     f.expect(got == [("parked", "open")] and not listed(node), f"as-postgresql: it gives {got}, and lists {listed(node)}")
+
+
+def differs_from_postgresql(f, setup, query, wanted):
+    node = f.add("alone")
+    node.run(setup)
+    f.expect((got := answer(node, query)) == wanted, f"as-postgresql: {query} gives {got}, not {wanted}")
+
+
+@case("wrong", "SCHEMA-22")
+def update_through_view_sets_null_for_default(f):
+    """SET x = DEFAULT through a view that has no default of its own stores NULL."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int DEFAULT 5)", "INSERT INTO t VALUES (1)", "CREATE VIEW v AS TABLE t", "UPDATE v SET x = DEFAULT"], "TABLE t", [(None,)])
+
+
+@case("wrong", "SCHEMA-23")
+def view_survives_rename_to_an_alias(f):
+    """A view still works after its table is given the name of one of the view's subqueries or functions."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)", "CREATE VIEW v AS SELECT x, y, b FROM t, (SELECT 2 AS y) a, abs(3) b",
+                                "ALTER TABLE t RENAME TO a", "TABLE v", "ALTER TABLE a RENAME TO b"], "TABLE v", [("1", "2", "3")])
+
+
+@case("wrong", "SCHEMA-23")
+def view_survives_rename_of_a_table_named_like_its_with(f):
+    """A view's WITH query has the name of the table that it reads. The view still works after the table is renamed."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)", "CREATE VIEW v AS WITH t AS (SELECT x + 1 AS x FROM t) SELECT x FROM t",
+                                "ALTER TABLE t RENAME TO u"], "TABLE v", [("2",)])
+
+
+@expected_failure
+@case("wrong", "SCHEMA-24")
+def row_star_in_materialized_view_keeps_its_columns(f):
+    """ROW(t.*) in a materialized view stands for the columns that the table had."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)", "CREATE MATERIALIZED VIEW m AS SELECT ROW(t.*)::text AS r FROM t",
+                                "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "TABLE m", [("(1)",)])
+
+
+@expected_failure
+@case("stuck", "SCHEMA-15")
+def dropped_sequence_blocks_inserts(f):
+    """One depot drops an unused sequence while another uses it in a default. The table still takes rows."""
+    north, _ = apart(f, ["CREATE SEQUENCE tickets", "CREATE TABLE jobs (ticket int)"], ["DROP SEQUENCE tickets"], ["ALTER TABLE jobs ALTER ticket SET DEFAULT nextval('tickets')"])
+    f.sync()
+    f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")

@@ -537,6 +537,10 @@ impl Binder<'_> {
                     "cannot set a part of a column to DEFAULT"
                 )
             }
+            // As in PostgreSQL, an UPDATE of a view takes the view's default, and a view has none.
+            None if !target.view_conditions.is_empty() && !is_computed => {
+                self.assign(before, name, WHOLE, Expr::null(Type::UNKNOWN))?
+            }
             None => self.default_value(target, position)?,
         };
         set.push((position, value));

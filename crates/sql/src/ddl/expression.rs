@@ -122,6 +122,62 @@ impl Visitor for Pin<'_> {
     }
 }
 
+/// Gives its schema to each table that has the name of a WITH query, so that a rename can tell the two apart.
+struct Namesakes<'a> {
+    runner: &'a Runner,
+    common_tables: Vec<String>,
+    /// Those that a name means at this place.
+    in_sight: Vec<String>,
+}
+
+impl Namesakes<'_> {
+    /// Visits the queries of a WITH, and leaves their names in sight.
+    fn enter(&mut self, with: &mut Option<ast::With>) {
+        let Some(with) = with else { return };
+        if with.recursive {
+            self.in_sight
+                .extend(with.tables.iter().map(|it| it.name.clone()));
+        }
+        for table in &mut with.tables {
+            self.statement(&mut table.statement);
+            self.in_sight.push(table.name.clone());
+        }
+    }
+}
+
+impl Visitor for Namesakes<'_> {
+    fn statement(&mut self, statement: &mut ast::DataStatement) {
+        let (mut with, outer) = (statement.with_mut().take(), self.in_sight.len());
+        self.enter(&mut with);
+        walk_statement(self, statement);
+        *statement.with_mut() = with;
+        self.in_sight.truncate(outer);
+    }
+
+    fn query(&mut self, query: &mut ast::Query) {
+        let (mut with, outer) = (query.with.take(), self.in_sight.len());
+        self.enter(&mut with);
+        walk_query(self, query);
+        query.with = with;
+        self.in_sight.truncate(outer);
+    }
+
+    fn source(&mut self, source: &mut ast::FromItem) {
+        let ast::FromItem::Table { name, .. } = source else {
+            return walk_source(self, source);
+        };
+        if name.schema.is_none()
+            && self.common_tables.contains(&name.name)
+            && !self.in_sight.contains(&name.name)
+            && let Ok(Some(Found::Stored(relation))) = self.runner.find_relation(name)
+        {
+            name.schema = self
+                .runner
+                .schema_name(self.runner.catalog().schema_of(&relation));
+        }
+    }
+}
+
 /// A name for a type, without its modifier.
 pub fn type_name(ty: &Type) -> TypeName {
     match (ty.element().filter(|_| ty.is_array()), ty.user_name()) {
@@ -189,9 +245,15 @@ impl Runner {
     pub(super) fn pinned<T: Tree, Bound>(&self, tree: &T, bind: impl Fn(&T) -> Result<Bound>) -> T {
         let mut tree = tree.clone();
         self.pin_literals(&mut tree, bind);
-        tree.accept(&mut Pin {
+        let mut pin = Pin {
             runner: self,
             common_tables: Vec::new(),
+        };
+        tree.accept(&mut pin);
+        tree.accept(&mut Namesakes {
+            runner: self,
+            common_tables: pin.common_tables,
+            in_sight: Vec::new(),
         });
         tree
     }

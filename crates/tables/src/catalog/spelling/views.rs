@@ -75,10 +75,12 @@ pub(super) fn follow_relations(query: &mut ast::Query, moves: &[(Name, Name)]) {
     .query(query);
     // A new name may be what another source is called here.
     Each(|node: Node| {
-        let Node::Source(FromItem::Table { name, alias }) = node else {
+        let Node::Source(source) = node else {
             return;
         };
-        let taken = alias.as_ref().map_or(&name.name, |alias| &alias.name);
+        let Some(taken) = name_in_query(source) else {
+            return;
+        };
         let clashes = moves
             .iter()
             .map(|(old, new)| new.name == *taken && old.name != new.name);
@@ -111,6 +113,22 @@ pub(super) fn follow_relations(query: &mut ast::Query, moves: &[(Name, Name)]) {
         }
     })
     .query(query);
+}
+
+/// What a source is called in its query, if anything.
+fn name_in_query(source: &FromItem) -> Option<&String> {
+    let (alias, own_name) = match source {
+        FromItem::Table { name, alias } => (alias, Some(&name.name)),
+        FromItem::Subquery { alias, .. } => (alias, None),
+        FromItem::Functions {
+            alias, functions, ..
+        } => match functions.first().map(|it| &it.call) {
+            Some(ast::Expr::Call(call)) => (alias, Some(&call.name.name)),
+            _ => (alias, None),
+        },
+        FromItem::Join(join) => (&join.alias, None),
+    };
+    alias.as_ref().map(|alias| &alias.name).or(own_name)
 }
 
 fn common_table_names(query: &mut ast::Query) -> Vec<String> {
