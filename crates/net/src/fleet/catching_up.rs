@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -64,7 +65,9 @@ pub(crate) struct CatchUp {
     pub run: Run,
     /// Whether the first copy has come in during this run.
     pub joined: watch::Sender<bool>,
-    started: Instant,
+    /// Whether a peer has met a later run than this one.
+    is_restored: AtomicBool,
+    pub started: Instant,
     state: Mutex<State>,
 }
 
@@ -120,6 +123,7 @@ impl CatchUp {
         Ok(Self {
             run,
             joined: watch::Sender::new(false),
+            is_restored: AtomicBool::new(false),
             started: Instant::now(),
             state: state.into(),
         })
@@ -127,6 +131,10 @@ impl CatchUp {
 
     pub fn is_joining(&self) -> bool {
         !self.state.lock().has_first_copy
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored.load(Ordering::Acquire)
     }
 
     pub fn waiting(&self) -> Option<String> {
@@ -157,7 +165,9 @@ impl CatchUp {
             state.ahead.push(peer);
             state.advanced_at.get_or_insert_with(Instant::now);
         }
-        local::write_if_possible(store, local::SELF, &state.saved)
+        let written = local::write_if_possible(store, local::SELF, &state.saved);
+        self.is_restored.store(true, Ordering::Release);
+        written
     }
 }
 
@@ -313,7 +323,7 @@ impl Node {
     ) -> Suppliers<'a> {
         // In this order, so that the scopes are no older than what the sessions say.
         let statuses = Vec::from_iter(connections.iter().map(|it| it.status()));
-        let held = self.store.snapshot().holdings().clone();
+        let held = self.store.snapshot().shown_scopes();
         let own = self.authority.member(self.id);
         let due = own.map_or_else(|| held.clone(), |own| own.holdings.clone());
         if due.union(&held) != due && !self.has_stranded_scopes() {
@@ -391,7 +401,7 @@ impl Node {
         let Some(own) = self.authority.member(self.id) else {
             return Ok(false);
         };
-        let holds_more = own.holdings.union(snapshot.holdings()) != own.holdings;
+        let holds_more = own.holdings.union(&snapshot.shown_scopes()) != own.holdings;
         // Nobody takes a stranded scope, so that wait would never end.
         Ok(holds_more && snapshot.replacement()? != 0 && !self.has_stranded_scopes())
     }
