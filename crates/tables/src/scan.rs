@@ -61,7 +61,7 @@ impl Scan {
     pub fn new(snapshot: &Snapshot, table: &Arc<Table>, columns: &[usize]) -> Self {
         let has_stored_rows = snapshot.has_stored_rows(table);
         snapshot.reader.note_use(table, &snapshot.stored);
-        let shown = if !snapshot.fits(table) {
+        let shown = if !snapshot.fits_columns(table, columns.iter().copied()) {
             Shown::Unfit
         } else if has_stored_rows && table.materialized.is_some() {
             Shown::LatestRefresh
@@ -88,7 +88,7 @@ impl Scan {
         let mut scan = Self::new(snapshot, table, columns);
         scan.decoder.make_lazy();
         scan.raced = table.raced_columns(columns.iter().copied());
-        if !snapshot.columns_with_new_labels(table).is_empty() {
+        if !snapshot.fits(table) || !snapshot.columns_with_new_labels(table).is_empty() {
             scan.shown = Shown::Unfit;
         }
         scan
@@ -473,6 +473,9 @@ impl IndexScan {
             .iter()
             .position(|candidate| candidate.oid == index)
             .ok_or_else(|| vanished(index))?;
+        if !snapshot.fits_columns(table, table.layout.indexes[place].inputs.iter().copied()) {
+            return Err(concurrent("change of the schema"));
+        }
         let stored_table = snapshot.catalog().table(table.oid);
         let is_marked = unreadable::is_marked(&snapshot.stored, index)?;
         if is_marked && let Some(database) = &snapshot.reader.database {

@@ -244,6 +244,15 @@ impl Snapshot {
     /// Whether this version of a table can read the stored rows. It cannot if a merge has dropped the
     /// table or a column since, or changed a column's type.
     pub(crate) fn fits(&self, table: &Table) -> bool {
+        self.fits_columns(table, 0..table.columns.len())
+    }
+
+    /// The same for the columns at these positions alone.
+    pub(crate) fn fits_columns(
+        &self,
+        table: &Table,
+        positions: impl IntoIterator<Item = usize>,
+    ) -> bool {
         let catalog = self.catalog();
         let is_dropped = |oid| catalog.objects.get(oid).is_some_and(|it| it.is_dropped());
         let Some(stored) = catalog.table(table.oid) else {
@@ -256,7 +265,12 @@ impl Snapshot {
             }
             None => !is_dropped(column.oid),
         };
-        std::ptr::eq(&**stored, table) || table.columns.iter().all(fits)
+        let reads_rightly = |position: usize| {
+            let column = &table.columns[position];
+            let mut inputs = column.generated.iter().flat_map(|it| it.bound.columns());
+            fits(column) && inputs.all(|input| fits(&table.columns[input]))
+        };
+        std::ptr::eq(&**stored, table) || positions.into_iter().all(reads_rightly)
     }
 
     /// The positions of the columns that may hold a label which this version of a table does not know.
