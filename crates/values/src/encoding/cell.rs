@@ -548,8 +548,12 @@ fn read_payload(tag: u8, mut payload: &[u8], detail: Detail, depth: usize) -> Op
             Value::Enum(postcard::from_bytes(payload).ok()?)
         }
         tag::WHOLE_RECORD if detail == Detail::Whole => {
-            let ty = postcard::from_bytes(varint::read_framed(&mut payload)?).ok()?;
-            Value::record(ty, read_cells(payload, detail, depth)?)
+            let ty: Type = postcard::from_bytes(varint::read_framed(&mut payload)?).ok()?;
+            let values = read_cells(payload, detail, depth)?;
+            if ty.fields()?.len() != values.len() {
+                return None;
+            }
+            Value::record(ty, values)
         }
         _ => return None,
     })

@@ -240,3 +240,11 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_stored_row_value_whose_type_lacks_its_fields_is_an_error() {
+    let bytes = [
+        0x12, 0x0c, 0x1f, 0x08, 0xc9, 0x04, 0, 0, 0x3e, 0x09, 0x22, 0xa2,
+    ];
+    assert!(row::decode(&mut &bytes[..]).is_err());
+}
