@@ -1,4 +1,5 @@
 """The store: failing and full disks, damage and salvage, and commits beside merges, with tables that are large enough to be packed."""
+import errno
 import random
 import shutil
 import struct
@@ -9,7 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
-from rig import Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, now, until
+from rig import Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, now, until
 
 READINGS = ["CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL, mm int, note text)",
             "SELECT siding.set_scope_column('readings', 'region')"]
@@ -218,14 +219,12 @@ def mending_on_a_disk_of(f, folders):
         f.expect(works, f"usable: after 60 s {answer(tablet, 'SELECT 1')}; {log(tablet).splitlines()[-1][28:260]}")
 
 
-@expected_failure
 @case("stuck", "STORE-5")
 def mending_locks_node_out_for_lack_of_room(f):
     """A working tablet with one bad block has a disk of three times its folder. It must get mended, or else go on working."""
     mending_on_a_disk_of(f, 3)
 
 
-@expected_failure
 @case("stuck", "STORE-6")
 def brief_contact_locks_damaged_tablet_out(f):
     """A working tablet with one bad block reaches its depot for a few seconds over a poor link. Offline again, it must still work."""
@@ -237,6 +236,45 @@ def brief_contact_locks_damaged_tablet_out(f):
     works = until(lambda: not tablet.state(insert(400011, 400011)), 60, 1)
     f.expect(works, f"usable: after 60 s offline {answer(tablet, 'SELECT 1')}")
     tablet.kill()
+
+
+@case("stuck", "STORE-6")
+def tablet_that_went_back_is_mended_later(f):
+    """The same tablet works on, and then gets a good link. It must be mended, with all that it wrote before and after going back."""
+    tablet = limping_tablet(f).start()
+    tablet.heal(Profile(1, 200, 0))
+    f.require(until(lambda: (tablet.dir / "damaged").exists(), 30), "set-up: the database was not set aside")
+    tablet.cut()
+    f.require(until(lambda: not tablet.state(insert(400011, 400011)), 90, 1), "usable: the tablet did not go back")
+    tablet.heal()
+    f.require(until(lambda: "salvaged the rows" in log(tablet), 120), "mended: it never was")
+    comes_back(tablet, 30)
+    f.sync()
+    found = answer(tablet, "SELECT count(*) FROM readings")
+    f.expect(found == [("300011",)] and not listed(tablet), f"durable: {found} of 300011 rows, and {listed(tablet)} is listed")
+
+
+@case("stuck", "STORE-5")
+def copy_that_turns_out_not_to_fit_is_given_up(f):
+    """There is room when the tablet sets its database aside, and none a moment later. It must go back, and stay there."""
+    tablet = limping_tablet(f)
+    with small_disk(f, tablet, int(folder_mb(tablet) * 8)) as disk:
+        tablet.start().heal(Profile(1, 200, 0))
+        f.require(until(lambda: (tablet.dir / "damaged").exists(), 30), "set-up: the database was not set aside")
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (8 << 20)))
+        tablet.heal()
+        works = until(lambda: not tablet.state(insert(400011, 400011)), 90, 1)
+        f.expect(works, f"usable: after 90 s {answer(tablet, 'SELECT 1')}")
+        f.expect(not until(lambda: (tablet.dir / "damaged").exists(), 12, 0.2), "usable: it tried again with no more room")
+
+
+@case("held")
+def mending_fits_on_the_documented_disk(f):
+    """A disk of four times the folder is enough to be mended."""
+    tablet = limping_tablet(f)
+    with small_disk(f, tablet, int(folder_mb(tablet) * 4) + 1):
+        tablet.start().heal()
+        f.expect(until(lambda: "salvaged the rows" in log(tablet), 90), f"mended: {log(tablet).splitlines()[-1]}")
 
 
 @case("stuck", "STORE-7")
@@ -256,6 +294,58 @@ def compaction_at_start_condemns_offline_tablet(f):
         tablet.start(wait=False)
         f.require(comes_back(tablet, 20), f"usable: with the bad block {percent}% into the file, {answer(tablet, 'SELECT 1')}")
         tablet.kill()
+
+
+@case("stuck", "STORE-13")
+def two_damaged_depots_wait_for_each_other(f):
+    """Both depots of a fleet lose their list of files at once. Every row can be read, so they must come back with no operator."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 500)])
+    other = f.add("other", [depot])
+    f.settle()
+    for node in depot, other:
+        node.stop()
+    for node in depot, other:
+        flip(manifest(node), records(manifest(node))[1][0] + 9)
+        node.start(wait=False)
+    is_back = until(lambda: all(answer(node, "SELECT count(*) FROM readings") == [("500",)] for node in (depot, other)), 90, 0.5)
+    f.require(is_back, f"recovers: after 90 s {answer(other, 'SELECT 1')}")
+    other.rows(insert(501, 501))
+    f.sync()
+    f.expect(depot.one("SELECT count(*) FROM readings") == 501 and not listed(depot), "syncs: the depots differ, or list a loss")
+
+
+@case("stuck", "STORE-13")
+def offline_tablet_gets_over_a_bad_footer(f):
+    """The tablet cannot open its database, and has no peer. Every row can be read, so its crew must not be locked out."""
+    depot, tablet = offline_week(f)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size - 3)
+    tablet.start(wait=False)
+    f.require(until(lambda: not tablet.state(insert(4001, 4001)), 90, 0.5), f"usable: after 90 s {answer(tablet, 'SELECT 1')}")
+    f.expect(not tablet.one("SELECT siding.reached_depot()"), "reached: the depot has none of its commits")
+    tablet.heal()
+    f.sync()
+    f.expect(depot.one("SELECT count(*) FROM readings") == 4001 and not listed(depot), "durable: rows are missing, or listed")
+
+
+@expected_failure
+@case("stuck", "STORE-15")
+def two_depots_with_bad_blocks_never_mend_each_other(f):
+    """Both depots of a fleet have one bad block, in different rows. Between them they have every row."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 20000)])
+    other = f.add("other", [depot])
+    f.settle()
+    for node in depot, other:
+        node.stop()
+    for node, percent in (depot, 10), (other, 30):
+        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        node.start(wait=False)
+    query = "SELECT count(*), sum(length(note)) FROM readings"
+    is_mended = until(lambda: all(answer(node, query) == [("20000", "640000")] for node in (depot, other)), 30, 0.5)
+    f.expect(is_mended, f"mended: after 30 s {answer(depot, query)} and {answer(other, query)}")
+    for node in depot, other:
+        node.kill()
 
 
 @contextmanager
@@ -315,6 +405,7 @@ def compaction_goes_on_when_a_running_node_outgrows_its_disk(f):
             first = r.randrange(290000)
             states.append(depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 2999}"))
             time.sleep(0.5 if states[-1] else 0.05)
+            f.require(states.count("53100") < 40, f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
         f.note(f"{sum(map(bool, states))} updates failed; {folder_mb(depot):.0f} MB, and {shutil.disk_usage(disk).free >> 20} MB free")
         f.expect(not any(states[-20:]), f"recovers: the last updates got {set(states[-20:])}")
         f.expect("short of room" in log(depot), "says so: the log has no warning")
@@ -412,7 +503,7 @@ def running_node_gets_over_a_passing_read_error(f):
     depot.run(READINGS + [insert(1, 100000)])
     time.sleep(2)
     depot.stop()
-    depot.start().stop()  # No compaction is then due at the next start.
+    depot.start().stop()  # A compaction may then be the one to meet the error.
     file = tables(depot)[-1]
     flip(file, file.stat().st_size // 5)
     depot.start()
@@ -471,6 +562,99 @@ def merge_beside(f, clients, width=500, rows=100000):
 def small_commits_outrun_merge_and_stall_others(f):
     """A tablet merges 100,000 rows while two clients commit 500 rows at a time. Commits to another table must not stall."""
     merge_beside(f, 2)
+
+
+# Once the file $FAULT has "N E", the Nth later call that changes a file of the database fails with errno E. With 0 the process is killed.
+FAULT_AT_A_CALL = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int calls;
+static int fails(const char *path) {
+    int at, error, was = errno;
+    FILE *fault = (strstr(path, "/rows") || strstr(path, "/scratch")) && !strstr(path, "/LOG") ? fopen(getenv("FAULT"), "r") : 0;
+    if (!fault) return errno = was, 0;
+    int is_due = fscanf(fault, "%d %d", &at, &error) == 2 && __sync_add_and_fetch(&calls, 1) == at;
+    fclose(fault);
+    if (!is_due) return 0;
+    unlink(getenv("FAULT"));
+    calls = 0;
+    if (!error) kill(getpid(), SIGKILL);
+    return errno = error, 1;
+}
+static int fd_fails(int fd) {
+    char name[64], path[4096] = "";
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    return readlink(name, path, sizeof path - 1) > 0 && fails(path);
+}
+ssize_t write(int fd, const void *bytes, size_t n) { return fd_fails(fd) ? -1 : syscall(SYS_write, fd, bytes, n); }
+ssize_t pwrite64(int fd, const void *bytes, size_t n, off_t at) { return fd_fails(fd) ? -1 : syscall(SYS_pwrite64, fd, bytes, n, at); }
+int fsync(int fd) { return fd_fails(fd) ? -1 : syscall(SYS_fsync, fd); }
+int fdatasync(int fd) { return fd_fails(fd) ? -1 : syscall(SYS_fdatasync, fd); }
+int link(const char *from, const char *to) { return fails(to) ? -1 : syscall(SYS_linkat, -100, from, -100, to, 0); }
+int rename(const char *from, const char *to) { return fails(to) ? -1 : syscall(SYS_renameat2, -100, from, -100, to, 0); }
+"""
+
+
+def faults_in_merges(f, error, rows=6000):
+    """Each merge meets the fault one call later than the last, until one ends without it."""
+    depot, tablet = f.pair(*READINGS, "CREATE INDEX ON readings (mm)", "CREATE TABLE own (n int)", insert(1, rows))
+    fault = f.dir / "fault"
+    tablet.stop()
+    tablet.env = {"LD_PRELOAD": preloaded(f, FAULT_AT_A_CALL), "FAULT": str(fault)}
+    tablet.start()
+    for call in range(1, 1000):
+        tablet.cut()
+        f.require(until(lambda: not tablet.state(f"INSERT INTO own VALUES ({call})"), 60, 0.2), f"recovers: no write after call {call - 1}")
+        depot.rows(f"WITH gone AS (DELETE FROM readings WHERE id = {call}) UPDATE readings SET mm = {call} WHERE id > {call}")
+        before, after = ([(str(n), str(rows - n))] for n in (call - 1, call))
+        fault.write_text(f"{call} {error}")
+        tablet.heal()
+
+        def is_merged():
+            if tablet.proc.poll() is not None:
+                f.require(not error, f"stays-up: the node exited at call {call}")
+                tablet.start()
+            found = answer(tablet, "SELECT mm, count(*) FROM readings GROUP BY 1")
+            f.require(isinstance(found, str) or found in (before, after), f"whole: {found} after a fault at call {call}")
+            return found == after
+        f.require(until(is_merged, 90, 0.05), f"recovers: no merge after a fault at call {call}: {errors(tablet)}")
+        f.require("damaged" not in log(tablet), f"sound: a fault at call {call} was taken for damage")
+        if fault.exists():
+            break
+        until(is_merged, 30, 0.05)
+    fault.unlink(missing_ok=True)
+    until(is_merged, 30, 0.05)
+    f.sync()
+    f.note(call - 1, "calls")
+    found = answer(depot, "SELECT count(DISTINCT n) FROM own")
+    f.expect(found == [(str(call),)], f"durable: the depot has {found} of the tablet's {call} commits")
+
+
+@by_hand("it takes minutes")
+@case("held")
+def a_kill_at_each_file_call_of_a_merge(f):
+    """The merge is shown whole or not at all, and no commit of the tablet's is lost."""
+    faults_in_merges(f, 0)
+
+
+@by_hand("it takes minutes")
+@case("stuck", "STORE-3")
+def a_fault_at_each_file_call_of_a_merge(f):
+    """The same with EIO, after which the node must recover by itself."""
+    faults_in_merges(f, errno.EIO)
+
+
+@by_hand("it takes minutes")
+@case("stuck", "STORE-3")
+def a_full_disk_at_each_file_call_of_a_merge(f):
+    """The same with ENOSPC."""
+    faults_in_merges(f, errno.ENOSPC)
 
 
 COLUMNS = ["region", "a0", "a1", "a2", "a3", "a4", "s", "u"]

@@ -64,7 +64,11 @@ impl Transaction {
     pub fn define(&self, definition: Definition, context: &dyn Context) -> Result<()> {
         let old = self.catalog().definition(definition.oid());
         match (definition, &old) {
-            (definition, Some(old)) if definition == *old => Ok(()),
+            (definition, Some(old))
+                if definition == *old && self.catalog().objects.live(old.oid()).is_some() =>
+            {
+                Ok(())
+            }
             (Definition::Column(column), None) => self.add_column(column, None, context),
             (Definition::Column(column), Some(Definition::Column(old))) => {
                 self.change_column(column, old, context)
@@ -114,6 +118,11 @@ impl Transaction {
                 .is_some_and(|object| !object.cells.is_empty())
         {
             let old_cells = stored::encode(&catalog.to_stored(old.clone())?);
+            if let Definition::Domain(old) = old {
+                for check in &old.checks {
+                    cells.entry(siding_store::ColumnId(check.oid)).or_default();
+                }
+            }
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
         }
         catalog.add_spellings(definition.clone(), &mut cells);
@@ -139,6 +148,9 @@ impl Transaction {
             .find(|oid| is_dropped(*oid) && catalog.definition(*oid).is_none())
         {
             return Err(vanished(gone));
+        }
+        if heading.kind == ObjectKind::Function && is_dropped(oid) {
+            cells.insert(stored::REVIVED, stored::to_bytes(&true));
         }
         if old.is_none() && heading.is_part() {
             let last = catalog
@@ -275,6 +287,13 @@ impl Transaction {
                     .index()
                     .into_iter()
                     .for_each(|index| self.stage(index, cells.clone()));
+            }
+            Definition::Function(_) => {
+                cells.insert(stored::REVIVED, stored::to_bytes(&false));
+                cells.insert(
+                    stored::DROPPED,
+                    stored::to_bytes(&catalog.known_mentions(oid)),
+                );
             }
             // `public` may have no document yet.
             Definition::Schema(_) => cells.extend(stored::encode(&definition)),
