@@ -18,6 +18,10 @@ fn main() {
     let trials = TARGETS
         .iter()
         .map(|target| Trial::test(target.name, move || fuzz(target)));
+    let trials = trials.chain([Trial::test(
+        "definitions_under_other_oids",
+        under_other_oids,
+    )]);
     // One at a time, so that a panic is laid at the right door.
     libtest_mimic::run(
         &Arguments {
@@ -97,4 +101,15 @@ fn mutate(seeds: &[Vec<u8>], random: &mut StdRng) -> Vec<u8> {
         input.splice(at..input.len().min(at + replaced), new);
     }
     input
+}
+
+/// Each definition is given to a new object, and so names parts that are another's.
+fn under_other_oids() -> Result<(), Failed> {
+    let specimen = Specimen::start();
+    let target = TARGETS.iter().find(|it| it.name == "definitions").unwrap();
+    for mut input in (target.seeds)(&specimen) {
+        input[1] ^= 1;
+        (target.run)(&specimen, &input);
+    }
+    Ok(())
 }

@@ -90,6 +90,8 @@ impl Catalog {
         let scope_key = match definition.scope {
             ScopeRule::Parent(key) => self
                 .resolve_scope_key(key, &own)
+                // A forged definition can name another table's key.
+                .filter(|key| key.table == stored.oid)
                 .map(Arc::new)
                 .or_else(|| self.successor(key, &constraints)),
             ScopeRule::Global | ScopeRule::Column(_) | ScopeRule::Depots => None,
