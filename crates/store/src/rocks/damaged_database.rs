@@ -30,7 +30,8 @@ pub(crate) struct DamagedDatabase {
     tables: Vec<(TableFile, Option<u64>)>,
     /// What the logs have, in the order of the keys.
     logged: Vec<Change>,
-    gaps: Vec<Gap>,
+    /// With each, a sequence number that none of its changes can be later than.
+    gaps: Vec<(Gap, u64)>,
     /// Whether the list of files, or its copy, could say which tables there should be.
     knows_its_tables: bool,
 }
@@ -73,7 +74,9 @@ impl DamagedDatabase {
             };
             has_unlisted_successor |= listed.is_none() && !table.is_ingested;
             last_sequence = last_sequence.max(sequence.unwrap_or(table.last_sequence));
-            self.gaps.extend_from_slice(&table.gaps);
+            let newest = listed.map_or(u64::MAX, |file| file.last_sequence);
+            self.gaps
+                .extend(table.gaps.iter().map(|gap| (gap.clone(), newest)));
             self.tables.push((table, sequence));
         }
         // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
@@ -82,7 +85,8 @@ impl DamagedDatabase {
                 .files
                 .values()
                 .filter(|file| !present.contains(&file.number));
-            self.gaps.extend(missing.map(|file| file.bounds.clone()));
+            self.gaps
+                .extend(missing.map(|file| (file.bounds.clone(), file.last_sequence)));
         }
         Ok(())
     }
@@ -117,7 +121,7 @@ impl DamagedDatabase {
             !self.is_in_gap(keys::WRITES_ADDED_UP) && !self.is_in_gap(keys::WRITES_STATED);
         let ends_early = stated < Level::read(rows).writes && (has_counts || !numbers.is_empty());
         if has_hole || ends_early || (has_counts && added_up < stated) || stated == 0 {
-            self.gaps.push(Gap::everything());
+            self.gaps.push((Gap::everything(), u64::MAX));
         }
         Ok(())
     }
@@ -143,7 +147,7 @@ impl DamagedDatabase {
     }
 
     fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
-        let overlaps = |gap: &Gap| &gap.first[..] <= last && first <= &gap.last[..];
+        let overlaps = |(gap, _): &(Gap, u64)| &gap.first[..] <= last && first <= &gap.last[..];
         self.gaps.iter().any(overlaps)
     }
 
@@ -176,7 +180,27 @@ impl DamagedDatabase {
         })
     }
 
-    /// The same for the records of rows, loose or packed. A row in a gap can be visited in both forms.
+    /// The buckets of a packed space that lie in a gap, and have been written out in full since whatever it held.
+    pub(crate) fn whole_buckets(&self, space: u8) -> Result<HashSet<Vec<u8>>> {
+        let mut buckets = HashSet::new();
+        self.scan_changes(space, |changes| {
+            let base = &changes[changes.len() - 1];
+            let over_it = |(gap, _): &&(Gap, u64)| (&gap.first..=&gap.last).contains(&&base.key);
+            let newest_lost = self
+                .gaps
+                .iter()
+                .filter(over_it)
+                .map(|(_, newest)| *newest)
+                .max();
+            if base.kind != Kind::Merge && newest_lost.is_some_and(|lost| lost < base.sequence) {
+                buckets.insert(base.key.clone());
+            }
+            Ok(())
+        })?;
+        Ok(buckets)
+    }
+
+    /// [`Self::scan`] for the records of rows, loose or packed. A row in a gap can be visited in both forms.
     pub(crate) fn scan_rows(
         &self,
         space: u8,
