@@ -3,7 +3,8 @@
 //! The rules hide nothing that holds rows:
 //!
 //! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix.
-//! - A dropped schema stays for as long as something is in it.
+//! - A dropped schema stays for as long as something is in it, and a dropped function for as long as a default or a check
+//!   that its dropper did not know uses it.
 //! - A column whose type was dropped keeps the type, and an enum all of its labels.
 //! - What only describes other objects (an index, constraint, trigger or comment) goes when they do. See `parts`.
 //!
@@ -12,7 +13,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use siding_values::{DomainType, EnumType, Field, TypeName};
+use siding_values::{Constant, DomainType, EnumType, Field, TypeName, cell};
 
 use super::stored::Cells;
 use super::*;
@@ -97,6 +98,12 @@ impl Catalog {
         next.resolve_extensions_and_settings(&objects);
         next.resolve_types(&objects);
         next.resolve_functions(&objects);
+        // Stored SQL follows the names of functions, and a change of any table can revive one or let it go.
+        let is_kept = |function: &&Arc<Function>| objects.live(function.oid).is_none();
+        all_touched |= !self
+            .functions()
+            .filter(is_kept)
+            .eq(next.functions().filter(is_kept));
         next.resolve_relations(&objects, |oid| {
             (!all_touched && !touched.contains(&oid)).then_some(self)
         });
@@ -205,11 +212,39 @@ impl Catalog {
                 checks: domain
                     .checks
                     .iter()
-                    .map(|check| (check.name.clone(), check.condition.bound.clone()))
+                    .map(|check| {
+                        (
+                            check.name.clone(),
+                            self.with_current_labels(&check.condition.bound),
+                        )
+                    })
                     .collect(),
-                default: domain.default.as_ref().map(|default| default.bound.clone()),
+                default: domain
+                    .default
+                    .as_ref()
+                    .map(|default| self.with_current_labels(&default.bound)),
             }),
         }
+    }
+
+    /// A domain's check or default, with the enums in it as they are now.
+    pub(super) fn with_current_labels(&self, stored: &Expr) -> Expr {
+        let mut expression = stored.clone();
+        expression.walk_mut(&mut |node| {
+            let element = node.ty.element().filter(|_| node.ty.is_array());
+            let ty = element.as_ref().unwrap_or(&node.ty);
+            // A domain's check can mention the domain itself, so domains are left alone.
+            if ty.as_enum().is_none() || ty.as_domain().is_some() {
+                return;
+            }
+            node.ty = self.current(&node.ty);
+            if let ExprKind::Constant(Constant(value)) = &mut node.kind
+                && let Ok(current) = cell::decode(&cell::to_vec(value), &node.ty)
+            {
+                *value = current;
+            }
+        });
+        expression
     }
 
     /// A type carries its definition, so a stored one must be brought up to date.
@@ -224,7 +259,7 @@ impl Catalog {
         )
     }
 
-    /// Brings a type up to date that is not among the catalog's: the row type of a relation, an enum that
+    /// Brings a type up to date that is not among the catalog's: the row type of a relation, an enum or a domain that
     /// was dropped, or an array of either.
     fn unlisted_type(&self, stored: &Type) -> Option<Type> {
         if stored.is_array() {
@@ -238,6 +273,12 @@ impl Catalog {
             }
             self.follow_renames(&mut name, &mut fields);
             return Some(Type::new_composite(name, fields));
+        }
+        if let Some(domain) = stored.as_domain() {
+            return Some(Type::new_domain(DomainType {
+                base: self.current(&domain.base),
+                ..domain.clone()
+            }));
         }
         let Definition::Enum(dropped) = self.objects.any(stored.oid())? else {
             return None;
@@ -292,7 +333,11 @@ impl Catalog {
     }
 
     fn resolve_functions(&mut self, objects: &Objects) {
-        for definition in objects.roots() {
+        let kept = self.functions_still_needed().into_iter();
+        for definition in objects
+            .roots()
+            .chain(kept.filter_map(|oid| objects.any(oid)))
+        {
             let Definition::Function(stored) = definition else {
                 continue;
             };
@@ -355,6 +400,9 @@ impl Catalog {
                     if let ScopeRule::Parent(key) = stored.scope
                         && table.constraint(key).is_none()
                     {
+                        self.adjusted.insert(oid);
+                    }
+                    if fresh.last() == Some(&oid) && self.has_key_without_its_index(oid) {
                         self.adjusted.insert(oid);
                     }
                     if table.name != name {
