@@ -505,7 +505,6 @@ def first_copy_outgrows_its_frame(f):
     joins(f, new, depot, 180)
 
 
-@expected_failure
 @case("wrong", "SYNC-17")
 def two_moved_rows_bring_half_a_transaction(f):
     """One offline UPDATE closes two defects that have been handed to regions 3 and 4. A tablet of both hears from a mate of region 3, and shows one closed."""
@@ -521,7 +520,9 @@ def two_moved_rows_bring_half_a_transaction(f):
     writer.heal()
     f.sync(writer, mate)
     query = "SELECT id, note FROM defects ORDER BY id"
-    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 10), f"whole: the reader shows {reader.rows(query)}")
+    reader.heal()
+    comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
 @expected_failure
@@ -536,3 +537,20 @@ def lost_old_half_of_a_move_holds_tablet(f):
     restore(f, depot)
     tablet.rows("UPDATE defects SET note = 'mended' WHERE id = 2")
     comes_to(f, "converges", depot, "SELECT region, note FROM defects WHERE id = 2", [("1", "mended")], 30)
+
+
+@expected_failure
+@case("wrong", "SYNC-19")
+def writer_that_knows_of_no_move_brings_half_a_transaction(f):
+    """One offline UPDATE closes two defects, one of which has been handed to region 3. A tablet that has both hears from the writer itself, and shows one closed."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    writer = listening(f, "writer", [depot], (1, 2))
+    reader = f.add("reader", [depot, writer], (2, 3))
+    f.settle()
+    leave(writer, depot)
+    depot.rows("UPDATE defects SET region = 3 WHERE id = 1")
+    f.require(until(lambda: len(answer(reader, "SELECT id FROM defects")) == 2, 30), "set-up: the reader did not get the moved row")
+    leave(reader, writer if CONTROL else depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")

@@ -323,8 +323,11 @@ impl<'a> Judge<'a> {
                 continue;
             }
             for found in snapshot.heads(scope, ALL_WRITERS) {
-                let (_, head) = found?;
+                let (writer, head) = found?;
                 for dependency in head.needs {
+                    if dependency.as_fellow_copy_of(writer).is_some() {
+                        continue;
+                    }
                     let is_new =
                         scopes.contains(dependency.scope) && !held.contains(dependency.scope);
                     if is_new && !join.meets(&dependency)? {

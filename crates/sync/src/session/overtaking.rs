@@ -303,14 +303,21 @@ impl Responder {
             let Some(head) = head.filter(|head| from < head.position) else {
                 continue;
             };
-            for dependency in &head.needs {
+            for need in &head.needs {
+                let fellow = need.as_fellow_copy_of(writer);
+                if fellow.is_some() && head.needs_only(peer_holdings) {
+                    continue;
+                }
+                let dependency = fellow.unwrap_or(*need);
                 let other = (dependency.scope, dependency.writer);
                 if !peer_holdings.contains(dependency.scope)
                     || dependency.position <= self.peer_head(other)
                 {
                     continue;
                 }
-                if !scopes.contains(dependency.scope)
+                if fellow.is_some() && scopes.contains(dependency.scope) {
+                    ties.insert((scope, dependency.scope));
+                } else if !scopes.contains(dependency.scope)
                     || position(snapshot, other)? < dependency.position
                 {
                     blocked.insert(scope);

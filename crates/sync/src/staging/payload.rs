@@ -328,7 +328,17 @@ impl Payload {
                 "a head is not signed by its writer".into(),
             ));
         }
-        addition.requirements.dependencies.extend(&head.needs);
+        let mut fellow_copies = Vec::new();
+        for need in &head.needs {
+            match need.as_fellow_copy_of(writer) {
+                Some(fellow) => fellow_copies.push(fellow),
+                None => _ = addition.requirements.dependencies.insert(*need),
+            }
+        }
+        // A node that holds all that they were copied from makes the copies itself.
+        if !fellow_copies.is_empty() && !head.needs_only(&checker.store.snapshot().shown_scopes()) {
+            addition.fellow_copies.append(&mut fellow_copies);
+        }
         addition
             .requirements
             .writers

@@ -111,6 +111,8 @@ pub(crate) struct Addition {
     pub requirements: Requirements,
     /// The ordinary large values that the frame refers to, until they are asked for.
     pub blob_ids: Vec<BlobId>,
+    /// The copies in other scopes that its heads' forwarded cells go with, until they are required.
+    pub fellow_copies: Vec<Dependency>,
     /// Where the frame ends in the transfer's file, if it was written there.
     pub file_length: u64,
     /// About the room that it takes, as a frame and as items.
@@ -124,6 +126,28 @@ pub(crate) struct Addition {
 }
 
 impl Addition {
+    /// Requires the fellow copies in the scopes that the batch's maker lacks. It has seen to the
+    /// others itself, perhaps with another node's copies.
+    pub(crate) fn require_fellow_copies(
+        &mut self,
+        authority: &dyn Authority,
+        transfer: &TransferHandle,
+    ) {
+        if self.fellow_copies.is_empty() {
+            return;
+        }
+        let passed_on = transfer.manifest.passed_on.as_ref();
+        let rights = authority.rights(&passed_on.map_or(transfer.peer, |it| it.sender));
+        for copy in self.fellow_copies.drain(..) {
+            if !rights
+                .as_ref()
+                .is_some_and(|it| it.read.contains(copy.scope))
+            {
+                self.requirements.dependencies.insert(copy);
+            }
+        }
+    }
+
     /// Starts to fetch the frame's large values from the sender of `transfer`.
     pub(crate) fn fetch_blobs(
         &mut self,
