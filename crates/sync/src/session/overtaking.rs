@@ -227,7 +227,7 @@ struct SearchState {
 
 /// The answer to one request.
 pub(crate) enum Answer {
-    Scopes(Manifest),
+    Scopes(Box<Manifest>),
     Early(Search),
 }
 
@@ -272,7 +272,7 @@ impl Responder {
         let has_scopes = !manifest.spans.is_empty();
         self.has_sent_scopes_last = has_scopes && !self.has_sent_scopes_last;
         if self.has_sent_scopes_last || !request.takes_early {
-            return Ok(Answer::Scopes(manifest));
+            return Ok(Answer::Scopes(Box::new(manifest)));
         }
         Ok(Answer::Early(Search {
             state: self.search.clone(),
