@@ -98,7 +98,7 @@ pub fn by_column_oids(table: &Table, expr: &ast::Expr) -> String {
             if let ast::Expr::Column(path, _) = expr
                 && let Some(position) = path.last().and_then(|name| self.0.position(name))
             {
-                *expr = ast::Expr::column(&self.0.columns[position].oid.to_string());
+                *expr = ast::Expr::column(self.0.columns[position].oid.to_string());
             } else {
                 walk_expression(self, expr);
             }
