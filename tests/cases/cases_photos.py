@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
-from rig import Profile, Skip, answer, case, connect, errors, expected_failure, fleet, listed, until
+from rig import Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
 
 TABLE = "CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL, note text, jpeg bytea)"
 SCOPE = "SELECT siding.set_scope_column('photos', 'region')"
@@ -151,6 +151,30 @@ def scoping_a_table_keeps_the_second_copy(f):
     f.expect(not until(lambda: not files(tablet), 8), "kept: the tablet let go on one receipt")
     f.require(back_up(f, depot).returncode == 0, "backs-up: it failed")
     f.expect(until(lambda: not files(tablet), 60, 0.5), f"freed: {files(tablet)}")
+
+
+@case("loss", "PHOTO-1")
+def giving_a_table_a_scope_parent_keeps_attachments(f):
+    """The same for set_scope_parent, with a new row, a retaken photograph, and one whose update lost to a delete."""
+    depot, tablet = f.pair("CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL)", "INSERT INTO sites VALUES (2, 2)",
+                           TABLE, "ALTER TABLE photos ADD FOREIGN KEY (region) REFERENCES sites", ATTACH,
+                           "INSERT INTO photos VALUES (1, 2), (3, 2)", flags=PROMPT)
+    set_mode(tablet, "rows")
+    take(tablet, [2], region=2)
+    retake(tablet, 1, 1)
+    f.sync()
+    go_offline(tablet)
+    retake(tablet, 3, 3)
+    depot.run(["SELECT siding.set_scope_column('sites', 'region')", "SELECT siding.set_scope_parent('photos', 'region')", "DELETE FROM photos WHERE id = 3"])
+    tablet.heal()
+    f.require(until(lambda: not count(tablet), 60), f"converges: {errors(tablet)}")
+    time.sleep(3)
+    set_mode(tablet, "all")
+    f.require(until(lambda: delivered(tablet), 90, 0.5), f"converges: {errors(tablet)}")
+    tablet.kill()
+    f.expect([read(depot, 1), read(depot, 2)] == [digest(1), digest(2)], f"kept: {read(depot, 1)}, {read(depot, 2)}")
+    found = answer(depot, "SELECT md5(siding.read_attachment(row_id, row_data -> 'jpeg' ->> 'blake3')) FROM siding.conflicts")
+    f.expect(found == digest(3), f"listed: {found}")
 
 
 @case("held")
@@ -386,6 +410,21 @@ def lost_ordinary_value_is_listed_everywhere_and_can_be_written_again(f):
     forget_damage(f)
 
 
+@case("stuck", "PHOTO-10")
+def losing_all_files_holds_up_no_row(f):
+    """A tablet has lost the files of 1,500 undelivered values. All of its rows arrive, and each of those is listed."""
+    depot, tablet = f.pair(TABLE, SCOPE)
+    go_offline(tablet)
+    tablet.rows("INSERT INTO photos SELECT n, 1, '', repeat(md5(n::text), 1100)::bytea FROM generate_series(1, 1500) n")
+    tablet.stop()
+    shutil.rmtree(tablet.dir / "blobs")
+    tablet.heal()
+    tablet.start()
+    f.expect(until(lambda: count(depot) == 1500, 60, 0.5), f"converges: {errors(tablet)}")
+    f.expect(until(lambda: depot.one("SELECT count(*) FROM siding.conflicts") == 1500, 60, 0.5), "listed: not all are")
+    forget_damage(f)
+
+
 def overwrite_damaged(f, key, *statements):
     depot, tablet = damaged_before_delivery(f, *statements)
     until(lambda: listed(tablet), 30)
@@ -450,6 +489,8 @@ def row_with_a_damaged_key_can_be_used_and_repaired(f):
         ("UPDATE reports SET body = 'x' WHERE id = 1 RETURNING id", "23514"),
         ("INSERT INTO reports VALUES (4, '', 1, 'short') RETURNING id", [("4",)]),
         ("INSERT INTO reports VALUES (5, '', 1, 'short') RETURNING id", "23505"),
+        ("SELECT id FROM reports WHERE part = 1 AND body = 'short'", [("4",)]),
+        ("SELECT id FROM reports WHERE part = 1 AND body = repeat('1', 50000)", "XX001"),
         ("SELECT id FROM reports WHERE part = 1 AND body > '' ORDER BY part, body", "XX001"),
         ("UPDATE reports SET body = repeat('1', 50000) WHERE id = 1 RETURNING length(body)", [("50000",)]),
         ("INSERT INTO reports VALUES (2, '', 1, 'new') ON CONFLICT (id) DO UPDATE SET body = excluded.body RETURNING body", [("new",)]),
@@ -678,6 +719,23 @@ def counting_conflicts_loads_every_large_value(f):
     found = answer(depot, "SELECT sum(length(row_data ->> 'jpeg')) FROM (SELECT * FROM siding.conflicts ORDER BY written_at) entries")
     f.expect(found == [(str(80 * (10 * MB + 2)),)], f"shown: {found}")
     f.expect((peak := depot.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
+
+
+@by_hand("it writes 900 MB, and compares peaks of memory")
+@expected_failure
+@case("crash", "PHOTO-23")
+def memory_grows_with_the_number_of_values(f):
+    """A first copy keeps a record in memory for each of its ordinary values, so one of millions would not fit."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    for region, rows in [(1, 1000), (2, 12000)]:
+        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), 1030)::bytea FROM generate_series(1, {rows}) n")
+    peaks = []
+    for region in (1, 2):
+        tablet = f.add(f"tablet{region}", [depot], (region,))
+        f.sync(tablet, seconds=100)
+        peaks.append(tablet.usage()[1])
+    f.expect(peaks[1] - peaks[0] < 5, f"memory: {peaks[0]:.0f} MB with 1,000 values, and {peaks[1]:.0f} MB with 12,000")
 
 
 # Backups

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use siding_members::{Roster, Scopes};
 use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
@@ -13,7 +14,7 @@ use crate::catalog::identity::{self, Heading, cell_id, is_temporary};
 use crate::catalog::stored::{self, Cells};
 use crate::catalog::*;
 use crate::connection::definition_bytes;
-use crate::errors::vanished;
+use crate::errors::{from_members, from_store, vanished};
 use crate::locks::{Mode, Subject, TableLock, Wait};
 
 impl Transaction {
@@ -63,7 +64,11 @@ impl Transaction {
     pub fn define(&self, definition: Definition, context: &dyn Context) -> Result<()> {
         let old = self.catalog().definition(definition.oid());
         match (definition, &old) {
-            (definition, Some(old)) if definition == *old => Ok(()),
+            (definition, Some(old))
+                if definition == *old && self.catalog().objects.live(old.oid()).is_some() =>
+            {
+                Ok(())
+            }
             (Definition::Column(column), None) => self.add_column(column, None, context),
             (Definition::Column(column), Some(Definition::Column(old))) => {
                 self.change_column(column, old, context)
@@ -113,6 +118,11 @@ impl Transaction {
                 .is_some_and(|object| !object.cells.is_empty())
         {
             let old_cells = stored::encode(&catalog.to_stored(old.clone())?);
+            if let Definition::Domain(old) = old {
+                for check in &old.checks {
+                    cells.entry(siding_store::ColumnId(check.oid)).or_default();
+                }
+            }
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
         }
         catalog.add_spellings(definition.clone(), &mut cells);
@@ -139,6 +149,9 @@ impl Transaction {
         {
             return Err(vanished(gone));
         }
+        if heading.kind == ObjectKind::Function && is_dropped(oid) {
+            cells.insert(stored::REVIVED, stored::to_bytes(&true));
+        }
         if old.is_none() && heading.is_part() {
             let last = catalog
                 .objects
@@ -153,6 +166,31 @@ impl Transaction {
         self.stage(oid, cells);
         require_bytes_unneeded(&definition, &catalog, &self.catalog())?;
         self.connection.0.check_memory()
+    }
+
+    /// Tells the fleet that a superuser has written the function `oid`, which this transaction has
+    /// defined, and that it has this digest.
+    pub fn endorse(&self, oid: Oid, digest: &[u8]) -> Result<()> {
+        if !is_temporary(oid) && !self.is_endorsed(oid, digest)? {
+            self.stage(oid, Cells::from([(stored::ENDORSEMENT, digest.to_vec())]));
+        }
+        Ok(())
+    }
+
+    /// Whether a depot in good standing has [endorsed](Self::endorse) the function with this digest.
+    pub fn is_endorsed(&self, oid: Oid, digest: &[u8]) -> Result<bool> {
+        let now = self.database().store().snapshot();
+        let definition = now.document(stored::key(oid)).map_err(from_store)?;
+        let cell = definition
+            .cell(stored::ENDORSEMENT)
+            .filter(|cell| cell.value[..] == *digest);
+        let Some(seal) = cell.and_then(|cell| cell.seal.as_ref()) else {
+            return Ok(false);
+        };
+        let signer = Roster::new(&now)
+            .member(seal.signer)
+            .map_err(from_members)?;
+        Ok(signer.is_some_and(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything))
     }
 
     fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
@@ -249,6 +287,13 @@ impl Transaction {
                     .index()
                     .into_iter()
                     .for_each(|index| self.stage(index, cells.clone()));
+            }
+            Definition::Function(_) => {
+                cells.insert(stored::REVIVED, stored::to_bytes(&false));
+                cells.insert(
+                    stored::DROPPED,
+                    stored::to_bytes(&catalog.known_mentions(oid)),
+                );
             }
             // `public` may have no document yet.
             Definition::Schema(_) => cells.extend(stored::encode(&definition)),
