@@ -12,6 +12,7 @@ it replaced, and inserts a receipt in each scope that it writes. So any snapshot
 A few plain updates have no receipt, so that a transaction can be overwritten entirely.
 
 The fleet is three depots, a regional depot, a strict node, five tablets with mates, a tablet whose scopes change, and on some seeds a clone.
+Tablets change depots, the depots migrate one table in turn while every node keeps transactions open on it, and the only depot that has a commit is restored or revoked.
 A seed fixes the choices and the style of a run, and not how the processes interleave. Full disks need the right to mount a tmpfs.
 Give a run two cores: the checks of time allow 5.5 s for a strict commit, 3 s for a small one, and 62 s to agree.
 
@@ -69,6 +70,15 @@ SELECT siding.set_scope_parent('parts', 'asset'), siding.set_scope_parent('notes
 SELECT siding.set_attachment('photos', 'jpeg');
 CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'deleted %', to_jsonb(OLD); RETURN NULL; END $$;
 CREATE TRIGGER tell AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION tell();
+ALTER TABLE duty ADD total bigint GENERATED ALWAYS AS (a + b) STORED;
+CREATE TABLE audit (txn bigint);
+CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (NEW.txn); RETURN NULL; END $$;
+CREATE TRIGGER audit AFTER INSERT ON global_receipts FOR EACH ROW EXECUTE FUNCTION audit();
+CREATE TABLE editions AS SELECT 0::bigint txn;
+CREATE TABLE limits (uid bigint, region int NOT NULL, speed bigint, edition bigint, copied bigint);
+SELECT siding.set_scope_column('limits', 'region');
+INSERT INTO limits SELECT i, i % 3 + 1, i, 0 FROM generate_series(1, 6) i;
+CREATE FUNCTION speed_of(n bigint) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT speed::text FROM limits WHERE uid = n); END $$;
 """
 FIELDS = {"refs": "a b", "grid": "region a b", "duty": "region a b", "later": "region a b", "extras": "region a", "assets": "region a b state size n sn", "parts": "asset a",
           "codes": "region code lo hi note", "uses": "region code", "notes": "a", "photos": "region a body jpeg", "bulk": "region rows a"}
@@ -80,6 +90,21 @@ CONFLICTS = """SELECT kind, table_name, constraint_name, row_id::text, (row_data
                FROM siding.conflicts WHERE table_name IS DISTINCT FROM 'bulk'"""
 NOT_NULL = "SELECT attnotnull FROM pg_attribute WHERE attrelid = 'codes'::regclass AND attname = 'note'"
 RECEIPTS = """SELECT string_agg(r::text, ' ') FROM (SELECT txn * 4 + region r FROM receipts UNION ALL SELECT txn * 4 FROM global_receipts) x"""
+LIMITS = "SELECT uid, speed::text, edition FROM limits ORDER BY uid"
+# Each of these takes `limits` from the edition {old} to {new}. In every edition, each row has speed = uid + edition.
+MIGRATIONS = {
+    "convert": "ALTER TABLE limits ALTER speed TYPE {kind} USING (speed::bigint + {new} - {old})::{kind}; UPDATE limits SET edition = {new}",
+    "rewrite": "ALTER TABLE limits ALTER speed TYPE {kind} USING (uid + {new})::{kind}; UPDATE limits SET edition = {new}",
+    "new column": """ALTER TABLE limits ADD fresh {kind}; UPDATE limits SET fresh = speed::bigint + {new} - {old}, edition = {new};
+                     ALTER TABLE limits DROP speed; ALTER TABLE limits RENAME fresh TO speed""",
+    "new table": """CREATE TABLE limits{new} (uid bigint, region int NOT NULL, speed {kind}, edition bigint, copied bigint);
+                    SELECT siding.set_scope_column('limits{new}', 'region');
+                    INSERT INTO limits{new} SELECT uid, region, speed::bigint + {new} - {old}, {new} FROM limits;
+                    DROP TABLE limits; ALTER TABLE limits{new} RENAME TO limits""",
+}
+# Statements that break a constraint whatever has been merged, and the error that each must get.
+FORBIDDEN = {"INSERT INTO refs SELECT uid FROM refs LIMIT 1": "23505", "INSERT INTO uses (uid, region, code) VALUES (0, {region}, -1)": "23503",
+             "INSERT INTO codes (uid, region, lo, hi, note) VALUES (0, {region}, 2, 1, '')": "23514", "INSERT INTO refs VALUES (NULL)": "23502"}
 
 
 def stamp(field):
@@ -527,6 +552,61 @@ class Load:
             time.sleep(rng.choice([0, 0.05, 0.3]))
             first.update_many("duty", uids[1:] or uids, "a")
 
+    def migrate(self, sql, rng):
+        """The depots take turns, and each builds on the last edition. Two migrations side by side would leave no one right answer."""
+        if not self.migrating.acquire(blocking=False):
+            return
+        try:
+            with Txn(self, sql, rng, "migrate").recorded() as t:
+                old, last = sql("SELECT max(edition) FROM limits")[0][0], self.last_migration
+                if last and old != last["id"] and (last["node"], last["life"]) != (sql.node.name, sql.life):
+                    raise Nothing
+                t.event["how"], t.scopes = rng.choice([*MIGRATIONS]), {GLOBAL, *REGIONS}
+                for statement in MIGRATIONS[t.event["how"]].format(old=old, new=t.id, kind=rng.choice(["bigint", "numeric", "text"])).split(";"):
+                    sql(statement)
+                sql(f"INSERT INTO editions VALUES ({t.id})")
+            if t.event["outcome"] != "no":
+                self.last_migration = t.event
+        finally:
+            self.migrating.release()
+
+    def linger(self, sql, rng):
+        """A transaction stays open while migrations arrive. It reads `limits` in many ways, and may write it, but never commits."""
+        level = rng.choice(["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+        event = {"e": "linger", **sql.who(), "level": level, "t0": clock(), "reads": []}
+        wait = lambda: self.is_over.wait(rng.uniform(0.5, 3))  # noqa: E731
+        read = lambda how, query: event["reads"].append([how, sorted(sql(query))])  # noqa: E731
+        try:
+            sql(f"BEGIN ISOLATION LEVEL {level}")
+            event["edition"] = sql("SELECT max(txn) FROM editions")[0][0]
+            for how in rng.choices(["scan", "scan", "wait", "cursor", "function", "update"], k=3) + ["scan"]:
+                if how == "cursor":
+                    sql(f"DECLARE c CURSOR FOR {LIMITS}")
+                    first = sql("FETCH 1 FROM c")
+                    wait()
+                    event["reads"].append([how, first + sql("FETCH ALL FROM c")])
+                    sql("CLOSE c")
+                elif how == "function":
+                    read(how, "SELECT uid, speed_of(uid), edition FROM limits WHERE pg_sleep(0.2)::text = '' OR uid < 0")
+                elif how == "update":
+                    read(how, "UPDATE limits SET copied = speed::bigint RETURNING uid, copied::text, edition")
+                elif how == "scan":
+                    read(how, LIMITS)
+                wait()
+            sql("ROLLBACK")
+        finally:
+            self.log({**event, "t1": clock()})
+
+    def forbidden(self, sql, rng):
+        statement, state = rng.choice([*FORBIDDEN.items()])
+        sql("BEGIN")
+        try:
+            sql(statement.format(region=rng.choice(sql.node.scopes or REGIONS)))
+            self.log({"e": "forbidden", **sql.who(), "sql": statement, "wanted": state, "got": "success"})
+        except psycopg.IntegrityError as e:
+            self.log({"e": "forbidden", **sql.who(), "sql": statement, "wanted": state, "got": e.sqlstate})
+        sql("ROLLBACK")
+
     def snapshot(self, sql, rng, is_final=False):
         """Reads everything in one snapshot, and records how that differs from the node's last."""
         node, event = sql.node, {"e": "snapshot", **sql.who(), "t0": clock(), "final": is_final, "lookups": []}
@@ -549,6 +629,7 @@ class Load:
         event["joined"] = sql("SELECT count(*) FROM assets s JOIN parts p ON p.asset = s.uid")[0][0], sql("SELECT count(*) FROM codes JOIN uses USING (code)")[0][0]
         event["counts"] = {table: sql(f"SELECT count(*) FROM {table}")[0][0] for table in rng.sample([*FIELDS], 3)}
         event["orphans"] = [uid for uid, in sql("SELECT uid FROM notes n WHERE NOT EXISTS (SELECT FROM codes c WHERE c.code = n.code)")]
+        event["derived"] = sql("SELECT (SELECT count(*) FROM duty WHERE total IS DISTINCT FROM a + b), (SELECT count(*) FROM audit) - (SELECT count(*) FROM global_receipts)")[0]
         if is_final:
             event["extras"] = [row for row, in sql("SELECT to_jsonb(e) FROM extras e")]
         sql("ROLLBACK")
@@ -572,22 +653,25 @@ class Load:
         except psycopg.Error:
             return None
 
+    def depots(self):
+        """No node with scopes may invite here, so none of them is a depot."""
+        return [n for n in self.nodes.values() if not n.scopes]
+
     def latest(self, node, life):
         return [txn * 4 + scope for its_life, txn, scopes in node.acked[-20:] if its_life == life for scope in scopes]
 
     def ask_reached_depot(self, sql):
         t0, mine = clock(), self.latest(sql.node, sql.life)
         if reached := sql("SELECT siding.reached_depot()")[0][0]:
-            depots = [n for n in self.nodes.values() if not n.scopes or n in sql.node.peers and len(n.scopes) > 1]  # As watching.md has it.
-            self.log({"e": "reached_depot", **sql.who(), "t0": t0, "t1": clock(), "depots": [self.has(n, mine) for n in depots]})
+            self.log({"e": "reached_depot", **sql.who(), "t0": t0, "t1": clock(), "depots": [self.has(n, mine) for n in self.depots()]})
         return reached
 
     def ask_wait_for_sync(self, sql):
-        node = sql.node
-        t0, mine, theirs = clock(), self.latest(node, sql.life), [r for p in node.peers for r in self.latest(p, p.life)]
-        lives = {p.name: p.life for p in node.peers}
+        node, peers = sql.node, sql.node.peers
+        t0, mine, theirs = clock(), self.latest(node, sql.life), [r for p in peers for r in self.latest(p, p.life)]
+        lives = {p.name: p.life for p in peers}
         if sql("SELECT siding.wait_for_sync(interval '3 seconds')")[0][0]:
-            answers = [self.has(node, theirs)] + [self.has(p, [r for r in mine if holds(p.scopes, r % 4)]) for p in node.peers]
+            answers = [self.has(node, theirs)] + [self.has(p, [r for r in mine if holds(p.scopes, r % 4)]) for p in peers]
             self.log({"e": "wait_for_sync", **sql.who(), "t0": t0, "t1": clock(), "lives": {**lives, node.name: sql.life}, "answers": answers})
 
     def look(self, sql, uid, is_final=False):
@@ -601,6 +685,8 @@ class Load:
 
     def ask(self, sql, rng):
         choice = rng.randrange(3)
+        if rng.random() < 0.3:
+            self.forbidden(sql, rng)
         if choice == 0 and sql.node.scopes:
             self.ask_reached_depot(sql)
         elif choice == 1 and sql.node.name != "roamer":
@@ -655,7 +741,7 @@ class Faults:
             apply(list.remove)
 
     def links_of(self, node):
-        return [link for link, ends in self.links.items() if node.name in ends]
+        return [link for link, ends in self.links.items() if node.name in ends and link in self.nodes[ends[0]].links.values()]
 
     def kill(self, node, rng):
         self.down(node)
@@ -748,6 +834,16 @@ class Faults:
         others = [n for n in self.nodes.values() if not n.scopes and n is not node]
         return rig.until(lambda: any((found := self.has(n, mine)) and not found["lacks"] for n in others if not n.is_hurt), 8, 0.5) and asked
 
+    def lose_folder(self, node, secured, copy):
+        for path in node.dir.iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        node.life += 1
+        self.log({"e": "folder", "node": node.name, "life": node.life, "t": clock(), "secured": secured, "copy": copy})
+        if copy:
+            restore = [self.opts.bin, "restore", "--data", node.dir, f"{copy['path']}/backup"]
+            done = subprocess.run(restore if copy["is_backup"] else ["cp", "-a", f"{copy['path']}/.", node.dir], capture_output=True, text=True)
+            done.returncode and self.log({"e": "restore_failed", "node": node.name, "error": done.stderr[-300:]})
+
     def replace_folder(self, node, rng, copy):
         if not self.losing.acquire(blocking=False):
             return
@@ -768,15 +864,8 @@ class Faults:
                     self.away(rng.choice([0, 1, 3]))
                     self.down(node)
             node.proc.poll() is None and self.down(node)
-            for path in node.dir.iterdir():
-                shutil.rmtree(path) if path.is_dir() else path.unlink()
-            node.life += 1
-            self.log({"e": "folder", "node": node.name, "life": node.life, "t": clock(), "secured": secured, "copy": copy})
-            if copy:
-                restore = [self.opts.bin, "restore", "--data", node.dir, f"{copy['path']}/backup"]
-                done = subprocess.run(restore if copy["is_backup"] else ["cp", "-a", f"{copy['path']}/.", node.dir], capture_output=True, text=True)
-                done.returncode and self.log({"e": "restore_failed", "node": node.name, "error": done.stderr[-300:]})
-            else:
+            self.lose_folder(node, secured, copy)
+            if not copy:
                 node.invite, node.copy = invite, None
             with self.severed(self.links_of(node) if copy and rng.random() < 0.4 else []):
                 self.up(node)
@@ -820,6 +909,96 @@ class Faults:
     def empty(self, node, rng):
         self.replace_folder(node, rng, None)
 
+    def other_depots(self, node, rng):
+        """The node is sent to as many other depots as it had, with whatever it has not delivered."""
+        with self.severed(self.links_of(node)):
+            self.away(rng.choice([0, 2, 5]))
+            self.down(node, rng.choice([signal.SIGTERM, signal.SIGKILL]))
+        mates = [p for p in node.peers if p.scopes]
+        depots = rng.sample(self.depots(), len(node.peers) - len(mates))
+        links = {d.name: Link(self.fleet.emu, d.sync_port, rig.LAN) for d in depots}
+        with self.link_lock:
+            self.links = {**self.links, **{link: (node.name, name) for name, link in links.items()}}
+        node.peers, node.links = depots + mates, {**links, **{p.name: node.links[p.name] for p in mates}}
+        self.up(node)
+
+    @contextmanager
+    def witness(self, depot, rng):
+        """A tablet that calls the depot, and that no other fault touches meanwhile. No other folder is lost meanwhile either."""
+        if not self.losing.acquire(timeout=5):
+            yield None
+            return
+        with self.link_lock:
+            free = [n for n in self.nodes.values() if depot in n.peers and n.scopes and not (n.is_hurt or n.is_strict or n.name == "roamer")]
+            if tablet := rng.choice(free or [None]):
+                tablet.is_hurt = True
+        try:
+            yield tablet
+        except psycopg.Error as e:
+            self.log({"e": "note", "t": clock(), "what": f"the witness {tablet.name}: {e}"})
+        finally:
+            depot.is_narrow = False
+            if tablet:
+                tablet.is_hurt = False
+            self.losing.release()
+
+    def alone_together(self, depot, tablet):
+        return self.severed([link for link in {*self.links_of(depot), *self.links_of(tablet)} if link is not tablet.links[depot.name]])
+
+    def deliver(self, sql, rng):
+        """Commits 50 rows, and waits until reached_depot() is true of them. Gives their receipts and the commit's number, or None."""
+        with Txn(self, sql, rng, "fifty").recorded() as t:
+            t.update_many("grid", t.pick("grid", 50, t.region()), "a")
+        number = sql("SELECT siding.last_commit()")[0][0]
+        if t.event["outcome"] == "yes" and rig.until(lambda: sql(f"SELECT siding.reached_depot({number})")[0][0], 8):
+            return [t.id * 4 + scope for scope in t.scopes], number
+
+    def ask_again(self, sql, delivered, why, has_heard, depots):
+        """Once the tablet has heard what became of its depot, it may say true only if one of `depots` has the commit."""
+        receipts, number = delivered
+        if rig.until(has_heard, 12, 0.01):
+            event = {"e": "reached_again", **sql.who(), "why": why, "txn": receipts[0] // 4, "t0": clock()}
+            event["at_once"] = sql(f"SELECT siding.reached_depot({number})")[0][0]
+            if rig.until(lambda: sql(f"SELECT siding.reached_depot({number})")[0][0], 3, 0.01):
+                event["depots"] = [self.has(n, receipts) for n in depots]
+            self.log(event)
+
+    def restore_sole_depot(self, depot, rng):
+        """The only depot that has a tablet's commit is put back. Cut off from the other scopes, it may have to hold the tablet's batch back."""
+        if not depot.copy:
+            self.copy(depot, rng)
+            self.away(5)
+        with self.witness(depot, rng) as tablet:
+            if not (tablet and depot.copy and (secured := self.secure(depot))):
+                return
+            with self.alone_together(depot, tablet), Client(tablet) as sql:
+                if delivered := self.deliver(sql, rng):
+                    self.down(depot)
+                    self.lose_folder(depot, secured, depot.copy)
+                    self.up(depot)
+                    self.ask_again(sql, delivered, "restored", lambda: self.shows_any(sql, self.latest(depot, depot.life)), self.depots())
+
+    def shows_any(self, sql, receipts):
+        return sql("SELECT count(*) FROM receipts WHERE txn = ANY (%s::bigint[])", [[r // 4 for r in receipts]])[0][0]
+
+    def revoke_sole_depot(self, depot, rng):
+        """The only depot that has a tablet's commit is stopped and revoked. Later it joins again, with its folder."""
+        with self.witness(depot, rng) as tablet:
+            if not (tablet and (invite := self.invite(depot))):
+                return
+            with Client(tablet) as sql:
+                with self.alone_together(depot, tablet):
+                    if not (delivered := self.deliver(sql, rng)):
+                        return
+                    self.down(depot)
+                try:
+                    if self.order(rng, f"SELECT siding.revoke('{depot.name}')"):
+                        depot.copy, depot.was_revoked, depot.invite = None, True, invite
+                        has_heard = lambda: sql(f"SELECT bool_and(shut_out IS NOT NULL) FROM siding.nodes WHERE name = '{depot.name}'")[0][0]  # noqa: E731
+                        self.ask_again(sql, delivered, "revoked", has_heard, [n for n in self.depots() if n is not depot])
+                finally:
+                    self.up(depot)
+
     def leave(self):
         """One node dies under load, and stays away until the others agree."""
         with self.losing:
@@ -839,6 +1018,8 @@ class Faults:
             with self.link_lock:
                 free = [n for n in self.nodes.values() if not n.is_hurt]
                 fit = [n for n in free if {"full_disk": n.is_mounted, "put_back": n.copy, "new_scopes": n.name == "roamer", "empty": n.name != "roamer",
+                                           "other_depots": n.scopes and not n.is_strict and n.name != "tablet1a", "restore_sole_depot": not n.scopes,
+                                           "revoke_sole_depot": not n.scopes and not any(d.was_revoked for d in self.depots()),
                                            "revoke": n.name in ("tablet1a", "tablet1b", "tablet3a") and not n.was_revoked}.get(name, True)]
                 if not fit and name != "put_back":
                     continue
@@ -854,7 +1035,7 @@ class Faults:
 
 
 FAULTS = {"kill": 5, "restart": 2, "pause": 3, "cut": 4, "cut_link": 3, "one_way": 2, "slow": 2, "wrong_clock": 2, "full_disk": 2, "copy": 3, "put_back": 5, "empty": 2,
-          "new_scopes": 4, "sync_mode": 1, "revoke": 1}
+          "new_scopes": 4, "sync_mode": 1, "revoke": 1, "other_depots": 3, "restore_sole_depot": 3, "revoke_sole_depot": 1}
 
 
 # ---------------------------------------------------------------- one run
@@ -864,6 +1045,7 @@ class Run(Load, Faults):
         self.opts, self.fleet, self.file, self.nodes = opts, nodes, open(path, "w"), {}
         self.numbers, self.is_over, self.cuts, self.links = itertools.count(1), threading.Event(), defaultdict(list), {}
         self.log_lock, self.link_lock, self.losing = threading.Lock(), threading.Lock(), threading.Lock()
+        self.migrating, self.last_migration = threading.Lock(), None
         self.rng, self.gone = random.Random(opts.seed), None
         lean = lambda choices: self.rng.choice(choices) if opts.seed % 4 else 1  # noqa: E731  Most seeds lean towards some kinds.
         self.faults = {name: weight * lean([0.01, 1, 1, 4]) for name, weight in FAULTS.items() if name not in opts.without}
@@ -928,7 +1110,8 @@ class Run(Load, Faults):
             writers += [(node, f"writer{i}", self.request, 0.12) for i in (1, 2)] + [(node, "pulse", lambda s, r: self.request(s, r, pulse), 0.3)]
             writers += [(node, "bulk", lambda s, r: self.request(s, r, bulk), 15 if self.opts.seed % 3 == 1 else 40)] * ("bulk" not in self.opts.without)
             writers += [(node, "schema", lambda s, r: self.request(s, r, schema), 4)] * (node.name in ["depot1", "depot2"] + ["depot3"] * (self.opts.seed % 2) and "schema" not in self.opts.without)
-            writers += [(node, "reader", self.snapshot, 0.4)]
+            writers += [(node, "migrate", self.migrate, 5)] * (not node.scopes and "migrate" not in self.opts.without)
+            writers += [(node, "reader", self.snapshot, 0.4), (node, "linger", self.linger, 1)]
             readers += [(node, "asker", self.ask, 1.5)]
         threads = [threading.Thread(target=self.each, args=args, daemon=True) for args in writers]
         threads += [threading.Thread(target=self.hurt, args=(i,), daemon=True) for i in range(self.rng.choice([2, 3, 4]))]
@@ -948,7 +1131,7 @@ class Run(Load, Faults):
         if node.name == "roamer" and isinstance(found := rig.answer(node, "SELECT DISTINCT region FROM grid ORDER BY 1"), list):
             node.scopes = tuple(int(region) for region, in found) or node.scopes
         queries = [scan(t) for t in FIELDS if t != "bulk"] + [
-            CONFLICTS, RECEIPTS, "SELECT * FROM extras", "SELECT * FROM notes", "SELECT _row_id, uid, state, size FROM assets ORDER BY state LIMIT 9", "SELECT enum_range(NULL::mood)",
+            CONFLICTS, RECEIPTS, "SELECT * FROM extras", "SELECT * FROM notes", "SELECT * FROM limits", "SELECT _row_id, uid, state, size FROM assets ORDER BY state LIMIT 9", "SELECT enum_range(NULL::mood)",
             "SELECT s.uid, p.uid FROM assets s JOIN parts p ON p.asset = s.uid", "SELECT c.uid, u.uid FROM codes c FULL JOIN uses u USING (code)",
             "SELECT a, count(*), array_agg(uid) FROM grid GROUP BY a", "SELECT DISTINCT ON (code) uid FROM codes", "SELECT uid FROM grid WHERE b > 0 LIMIT 7",
             "SELECT md5(string_agg(uid || ' ' || n || ' ' || a, '')) FROM bulk", "SELECT indexname FROM pg_indexes WHERE schemaname = 'public'",
@@ -1062,7 +1245,7 @@ class Checker:
                 for field, (value, saw) in w["fields"].items() if w["op"] != "delete" else ():
                     self.writes[w["uid"], field][t["id"]] = (value, saw, w)
         self.finals, self.first_shown = {}, {}
-        for step in self.snapshots, self.answers, self.after_loss, self.lost_updates, self.dropped_columns, self.calls, self.photographs, self.lost_attachments, self.agreement:
+        for step in self.snapshots, self.answers, self.after_loss, self.lost_updates, self.dropped_columns, self.calls, self.open_transactions, self.photographs, self.lost_attachments, self.agreement:
             step()
 
     def broke(self, promises, what):
@@ -1187,7 +1370,7 @@ class Checker:
         for e in self.of["reached_depot"] + self.of["wait_for_sync"]:
             if e["e"] == "reached_depot" or any(not self.nodes[p]["scopes"] for p in self.nodes[e["node"]]["peers"]):
                 confirmed[e["node"], e["life"]].append(e)
-        self.depots_lost = [f for f in self.of["folder"] if not self.nodes[f["node"]]["scopes"] or f["node"] in ("regional", "tablet23")]
+        self.depots_lost = [f for f in self.of["folder"] if not self.nodes[f["node"]]["scopes"]]
         self.first_reached = lambda t: next((e for e in confirmed[t["node"], t["life"]] if e["t0"] > t["t1"] and e["e"] == "reached_depot"), None)
         for t in [t for t in self.txns.values() if final and t["outcome"] == "yes" and t["receipts"]]:
             node = self.nodes[t["node"]]
@@ -1262,11 +1445,37 @@ class Checker:
                 for txn in {r // 4 for r in lacking}:
                     if not any(self.txns[txn]["t0"] < f["t"] and f["secured"] < max(d["t0"] for d in e["depots"]) for f in self.depots_lost):
                         self.broke("D7", f"reached_depot() was true on {e['node']}, and then no depot showed {self.name(txn)}")
+        for e in self.of["reached_again"]:
+            self.figures[f"reached_depot {'true' if e['at_once'] else 'false'} on hearing of a depot {e['why']}"] += 1
+            if "depots" in e and all(d and d["lacks"] for d in e["depots"]):
+                self.broke("D7 D53", f"{e['node']} had heard that its depot was {e['why']}, and reached_depot() was true of {self.name(e['txn'])}, which no depot showed")
+        for e in self.of["forbidden"]:
+            self.figures["forbidden statements"] += 1
+            e["got"] == e["wanted"] or self.broke("D18", f"{e['node']} answered {e['got']} to {e['sql']}")
         for e in self.of["wait_for_sync"]:
             self.figures["wait_for_sync true"] += 1
             for answer in [a for a in e["answers"] if a and a["lacks"]]:
                 if not any(f["node"] in e["lives"] and f["life"] > e["lives"][f["node"]] and f["t"] < answer["t0"] for f in self.of["folder"]):
                     self.broke("D8", f"wait_for_sync was true on {e['node']}, and then {answer['node']} lacked {[self.name(r // 4) for r in answer['lacks'][:3]]}")
+
+    def open_transactions(self):
+        """Each read of `limits` shows one whole edition. Above READ COMMITTED, that is the edition of the transaction's snapshot."""
+        migrations = [t for t in self.txns.values() if t["kind"] == "migrate" and t["outcome"] != "no"]
+        for e in [e for e in self.of["linger"] if e["reads"]]:
+            beside = [t for t in migrations if t["t0"] < e["t1"] and e["t0"] < t["t1"]]
+            scopes, is_pinned = self.nodes[e["node"]]["scopes"], e["level"] != "READ COMMITTED"
+            if is_pinned and any(t["node"] == e["node"] and t["how"] == "new table" for t in beside):
+                continue  # In PostgreSQL too, a table that the same server made after the snapshot is empty.
+            self.figures["transactions open during a migration"] += bool(beside)
+            for how, rows in e["reads"]:
+                about = f"{e['node']}/{e['life']} at {e['t0']:.2f}: a {how} in {e['level']}, begun in edition {e['edition']}, read {rows}"
+                editions, uids = {edition for _, _, edition in rows}, [uid for uid, _, _ in rows]
+                regions = {uid % 3 + 1 for uid in uids} if e["node"] == "roamer" else scopes
+                is_whole = uids == [uid for uid in range(1, 7) if holds(regions, uid % 3 + 1)] or e["node"] == "roamer" and not uids
+                if not is_whole or len(editions) > 1 or any(edition is None or speed != str(uid + edition) for uid, speed, edition in rows):
+                    self.broke("B9 B10 D26", about)
+                elif any(edition < e["edition"] or is_pinned and edition > e["edition"] for edition in editions):
+                    self.broke("B9 B10", about)
 
     def photographs(self):
         for e in self.of["look"]:
@@ -1435,6 +1644,7 @@ class View:
             sorted(found) == expected or self.broke("B7", f"{table}.{field} = {value} finds {sorted(found)[:5]}, and a scan {expected[:5]}")
         expected = [sum(p["asset"] in tables["assets"] for p in tables["parts"].values()),
                     sum(u["code"] == k["code"] for u in tables["uses"].values() for k in tables["codes"].values())]
+        any(s["derived"]) and self.broke("D46", f"(wrong generated values, rows that a trigger wrote too many) is {s['derived']}", "derived")
         s["joined"] == expected or self.broke("B2 B9", f"joins count {s['joined']}, and scans {expected}")
         for table, count in s["counts"].items():
             count == sum(r.get("rows", 1) for r in tables[table].values()) or self.broke("B2 B9", f"count(*) of {table} is {count}, unlike a scan")
@@ -1518,6 +1728,15 @@ def corruptions(events):
         for depot in first("reached_depot", lambda e: all(e["depots"]))(es)["depots"]:
             depot["lacks"] = [min(txns) * 4]
 
+    def reached_nowhere(es, why):
+        es.append({"e": "reached_again", "node": "tablet3a", "why": why, "txn": min(txns), "at_once": True, "depots": [{"lacks": [min(txns) * 4]}] * 2})
+
+    def last_read(es):
+        return first("linger", lambda e: e["reads"] and e["node"] == "regional" and e["level"] != "READ COMMITTED")(es)["reads"][-1]
+
+    def newer_edition(es):
+        last_read(es)[1] = [[uid, str(uid + 10**8), 10**8] for uid, _, _ in last_read(es)[1]]
+
     strict, free = acked("pulse", lambda t: t["node"] == "strict"), acked("pulse", lambda t: t["node"] != "strict")
 
     def delay(es, t, seconds):
@@ -1547,6 +1766,13 @@ def corruptions(events):
         ("D12", "write skew", skew),
         ("D25", "a serial value is taken twice", lambda es: repeat(es, acked("new_asset")(es), node="tablet3b", life=99)),
         ("D7", "reached_depot() lies", not_reached),
+        ("D7", "reached_depot() stays true after a restore", lambda es: reached_nowhere(es, "restored")),
+        ("D7", "reached_depot() stays true after a revocation", lambda es: reached_nowhere(es, "revoked")),
+        ("B9", "an open transaction reads a migrated value as NULL", lambda es: last_read(es)[1][0].__setitem__(1, None)),
+        ("B9", "an open transaction finds a swapped table empty", lambda es: last_read(es)[1].clear()),
+        ("B9", "an open snapshot shows a later migration", newer_edition),
+        ("D18", "a statement breaks a constraint", lambda es: first("forbidden", bool)(es).update(got="success")),
+        ("D46", "a trigger fires on a merge", lambda es: first("snapshot", bool)(es).update(derived=[0, 1])),
         ("D8", "wait_for_sync lies", lambda es: first("wait_for_sync", lambda e: e["answers"][0])(es)["answers"][0].update(lacks=[min(txns) * 4])),
         ("D31", "an attachment has other bytes", lambda es: first("look", lambda e: e.get("found") and e["field"] == "jpeg")(es)["found"][0].__setitem__(2, "0")),
         ("B11", "one node orders rows otherwise", lambda es: next(iter([e for e in es if e["e"] == "answers"][-1]["digests"].values())).update(depot2="other")),
