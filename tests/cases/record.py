@@ -424,7 +424,9 @@ def notes(t):
     elif choice < 7:
         row = t.one("notes")
         t.update("notes", row, a=0)
-        choice == 6 and code and t.sql(f"UPDATE notes SET code = {code} WHERE uid = {row[0]}")
+        if choice == 6 and code:
+            t.sql(f"UPDATE notes SET code = {code} WHERE uid = {row[0]}")
+            t.event["new_code"] = row[0], code
     else:
         t.delete("notes", t.one("notes"))
     t.unplace()
@@ -1245,6 +1247,7 @@ class Checker:
                 for field, (value, saw) in w["fields"].items() if w["op"] != "delete" else ():
                     self.writes[w["uid"], field][t["id"]] = (value, saw, w)
         self.finals, self.first_shown = {}, {}
+        self.new_codes = {tuple(t["new_code"]) for t in self.txns.values() if "new_code" in t and t["outcome"] != "no"}
         for step in self.snapshots, self.answers, self.after_loss, self.lost_updates, self.dropped_columns, self.calls, self.open_transactions, self.photographs, self.lost_attachments, self.agreement:
             step()
 
@@ -1670,7 +1673,9 @@ class View:
                 self.broke("D17", f"{entry} is listed, and breaks nothing", entry)
         for kind, table, *_, data, _ in s["conflicts"]:
             self.c.figures[f"listed {kind}"] += 1
-            if kind == "schema" and table != "extras":
+            # A client's change of a note's parent is listed, with the code that it gave, if a cascade has overwritten it.
+            is_overwritten = (kind, table) == ("schema", "notes") and (json.loads(data)["uid"], json.loads(data)["code"]) in self.c.new_codes
+            if kind == "schema" and table != "extras" and not is_overwritten:
                 self.broke("D26", f"a value that fits is listed as schema: {table} {data}", (kind, table, data[:30]))
 
 
