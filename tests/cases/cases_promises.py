@@ -276,3 +276,30 @@ def reached_depot_forgets_returned_commits(f):
     tablet.stop(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
     f.require(until(lambda: tablet.rows("TABLE defects"), 20), "set-up: the row did not come back")
     f.expect(not tablet.one("SELECT siding.reached_depot()"), f"reached_depot: true, and the depot has {depot.rows('TABLE defects')}")
+
+
+def write_under_the_losing_cast(f, loser):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE assets (id int PRIMARY KEY, size int)", "INSERT INTO assets VALUES (1, 100)"])
+    other = f.add("other", [depot])
+    f.settle()
+    other.cut()
+    depot.run([f"ALTER TABLE assets ALTER size TYPE {loser}", "UPDATE assets SET size = '488'"])
+    time.sleep(0.1)
+    other.rows("ALTER TABLE assets ALTER size TYPE bigint")
+    other.heal()
+    f.sync()
+    f.expect((got := answer(depot, "SELECT size FROM assets")) == [("488",)], f"converted: 488 now reads {got}; listed: {listed(depot)}")
+
+
+@expected_failure
+@case("promise", "PROM-7")
+def value_under_losing_cast_to_text_reads_null(f):
+    """D26: one depot casts a column to text and writes '488'. Another's later cast to bigint wins. Both are plain casts, so the value must be cast."""
+    write_under_the_losing_cast(f, "text")
+
+
+@case("held")
+def control_value_under_losing_cast_to_numeric(f):
+    """The same if the loser was a cast to numeric."""
+    write_under_the_losing_cast(f, "numeric")
