@@ -149,6 +149,8 @@ struct History<'a> {
     /// Each node whose folder went back, and the time that it lost.
     rewinds: Vec<(usize, Span)>,
     released_at: Micros,
+    /// When a log was first cut short or deleted. No other damage here takes writes that no peer has.
+    log_lost_at: Micros,
     /// When the last transaction ended.
     ended_at: Micros,
     writes: HashMap<Id, &'a Write>,
@@ -287,6 +289,7 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
         rescopes,
         rewinds,
         released_at,
+        log_lost_at: Micros::MAX,
         ended_at: 0,
         writes,
         reads,
@@ -311,6 +314,11 @@ pub fn check(events: &[Event]) -> Result<Verdict> {
             }),
             Event::Rescope { node, region, at } => history.rescopes.push((*node, *region, *at)),
             Event::Rewind { node, to, at, .. } => history.rewinds.push((*node, (*to, *at))),
+            Event::Spoilt { at, how, .. }
+                if how.contains(".log is cut") || how.contains(".log is deleted") =>
+            {
+                history.log_lost_at = history.log_lost_at.min(*at);
+            }
             Event::Release { at } => history.released_at = history.released_at.min(*at),
             _ => {}
         }

@@ -109,7 +109,9 @@ pub fn read(client: &mut Client, is_closing: bool) -> Result<Read, Failure> {
     read.photos = photos(client, "true")?;
     read.absent_photos = small_numbers(client, ABSENT_PHOTOS)?.concat();
     read.repeated_tickets = numbers(client, REPEATED_TICKETS)?[0][0] as usize;
-    let sql = "SELECT kind, table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
+    // What a salvage has lost is `incomplete` too, and must not be taken for a release.
+    let sql = "SELECT CASE WHEN row_data ? 'damaged_node' THEN 'salvage' ELSE kind END,
+        table_name, coalesce(row_data->>'made', '0') FROM siding.conflicts";
     for row in texts(client, sql)? {
         read.conflicts.push(Conflict {
             kind: row[0].clone(),

@@ -142,7 +142,7 @@ pub enum Event {
         at: Micros,
         until: Micros,
     },
-    /// What was done to which file, for whoever looks into a violation.
+    /// What was done to which file.
     Spoilt {
         node: usize,
         at: Micros,

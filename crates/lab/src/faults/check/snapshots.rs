@@ -267,6 +267,7 @@ impl Snapshot<'_> {
         }
         let is_checked_elsewhere = |it: &Conflict| {
             it.kind == "incomplete"
+                || (it.kind == "salvage" && self.history.log_lost_at < self.read.end)
                 || (it.table == "photos" && it.kind == "update_delete")
                 || (it.table == "sites" && ["update_delete", "schema"].contains(&&*it.kind))
         };
