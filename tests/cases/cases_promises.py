@@ -303,3 +303,19 @@ def value_under_losing_cast_to_text_reads_null(f):
 def control_value_under_losing_cast_to_numeric(f):
     """The same if the loser was a cast to numeric."""
     write_under_the_losing_cast(f, "numeric")
+
+
+@expected_failure
+@case("promise", "PROM-8")
+def snapshot_is_refused_after_unrelated_columns_change(f):
+    """B1, D12: another session drops one column and adds another, with a constant default. A snapshot's first read of the table must work."""
+    node = f.add("alone")
+    node.run(LIMITS)
+    with connect(node.port) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1")
+        node.run(["ALTER TABLE limits DROP unit", "ALTER TABLE limits ADD line int DEFAULT 5"])
+        try:
+            got = reader.execute("SELECT * FROM limits ORDER BY id").fetchall()
+        except psycopg.Error as e:
+            got = e.sqlstate
+    f.expect(got == [(1, 100, 5), (2, 60, 5)], f"snapshot: it read {got}")
