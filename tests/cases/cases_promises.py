@@ -61,7 +61,7 @@ def control_absent_mate_with_small_value(f):
 def depot_restored_after_delete(f, born_in):
     depot, tablet = f.pair(*DEFECTS, f"INSERT INTO defects VALUES (1, {born_in}, 'to go'), (2, 1, 'open')", "UPDATE defects SET region = 1")
     siding(f, "backup", "--data", depot.dir, f.dir / "backup")
-    depot.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'seen'"])
+    depot.run(["BEGIN", *["UPDATE defects SET region = 1 WHERE id = 1"] * back, "DELETE FROM defects WHERE id = 1", "COMMIT", "UPDATE defects SET note = 'seen'"])
     f.sync()
     depot.kill(), shutil.rmtree(depot.dir)
     siding(f, "restore", "--data", depot.dir, f.dir / "backup")
@@ -319,3 +319,17 @@ def snapshot_is_refused_after_unrelated_columns_change(f):
         except psycopg.Error as e:
             got = e.sqlstate
     f.expect(got == [(1, 100, 5), (2, 60, 5)], f"snapshot: it read {got}")
+
+
+@expected_failure
+@case("wrong", "PROM-9")
+def update_is_listed_although_the_locking_delete_saw_it(f):
+    """D16: a peer's update arrives after FOR UPDATE. The transaction locks the row again, sees the update, and deletes the row. Nothing is lost."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT note FROM defects FOR UPDATE")
+        tablet.rows("UPDATE defects SET note = 'mended'")
+        f.sync()
+        seen = conn.execute("SELECT note FROM defects FOR UPDATE").fetchall() + conn.execute("DELETE FROM defects RETURNING note").fetchall()
+        conn.execute("COMMIT")
+    f.expect(seen != [("mended",)] * 2 or not listed(depot), f"listed: the delete saw {seen}, and the depot lists {listed(depot)}")

@@ -1582,7 +1582,9 @@ class View:
             self.right(uid, row, old_rows.get(uid))
         for uid in s["no_rows"] if not is_new_folder else ():
             row = old_rows[uid]
-            if "asset" in row:  # A depot that has not heard of the parent's return may still send the child after an earlier move.
+            if "asset" in row and (parent := self.rows.get(row["asset"][0])):
+                place = [(uid, "asset", row["asset"][1]), (row["asset"][0], "region", parent["region"][1])]
+            elif "asset" in row:
                 place = c.writes[uid, "asset"][row["asset"][1]][2]["place"]
             else:
                 place = [(uid, "region", row.get("region", (0, None))[1])]
