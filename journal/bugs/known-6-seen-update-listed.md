@@ -12,8 +12,12 @@ The first form of the fix missed a row whose moves had been collected too, and l
 **Tests.** The case `seen_update_listed_after_overtaking`, `an_update_that_is_announced_twice_is_not_listed_if_its_delete_saw_it`, and
 `an_update_that_is_settled_after_its_row_was_collected_is_listed_only_if_the_delete_missed_it`.
 
-**Cost.** Heads and live sets change on disk, in backups and on the wire: about 8 bytes more for each head. If an administrator settles a copy that
-its writer had *refused*, its update of a collected row is not listed once that writer has delivered later work.
+**Cost.** Heads and live sets change on disk, in backups and on the wire: about 8 bytes more for each head.
+
+**A loss that the fix brought.** A head also passed the times of transactions that its writer had *refused*. If an administrator settled the copy of one, its
+update of a collected row was dropped unlisted. A head now names the refused transactions that a peer was sent a copy of, up to 32 in one run, at 8 bytes each.
+After more than that, it vouches for no later time in that run, so such a writer's updates can again be listed although a delete saw them.
+The test is `a_refused_update_that_is_settled_after_its_row_was_collected_is_listed`.
 
 **What is left.** The other order: the delete saw only the second announcement, the row was collected without the author (which takes a revocation
 or a restore), and the author's own arrives afterwards. Nothing remembers what that delete saw, so the write is listed.

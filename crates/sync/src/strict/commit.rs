@@ -230,6 +230,7 @@ impl Commit {
                 let Some(after) = self.conditions(channel.peer, peer_applied, before)? else {
                     return Ok(());
                 };
+                self.coordinator.replica.store.note_copied(self.id);
                 let exchange = &self.coordinator.replica.blobs;
                 self.loans.push(exchange.lend(&self.blobs, channel.peer));
                 channel.send_prepared(
