@@ -333,3 +333,35 @@ def update_is_listed_although_the_locking_delete_saw_it(f):
         seen = conn.execute("SELECT note FROM defects FOR UPDATE").fetchall() + conn.execute("DELETE FROM defects RETURNING note").fetchall()
         conn.execute("COMMIT")
     f.expect(seen != [("mended",)] * 2 or not listed(depot), f"listed: the delete saw {seen}, and the depot lists {listed(depot)}")
+
+
+def late_updates_of_a_collected_row(f, is_open):
+    depot, tablet = f.pair(*DEFECTS, "ALTER TABLE defects ADD crew text", "INSERT INTO defects VALUES (1, 1, 'open')", flags=QUICK_COLLECTION)
+    siding(f, "backup", "--data", tablet.dir, f.dir / "backup")
+    depot.rows("DELETE FROM defects")
+    f.sync()
+    f.require(until(lambda: not depot.rows("SELECT * FROM siding.collection"), 30), "set-up: nothing was collected")
+    tablet.kill(), tablet.cut(), shutil.rmtree(tablet.dir)
+    siding(f, "restore", "--data", tablet.dir, f.dir / "backup")
+    tablet.start().rows("UPDATE defects SET note = 'broken rail'")
+    with connect(tablet.port) as conn:
+        conn.execute("BEGIN; UPDATE defects SET crew = 'north'" + "; COMMIT" * (not is_open))
+        tablet.heal()
+        f.sync()
+        f.require("broken rail" in str(listed(depot)), f"set-up: the first update is not listed: {listed(depot)}")
+        conn.execute("COMMIT")
+    f.sync()
+    f.expect("broken rail" in str(listed(depot)), f"listed: nobody dismissed the first update, and the depot lists {listed(depot)}")
+
+
+@expected_failure
+@case("loss", "PROM-10")
+def open_update_of_collected_row_unlists_an_earlier_one(f):
+    """D16, D23: a restored tablet has updated a row that was deleted and collected. It catches up while another update of that row is open. Both must be listed."""
+    late_updates_of_a_collected_row(f, True)
+
+
+@case("held")
+def control_committed_updates_of_collected_row(f):
+    """The same if the second update has committed before."""
+    late_updates_of_a_collected_row(f, False)
