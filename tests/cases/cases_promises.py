@@ -354,7 +354,6 @@ def late_updates_of_a_collected_row(f, is_open):
     f.expect("broken rail" in str(listed(depot)), f"listed: nobody dismissed the first update, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("loss", "PROM-10")
 def open_update_of_collected_row_unlists_an_earlier_one(f):
     """D16, D23: a restored tablet has updated a row that was deleted and collected. It catches up while another update of that row is open. Both must be listed."""

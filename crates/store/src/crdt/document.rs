@@ -374,6 +374,18 @@ impl Document {
         })
     }
 
+    /// Takes from a row as it was before it was collected the writes that `remains` still lists. The
+    /// real delete did not see those, so nothing that stands in for it may say that it did.
+    pub(crate) fn remove_late_writes(&mut self, remains: &Self) {
+        let mut late = BTreeSet::new();
+        for cell in remains.columns() {
+            if !cell.erased && !remains.was_seen_by_delete(cell) {
+                late.extend(cell.version.sources().map(Version::transaction));
+            }
+        }
+        self.retain(|cell| !cell.column.is_user() || !late.contains(&cell.version.transaction()));
+    }
+
     /// Whether the row was deleted by one node while another, which saw it alive, dropped its table.
     pub fn has_unseen_delete(&self) -> bool {
         is_unseen_delete(self.cell(ColumnId::DELETED), self.cell(ColumnId::YIELDED))

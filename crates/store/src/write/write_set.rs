@@ -366,11 +366,17 @@ impl WriteSet {
     /// The row may have been deleted and collected since the transaction saw it. Only `seen` then has the key under which
     /// its update is to be listed.
     fn delete_if_collected(&mut self, key: RowKey, seen: &Document) -> Result<()> {
-        if !self.is_thinned || seen.is_empty() || self.drafted_at.document(key)?.has_root() {
+        if !self.is_thinned || seen.is_empty() {
             return Ok(());
         }
+        let remains = self.drafted_at.document(key)?;
+        if remains.has_root() {
+            return Ok(());
+        }
+        let mut gone = seen.clone();
+        gone.remove_late_writes(&remains);
         let key_columns = self.drafted_at.schema().key_columns(key.table);
-        self.delete(key, seen, &key_columns)
+        self.delete(key, &gone, &key_columns)
     }
 
     /// The link that proves a move of the row to the scope `to`.
