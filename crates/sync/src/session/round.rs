@@ -166,19 +166,16 @@ impl Round {
         receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            if transfer.manifest.is_passed_on() {
+            if !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
-            let may_count =
-                transfer.peer == *peer || !inbox_view.transfers.waits_for_blobs(transfer);
             if resumed
                 .as_ref()
                 .is_some_and(|it| resume::stands_for(it, transfer))
             {
                 counted_on.extend(transfer.is_on_disk.then(|| transfer.handle()));
-            } else if may_count
-                && (!will_trim || transfer.peer == *peer || is_stuck)
+            } else if (!will_trim || transfer.peer == *peer || is_stuck)
                 && let Some(description) = inbox_view.describe(transfer, &reads)?
             {
                 counted_on.push(transfer.handle());

@@ -599,6 +599,13 @@ impl Transfers {
         !is_ready && so_far.any(|it| it.peer == transfer.peer && may_lead(it) && it.lacks_blobs())
     }
 
+    /// Whether a round with `peer` may leave out what `transfer` has. A round ends when that stops
+    /// being so, and would end at once, again and again, if it could begin by another rule.
+    pub(crate) fn may_be_counted_on(&self, transfer: &Transfer, peer: NodeId) -> bool {
+        let may_never_end = transfer.peer != peer && self.waits_for_blobs(transfer);
+        !transfer.manifest.is_passed_on() && !may_never_end
+    }
+
     /// The sources of `transfer` that wait for large values.
     pub(crate) fn sources_lacking_blobs<'a>(
         &'a self,

@@ -254,3 +254,50 @@ fn what_was_kept_for_a_peer_that_never_returns_is_removed() {
     fleet.settle();
     assert!(fleet.staging_files(TABLET).is_empty() && fleet.staging_files(DEPOT).is_empty());
 }
+
+/// The depot's batch was trimmed by the mate's, which then turns out to have a large value.
+#[test]
+fn a_transfer_that_follows_an_absent_mates_large_value_opens_no_rounds_without_end() {
+    // The value must come late in its batch, which depends on the ids of the writers.
+    (0..4).for_each(resume_behind_a_large_value);
+}
+
+fn resume_behind_a_large_value(seed: u64) {
+    const MATE: usize = 2;
+    let mut fleet = Fleet::seeded(seed, Tuning::REAL, &["a", "all", "a"]);
+    fleet.insert(MATE, "a", 40_000);
+    fleet.photograph(MATE, 'a', &crate::blobs::noise(0, 100_000), false);
+    fleet.sync(MATE, DEPOT);
+    fleet.insert(DEPOT, "a", 40_000);
+
+    let now = fleet.now;
+    let [mates, depots] = [MATE, DEPOT].map(|peer| {
+        let link = fleet.connect(TABLET, peer);
+        for turn in 0.. {
+            assert!(turn < 20, "no batch stops half way");
+            let link = fleet.link(link);
+            link.exhaust(&Step::SYNC[..4], now).unwrap();
+            link.step(0, Step::DeliverBulk, now).unwrap();
+            let has_begun = link.ends[0].session.status().rows_received > 0;
+            let next = link.ends[1].bulk.front();
+            if next.is_some_and(|frame| frame.len() > 20_000) && has_begun {
+                link.deliver_prefix(1, 10_000, now).unwrap();
+                link.ends[0].flush();
+                break;
+            }
+            link.step(1, Step::DeliverBulk, now).unwrap();
+            fleet.publish();
+        }
+        link
+    });
+    fleet.links.remove(&depots);
+    while fleet.link(mates).exhaust(&Step::SYNC, now).unwrap() | fleet.publish() {}
+    fleet.links.clear();
+
+    let link = fleet.connect(TABLET, DEPOT);
+    let send = || fleet.link(link).step(0, Step::SendControl, now).unwrap();
+    let sent = std::iter::repeat_with(send).take(100).filter(|it| *it);
+    assert!(sent.count() < 10, "it opens rounds without end");
+    fleet.settle();
+    assert_eq!(fleet.rows(TABLET), 80_000);
+}
