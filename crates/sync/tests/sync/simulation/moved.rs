@@ -58,7 +58,7 @@ impl Simulation {
 #[test]
 fn the_runs_that_once_failed_pass() {
     for seed in [
-        6000100, 6000137, 6000155, 6000506, 6000914, 6100905, 6100965, 13000111,
+        6000100, 6000137, 6000155, 6000506, 6000914, 6100905, 6100965, 12000043, 13000111,
     ] {
         Simulation::moving(seed, false).run_moving();
     }
