@@ -347,9 +347,20 @@ impl Simulation {
                 "node {node} has got {id} from outside its scopes"
             );
         }
-        if !self.troubles.restores {
+        if !self.troubles.restores && !self.is_keeper(node) {
+            // The first node may have had only a reader's copy when the author's was damaged. Such
+            // a photograph has never been delivered, and its author must not say that it has.
+            let listed = self.fleet.store(0).snapshot().lost_blobs().unwrap();
+            let is_destroyed = |id: &&BlobId| {
+                photographer.photos[*id].author == node
+                    && photographer.damaged.contains(&(node, **id))
+                    && (0..NODES.len()).all(|any| !self.fleet.has(any, **id))
+            };
+            let exchange = self.fleet.nodes[&node].replica.blobs();
+            let owed = exchange.undelivered(self.fleet.now).unwrap();
+            let destroyed = listed.iter().filter(is_destroyed).count() as u64;
             assert!(
-                self.is_keeper(node) || self.fleet.is_delivered(node),
+                owed.is_none_or(|owed| owed.count <= destroyed),
                 "node {node} still owes"
             );
         }
