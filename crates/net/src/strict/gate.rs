@@ -109,8 +109,8 @@ impl StrictGate {
         let needed = self.strict.quorum.unwrap_or(required.len()).max(1);
         let member = |peer: Option<NodeId>| node.authority.member(peer?);
         let holds_all = |peer| {
-            let own = snapshot.holdings();
-            member(peer).is_some_and(|it| it.holdings.intersection(own) == *own)
+            let own = snapshot.shown_scopes();
+            member(peer).is_some_and(|it| it.holdings.intersection(&own) == own)
         };
         // A DELETE that finds no row does not know in which scope that row was. So where there are enough peers with
         // all of this node's scopes, only those count.
