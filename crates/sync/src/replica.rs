@@ -9,7 +9,7 @@ pub(crate) mod wants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -58,6 +58,8 @@ pub struct Replica {
     pub(crate) wants: Wants,
     pub(crate) reissuers: Arc<Reissuers>,
     pub(crate) collector: Collector,
+    /// How many repairs have been applied since the start.
+    pub(crate) repairs: AtomicU64,
     pub(crate) wake: Arc<dyn Fn() + Send + Sync>,
     config: Config,
     is_alone: AtomicBool,
@@ -123,6 +125,7 @@ impl Replica {
             wants: Wants::default(),
             reissuers: Arc::default(),
             collector: Collector::open(store.clone(), authority.clone(), wake.clone())?,
+            repairs: AtomicU64::new(0),
             is_alone: AtomicBool::new(false),
             store,
             authority,
@@ -150,6 +153,15 @@ impl Replica {
 
     pub(crate) fn is_alone(&self) -> bool {
         self.is_alone.load(Ordering::Relaxed)
+    }
+
+    /// Has these scopes [hidden](Store::hide_scopes) as soon as nothing is being applied.
+    pub fn hide_scopes(&self, mut scopes: BTreeSet<ScopeId>) {
+        let to_hide = &mut self.schedule.lock().to_hide;
+        if !scopes.is_subset(to_hide) {
+            to_hide.append(&mut scopes);
+            (self.wake)();
+        }
     }
 
     /// The transfers and the store as they are now.

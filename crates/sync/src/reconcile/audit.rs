@@ -21,6 +21,9 @@ use crate::reconcile::sets::{ALL_WRITERS, ItemSet, SharedSnapshot, is_within};
 /// The time between audits while a node changes, and while it does not.
 const PERIOD: Duration = Duration::from_secs(15);
 const IDLE_PERIOD: Duration = Duration::from_secs(600);
+/// The same after a repair on any link. What that brought is behind the heads, so it reaches each
+/// further node only by another repair.
+const PERIOD_AFTER_REPAIR: Duration = Duration::from_secs(3);
 /// One audit in this many has fingerprints of each scope, so that a busy scope does not keep a
 /// quiet one from repair.
 const THOROUGH_EVERY: u64 = 8;
@@ -47,6 +50,9 @@ pub(crate) struct Audit {
     /// The store's sequence and the count of repairs, as of the last audit that was sent or
     /// examined.
     covered: Option<(u64, u64)>,
+    /// How many repairs the node has applied on all its links, now and as of that audit.
+    node_repairs: u64,
+    node_repairs_covered: u64,
     /// When one was last sent, put off, heard or examined.
     last_at: Option<Instant>,
     reconciler: Option<Reconciler<ItemSet>>,
@@ -75,11 +81,17 @@ impl Audit {
     }
 
     /// Brings the next audit, or the next look at the peer's, forward if this node has changed.
-    pub(crate) fn notice_changes(&mut self, sequence: u64) {
+    pub(crate) fn notice_changes(&mut self, sequence: u64, node_repairs: u64) {
+        self.node_repairs = node_repairs;
         if self.covered == Some((sequence, self.repairs)) {
             return;
         }
-        let Some(next) = self.last_at.map(|last| last + PERIOD) else {
+        let period = if self.covered.is_some() && node_repairs > self.node_repairs_covered {
+            PERIOD_AFTER_REPAIR
+        } else {
+            PERIOD
+        };
+        let Some(next) = self.last_at.map(|last| last + period) else {
             return;
         };
         self.due = self.due.map(|due| due.min(next));
@@ -120,7 +132,7 @@ impl Audit {
         if self.is_repairing() {
             return Ok(None);
         }
-        self.covered = Some((snapshot.sequence(), self.repairs));
+        self.cover(&snapshot);
         let shared = SharedSnapshot::new(snapshot, &scopes)?;
         let whole = fingerprints(&shared.snapshot, &shared.scopes)?;
         // The store also changes in ways that are this node's own business.
@@ -158,7 +170,7 @@ impl Audit {
         else {
             return Ok(None);
         };
-        self.covered = Some((snapshot.sequence(), self.repairs));
+        self.cover(&snapshot);
         if !is_within(&audited, scopes) {
             return Ok(None);
         }
@@ -237,6 +249,11 @@ impl Audit {
             self.repairs += 1;
         }
         Ok((reply, repair))
+    }
+
+    fn cover(&mut self, snapshot: &Snapshot) {
+        self.covered = Some((snapshot.sequence(), self.repairs));
+        self.node_repairs_covered = self.node_repairs;
     }
 
     fn start_reconciling(&mut self, shared: SharedSnapshot, salt: u64) -> &mut Reconciler<ItemSet> {

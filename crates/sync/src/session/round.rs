@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Store};
@@ -451,8 +451,10 @@ impl Round {
     /// Besides the regular ones there is an audit when the round first settles, since then the
     /// heads are sure to agree.
     pub(crate) fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
-        let snapshot = self.setting.replica.store.snapshot();
-        self.audit.notice_changes(snapshot.sequence());
+        let replica = &self.setting.replica;
+        let node_repairs = replica.repairs.load(Ordering::Relaxed);
+        let snapshot = replica.store.snapshot();
+        self.audit.notice_changes(snapshot.sequence(), node_repairs);
         if self.audit.take_review(now) && self.may_examine_audit() {
             return self.audit.examine(snapshot, &self.mutual_scopes());
         }
@@ -546,6 +548,8 @@ impl Round {
             .is_some()
         {
             self.audit.repairs_applied += 1;
+            self.setting.replica.repairs.fetch_add(1, Ordering::Relaxed);
+            (self.setting.replica.wake)();
             return Some(Body::Repaired);
         }
         let now @ (batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
@@ -604,11 +608,7 @@ impl Round {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
             !permissions.reads.contains(*scope) && !will_go
         });
-        let to_hide = &mut replica.schedule.lock().to_hide;
-        if !lost.is_subset(to_hide) {
-            to_hide.append(&mut lost);
-            (replica.wake)();
-        }
+        replica.hide_scopes(lost);
     }
 
     /// It stays so until dropping the scopes ends the round.

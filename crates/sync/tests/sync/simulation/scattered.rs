@@ -81,3 +81,17 @@ impl Simulation {
 fn halves_that_different_nodes_hold_back_meet() {
     run_seeds(Simulation::scattered);
 }
+
+/// A repair once took 15 s for each of four steps through the fleet.
+#[test]
+fn a_repair_crosses_a_chain_of_nodes_within_a_minute() {
+    Simulation::scattered(22000275, false).run();
+}
+
+#[test]
+fn the_runs_with_attachments_that_once_failed_pass() {
+    for seed in [22000236, 22000524] {
+        Simulation::scattered(seed, false).run();
+    }
+    Simulation::photographing(23000160, false).run();
+}
