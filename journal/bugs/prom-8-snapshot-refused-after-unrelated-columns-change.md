@@ -1,10 +1,10 @@
-# PROM-8: a snapshot's read fails after one column is dropped and another added (open)
+# PROM-8: a snapshot was refused after unrelated columns had changed
 
-**How it showed.** A read-only REPEATABLE READ transaction got 40001 from its first read of a table, once another session of its node had dropped one column and added an
-unrelated one with a constant default. PostgreSQL answers, and so does 737ac3f. Seed 2004 of `siding-lab faults` on 9 nodes.
+**How it showed.** On one node, a session dropped a column and added another. A REPEATABLE READ transaction's first read of that table got 40001, and
+later the old columns. PostgreSQL shows the new ones.
 
-**Cause.** Since the second fix of SCHEMA-4, `was_rewritten` (`tables/src/transaction/merges.rs`) takes any new column for the copy of one that has gone.
+**Cause.** The fix of SCHEMA-4 took any new column for a copy of any dropped one.
 
-**To try.** Count it as a copy only if it has taken the name of a column that has gone.
+**Fix.** Only a new column that has the dropped one's name counts as its copy. A copy under another name reads as in PostgreSQL: with its default.
 
-**Test.** The case `snapshot_is_refused_after_unrelated_columns_change`.
+**Test.** `snapshot_is_refused_after_unrelated_columns_change`. It cost nothing.

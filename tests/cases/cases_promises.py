@@ -305,7 +305,6 @@ def control_value_under_losing_cast_to_numeric(f):
     write_under_the_losing_cast(f, "numeric")
 
 
-@expected_failure
 @case("promise", "PROM-8")
 def snapshot_is_refused_after_unrelated_columns_change(f):
     """B1, D12: another session drops one column and adds another, with a constant default. A snapshot's first read of the table must work."""
