@@ -292,7 +292,6 @@ def write_under_the_losing_cast(f, loser):
     f.expect((got := answer(depot, "SELECT size FROM assets")) == [("488",)], f"converted: 488 now reads {got}; listed: {listed(depot)}")
 
 
-@expected_failure
 @case("promise", "PROM-7")
 def value_under_losing_cast_to_text_reads_null(f):
     """D26: one depot casts a column to text and writes '488'. Another's later cast to bigint wins. Both are plain casts, so the value must be cast."""

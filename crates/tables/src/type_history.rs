@@ -28,7 +28,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use siding_store::ColumnId;
-use siding_values::{Coercion, Context, Error, Expr, Result, Settings, Type, Value, cell, error};
+use siding_values::{
+    Category, Coercion, Context, Error, Expr, Result, Settings, Type, Value, cell, error,
+};
 
 use crate::catalog::Oid;
 use crate::catalog::identity::{cell_id, stable_hash};
@@ -471,12 +473,12 @@ impl TypeHistory {
             return Err(unknown_conversion());
         };
         let value = cell::decode(written, written_type)?;
-        let value = value.cast(
-            written_type,
-            step.to.base(),
-            Coercion::Assignment,
-            environment,
-        )?;
+        // Text is read as another type only on request. Between strings, that would cut a value short.
+        let coercion = match [written_type, &step.to].map(|it| it.base().category()) {
+            [Category::String, to] if to != Category::String => Coercion::Explicit,
+            _ => Coercion::Assignment,
+        };
+        let value = value.cast(written_type, step.to.base(), coercion, environment)?;
         Ok(Some(cell::to_vec(&value)))
     }
 }
