@@ -319,7 +319,6 @@ def snapshot_is_refused_after_unrelated_columns_change(f):
     f.expect(got == [(1, 100, 5), (2, 60, 5)], f"snapshot: it read {got}")
 
 
-@expected_failure
 @case("wrong", "PROM-9")
 def update_is_listed_although_the_locking_delete_saw_it(f):
     """D16: a peer's update arrives after FOR UPDATE. The transaction locks the row again, sees the update, and deletes the row. Nothing is lost."""

@@ -805,3 +805,19 @@ def dropped_sequence_blocks_inserts(f):
     north, _ = apart(f, ["CREATE SEQUENCE tickets", "CREATE TABLE jobs (ticket int)"], ["DROP SEQUENCE tickets"], ["ALTER TABLE jobs ALTER ticket SET DEFAULT nextval('tickets')"])
     f.sync()
     f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")
+
+
+@case("wrong", "PROM-9")
+def delete_after_for_update_lists_just_what_it_did_not_read(f):
+    """A peer's update arrives after FOR UPDATE. It counts as seen only if a later lock or RETURNING reads its column."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT id, 0 FROM generate_series(1, 4) id")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT * FROM readings FOR UPDATE")
+        tablet.rows("UPDATE readings SET mm = 7000 + id")
+        f.sync()
+        conn.execute("SELECT mm FROM readings WHERE id = 1 FOR UPDATE; DELETE FROM readings WHERE id = 1")
+        conn.execute("DELETE FROM readings WHERE id = 2 RETURNING *")
+        conn.execute("SELECT id FROM readings WHERE id = 3 FOR UPDATE; DELETE FROM readings WHERE id = 3")
+        conn.execute("DELETE FROM readings WHERE id = 4 RETURNING id; COMMIT")
+    got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [("7003",), ("7004",)], f"listed-unless-seen: {got}")

@@ -281,7 +281,7 @@ impl<'p> Shared<'p> {
                 slots,
                 memory,
             )),
-            Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock)),
+            Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock, node)),
             Step::Write(write) => Box::new(write::WriteRows::new(
                 input(0),
                 write,

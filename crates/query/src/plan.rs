@@ -415,4 +415,17 @@ impl Node {
         visit(self);
         self.inputs.iter().for_each(|input| input.walk(visit));
     }
+
+    /// The positions of the columns that anything reads from the table below whose slots start at `first`.
+    pub fn columns_read(&self, first: Slot) -> Vec<usize> {
+        let mut positions = Vec::new();
+        self.walk(&mut |node| {
+            if let Step::Scan(scan) | Step::Fetch(scan) = &node.step
+                && scan.slots.first == first
+            {
+                positions.extend(&scan.wanted);
+            }
+        });
+        positions
+    }
 }

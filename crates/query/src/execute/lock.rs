@@ -6,19 +6,23 @@ use siding_values::{Result, Value};
 use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
-use crate::plan::{Lock, Recheck};
+use crate::plan::{Lock, Node, Recheck};
 
 pub struct LockRows<'p> {
     input: Input<'p>,
     lock: &'p Lock,
+    /// For each of the lock's tables, the columns that the statement reads.
+    read: Vec<Vec<usize>>,
     overwritten: Overwritten,
 }
 
 impl<'p> LockRows<'p> {
-    pub fn new(input: Input<'p>, lock: &'p Lock) -> Self {
+    pub fn new(input: Input<'p>, lock: &'p Lock, node: &Node) -> Self {
+        let tables = lock.tables.iter();
         Self {
             input,
             lock,
+            read: Vec::from_iter(tables.map(|(slots, ..)| node.columns_read(slots.first))),
             overwritten: Overwritten::default(),
         }
     }
@@ -26,7 +30,7 @@ impl<'p> LockRows<'p> {
     /// Locks the rows that make up the current row, and says whether it is still wanted.
     fn lock_current(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let mut has_changed = false;
-        for (slots, mode, wait) in &self.lock.tables {
+        for ((slots, mode, wait), read) in self.lock.tables.iter().zip(&self.read) {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else {
                 continue;
             };
@@ -37,9 +41,9 @@ impl<'p> LockRows<'p> {
                 *mode,
                 *wait,
             )? {
-                Locked::Same(row) => run.session().transaction().keep_as_seen(&row),
+                Locked::Same(row) => run.session().transaction().keep_as_seen(&row, read)?,
                 Locked::Changed(row) => {
-                    run.session().transaction().keep_as_seen(&row);
+                    run.session().transaction().keep_as_seen(&row, read)?;
                     self.overwritten.set_row(frame, slots.first, row.values);
                     has_changed = true;
                 }

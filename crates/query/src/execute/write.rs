@@ -19,6 +19,8 @@ pub struct WriteRows<'p> {
     write: &'p Write,
     /// Whether this is the statement itself, whose rows the command tag counts.
     is_main: bool,
+    /// The columns that RETURNING shows of a row that is deleted.
+    returned: Vec<usize>,
     /// By [`Event`], for those that the clauses have.
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
@@ -52,10 +54,16 @@ fn effects<'a>(run: &Run<'a, '_>) -> RefMut<'a, Effects> {
 
 impl<'p> WriteRows<'p> {
     pub fn new(input: Input<'p>, write: &'p Write, is_main: bool) -> Self {
+        let mut returned = Vec::new();
+        if write.command == Command::Delete {
+            let slots = write.returning.iter().flat_map(|(_, expr)| expr.columns());
+            returned.extend(slots.filter_map(|slot| slot.checked_sub(write.first)));
+        }
         Self {
             input,
             write,
             is_main,
+            returned,
             writers: [None, None, None],
             row: Vec::new(),
             overwritten: Overwritten::default(),
@@ -180,7 +188,10 @@ impl<'p> WriteRows<'p> {
             (Action::Delete, Some(old)) => {
                 let writer = self.writer(Event::Delete);
                 let is_done = match &old {
-                    Old::Stored(old) => effects(run).delete(run.session(), &writer, old)?,
+                    Old::Stored(old) => {
+                        run.session().transaction().see_again(old, &self.returned)?;
+                        effects(run).delete(run.session(), &writer, old)?
+                    }
                     Old::Shown(old) => writer.instead(run.session(), Some(old), &mut Vec::new())?,
                 };
                 Ok(is_done)

@@ -37,7 +37,7 @@ pub struct LockedRow {
     pub id: RowId,
     /// Every column. Large values may be [lazy](Value::is_lazy).
     pub values: Vec<Value>,
-    table: Arc<Table>,
+    pub(super) table: Arc<Table>,
     pub(super) version: RowVersion,
     /// The transaction's own write that `version` is from.
     pub(super) tick: Option<Tick>,
