@@ -19,5 +19,5 @@ the copy and the drop was erased on every node, and not listed. `LOCK TABLE` and
 **Cost.** A READ COMMITTED transaction now keeps a snapshot of the store for each table that it has used, until it ends. A write that
 arrived after a first read can be both copied and listed.
 
-**What is left.** A copy and a drop in two transactions cannot be told from a drop of rows that nobody wants. And on a depot whose
-other sessions commit meanwhile, a new constraint can still be failed by a row that has just been merged. Nothing is changed then.
+**What is left.** A copy and a drop in two transactions cannot be told from a drop of rows that nobody wants. SCHEMA-25 has since
+narrowed the first rule to the tables that are locked.

@@ -821,3 +821,32 @@ def delete_after_for_update_lists_just_what_it_did_not_read(f):
         conn.execute("DELETE FROM readings WHERE id = 4 RETURNING id; COMMIT")
     got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
     f.expect(got == [("7003",), ("7004",)], f"listed-unless-seen: {got}")
+
+
+@case("wrong", "SCHEMA-25")
+def lock_on_one_table_hides_merges_into_another(f):
+    """A READ COMMITTED transaction has locked one table. It must still see, add to and respect what a tablet delivers to another."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE counts (id int PRIMARY KEY, n int)", "INSERT INTO counts VALUES (1, 0)")
+    for key, also in (2, "SELECT 1"), (3, "INSERT INTO notes VALUES ('late')"):
+        with connect(depot.port) as conn:
+            conn.execute("BEGIN; LOCK TABLE notes")
+            tablet.run([f"INSERT INTO counts VALUES ({key}, 0)", f"UPDATE counts SET n = {key}0 WHERE id = 1", also])
+            f.sync()
+            got = [ask(conn, "UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING n"), ask(conn, f"INSERT INTO counts VALUES ({key}, 1)")]
+            f.expect(got == [[(f"{key}1",)], "ERROR 23505"], f"read-committed: {got}")
+
+
+@case("stuck", "SCHEMA-25")
+def merged_row_fails_a_migration_on_a_busy_depot(f):
+    """Rows arrive between a migration's UPDATE and its new constraints, and another session commits. It must finish, and they must be listed."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10), (2, 20)")
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; ALTER TABLE readings ADD depth int; UPDATE readings SET depth = mm")
+        tablet.run(["INSERT INTO readings VALUES (3, 10)", "UPDATE readings SET mm = -1 WHERE id = 2"])
+        f.sync()
+        depot.rows("INSERT INTO notes VALUES ('busy')")
+        steps = ["ALTER TABLE readings ALTER depth SET NOT NULL", "ALTER TABLE readings ADD CHECK (mm > 0)", "CREATE UNIQUE INDEX ON readings (mm)", "COMMIT"]
+        f.require((got := [ask(admin, sql) for sql in steps])[-1] == "COMMIT", f"finishes: {got}")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind, row_data ->> 'id' FROM siding.conflicts ORDER BY 1, 2", [("check", "2"), ("not_null", "3"), ("unique", "1"), ("unique", "3")])

@@ -168,6 +168,7 @@ impl Transaction {
                 "could not obtain lock on relation \"{name}\""
             );
         }
+        self.catch_up_with_table(relation);
         if mode >= TableLock::Exclusive && self.locks_held() > place {
             self.state.lock().exclusive.push((relation, place));
         }

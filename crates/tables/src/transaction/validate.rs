@@ -1,5 +1,6 @@
 //! Checking the rows that exist against a rule that is new. Rows that other nodes have yet to deliver cannot be
-//! checked, and are listed as conflicts if they turn out to break it.
+//! checked, and are listed as conflicts if they turn out to break it. So are those that were merged past the
+//! transaction's lock after it had read the table, or a migration might never finish on a busy depot.
 //!
 //! A rule is also checked when it is only defined anew, after a rename or a change of type. The rows that it lists
 //! already do not fail that, or one conflict would hold up every migration.
@@ -125,13 +126,19 @@ impl Transaction {
         mut visit: impl FnMut(&[Value]) -> Result<()>,
     ) -> Result<()> {
         let latest = self.latest();
+        let late = self.writes_past_lock(table.oid, &latest.stored);
+        let cells = Vec::from_iter(columns.iter().map(|it| table.columns[*it].storage.cell));
         let (mut scan, mut row, listed) = (
             latest.scan(table, columns)?,
             table.empty_row(),
             Listed::before(&latest),
         );
         while let Some(id) = scan.next(&mut row)? {
-            if let Err(error) = visit(&row) {
+            if let Some(late) = &late
+                && late.has_decided(&latest, table, id, &cells)?
+            {
+                self.state.lock().keeps_notes = true;
+            } else if let Err(error) = visit(&row) {
                 if !listed.has(table.oid, id, rule)? {
                     return Err(error);
                 }
