@@ -850,3 +850,48 @@ def merged_row_fails_a_migration_on_a_busy_depot(f):
     f.sync()
     for node in depot, tablet:
         arrives(f, node, "SELECT kind, row_data ->> 'id' FROM siding.conflicts ORDER BY 1, 2", [("check", "2"), ("not_null", "3"), ("unique", "1"), ("unique", "3")])
+
+
+@case("wrong", "SCHEMA-26")
+def snapshot_ignores_its_nodes_rules_after_an_unrelated_rewrite(f):
+    """One table is rewritten after a snapshot. The transaction must still obey what its node then does to others, even once it has read that table."""
+    for first, read in ("SELECT 1", [("1",)]), ("TABLE visits", [("1", "5")]):
+        node = f.add(f"alone{len(f.nodes)}")
+        trigger = "CREATE OR REPLACE FUNCTION guard() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {}; END$$"
+        node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)", "CREATE TYPE state AS ENUM ('new')", "CREATE TABLE jobs (state state)", trigger.format("RETURN NEW"),
+                  "CREATE TRIGGER guard BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION guard()"])
+        with connect(node.port) as conn:
+            conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()", trigger.format("RAISE 'closed'"), "ALTER TYPE state ADD VALUE 'parked'",
+                      "CREATE INDEX ON jobs (state)", "CREATE TABLE fresh (n int)"])
+            steps = [first, "INSERT INTO jobs VALUES ('new')", "INSERT INTO jobs VALUES ('parked')", "INSERT INTO fresh VALUES (1)", "CREATE INDEX ON fresh (n)",
+                     "INSERT INTO notes VALUES ('refused')"]
+            got = [ask(conn, sql) for sql in steps]
+        f.expect(got == [read, *["INSERT 0 1"] * 3, "CREATE INDEX", "ERROR P0001"], f"as-postgresql: {got}")
+
+
+@case("wrong", "SCHEMA-26")
+def catalogs_show_a_snapshots_tables_after_a_rebuild(f):
+    """As pg_dump does, a snapshot finds a table in the catalogs and then reads it. Its node has rebuilt the table before either."""
+    node = f.add("alone")
+    node.run(INVOICES)
+    steps = "SELECT oid FROM pg_class WHERE relname = 'invoices'", "TABLE invoices", "SELECT 'invoices'::regclass::oid"
+    before = [answer(node, sql) for sql in steps]
+    with connect(node.port) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1")
+        node.run([REBUILD])
+        f.expect((got := [ask(reader, sql) for sql in steps]) == before, f"one-snapshot: {before} was read as {got}")
+
+
+@case("promise", "SCHEMA-26")
+def unrelated_merged_schema_fails_a_snapshots_ddl(f):
+    """A peer changes one table. A REPEATABLE READ transaction may still migrate another, and must not then read half of the peer's change."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    with connect(north.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE notes")
+        south.run(["BEGIN; ALTER TABLE visits ADD twice int; UPDATE visits SET twice = seen * 2; COMMIT"])
+        f.sync()
+        got = [ask(conn, sql) for sql in ("ALTER TABLE notes ADD author text", "INSERT INTO notes VALUES ('a', 'b')", "SAVEPOINT s")]
+        f.expect(ask(conn, "TABLE visits") in ([("1", "5")], "ERROR 40001"), "one-snapshot: it read the new column")
+        got += [ask(conn, "ROLLBACK TO s"), ask(conn, "COMMIT")]
+    f.expect(got[-1] == "COMMIT", f"finishes: {got}")

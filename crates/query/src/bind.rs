@@ -78,6 +78,8 @@ pub struct Uses {
     /// Whether it may read tables that `locks` does not name: in a user's function, or through a
     /// system relation such as `siding.conflicts`.
     pub reads_indirectly: bool,
+    /// Whether it reads a relation that is computed, such as `pg_class`.
+    pub reads_catalogs: bool,
     /// Whether the node held every scope, if the plan depends on that.
     pub held_everything: Option<bool>,
 }

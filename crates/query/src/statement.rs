@@ -181,6 +181,9 @@ impl Prepared {
         for (relation, mode) in &self.bound.uses.locks {
             transaction.lock_table(*relation, *mode, Wait::Block)?;
         }
+        if self.bound.uses.reads_catalogs {
+            transaction.choose_schema(None, siding_tables::TableLock::AccessShare);
+        }
         if let Some(held_everything) = self.bound.uses.held_everything
             && held_everything != transaction.holds_everything()
         {

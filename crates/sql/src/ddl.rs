@@ -49,6 +49,10 @@ impl Runner {
             if !matches!(statement, Written::CreateTable(create) if create.persistence == ast::Persistence::Temporary)
             {
                 self.transaction.note_schema_attempt();
+                if !matches!(statement, Written::CreateTableAs(create) if create.persistence == ast::Persistence::Temporary)
+                {
+                    self.transaction.follow_newest_schema();
+                }
             }
         }
         match statement {

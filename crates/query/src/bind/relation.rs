@@ -77,6 +77,7 @@ impl Binder<'_> {
             Relation::View(view) => self.read_view(view, name)?,
             Relation::Virtual(relation) => {
                 self.uses.reads_indirectly = true;
+                self.uses.reads_catalogs = true;
                 let scan = VirtualScan {
                     relation: relation.clone(),
                     alias: name.into(),

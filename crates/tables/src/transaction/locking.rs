@@ -188,6 +188,7 @@ impl Transaction {
             // A constraint that is merged from now on may be one that the statement does not know.
             self.latest();
         }
+        self.choose_schema(Some(relation), mode);
         self.require_same_definition(relation, mode)
     }
 
