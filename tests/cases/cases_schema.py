@@ -895,3 +895,12 @@ def unrelated_merged_schema_fails_a_snapshots_ddl(f):
         f.expect(ask(conn, "TABLE visits") in ([("1", "5")], "ERROR 40001"), "one-snapshot: it read the new column")
         got += [ask(conn, "ROLLBACK TO s"), ask(conn, "COMMIT")]
     f.expect(got[-1] == "COMMIT", f"finishes: {got}")
+
+
+@case("wrong", "SCHEMA-27")
+def cascade_spares_child_of_parent_that_moved_before_its_commit(f):
+    """One transaction inserts a parent and a child, and then gives the parent another scope. Deleting the parent on the tablet must take the child."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "CREATE TABLE remarks (defect int REFERENCES defects ON DELETE CASCADE)", scopes=(1, 2))
+    tablet.run(["BEGIN; INSERT INTO defects VALUES (7, 1); INSERT INTO remarks VALUES (7); UPDATE defects SET region = 2; COMMIT", "DELETE FROM defects"])
+    f.expect(not (got := answer(tablet, "TABLE remarks")), f"cascades: {got} is left")

@@ -12,7 +12,7 @@
 //! ```
 
 use siding_members::Roster;
-use siding_store::{ColumnId, RowId};
+use siding_store::{ColumnId, RowId, ScopeId};
 use siding_values::Result;
 
 use super::Transaction;
@@ -25,6 +25,11 @@ use crate::layout::CellSource;
 use crate::renumbering::Parentage;
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
+
+/// A new row's id is only settled at its commit, by its scope, and a child may have noted it before.
+pub(super) fn is_same_row(one: RowId, other: RowId) -> bool {
+    one.born_in(ScopeId::GLOBAL) == other.born_in(ScopeId::GLOBAL)
+}
 
 impl Link<'_> {
     fn has_action(&self) -> bool {
@@ -139,7 +144,9 @@ impl Transaction {
         let version = latest.version(link.child, child)?.unwrap_or_default();
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
         let holders = committed.parents(&link, key)?;
-        if link.child_key().acknowledged_parent(&version)?.is_some() || holders.contains(&meant) {
+        if link.child_key().acknowledged_parent(&version)?.is_some()
+            || holders.iter().any(|it| is_same_row(*it, meant))
+        {
             return Ok(false);
         }
 
