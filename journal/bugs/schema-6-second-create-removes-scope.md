@@ -7,7 +7,7 @@
 **Fix.** A creation writes cells of its own, which count only where nobody has changed the field. And a table whose scope column was
 dropped by another node keeps new rows on the depots, where it used to become unscoped.
 
-**Tests.** The three cases of SCHEMA-6.
+**Tests.** The four cases of SCHEMA-6. The fourth, for a domain's dropped check, was found after the first fix.
 
 **Cost.** The format of definitions has changed, on disk, in backups and between peers. Old ones can still be read. Tablets cannot insert into a
 table that has lost its scope column until it is given another rule.

@@ -904,3 +904,13 @@ def cascade_spares_child_of_parent_that_moved_before_its_commit(f):
                            "CREATE TABLE remarks (defect int REFERENCES defects ON DELETE CASCADE)", scopes=(1, 2))
     tablet.run(["BEGIN; INSERT INTO defects VALUES (7, 1); INSERT INTO remarks VALUES (7); UPDATE defects SET region = 2; COMMIT", "DELETE FROM defects"])
     f.expect(not (got := answer(tablet, "TABLE remarks")), f"cascades: {got} is left")
+
+
+@case("wrong", "SCHEMA-6")
+def second_create_domain_brings_a_dropped_check_back(f):
+    """One depot creates a domain and drops its check. Another runs only the first step, later. The check must stay dropped."""
+    create = "CREATE DOMAIN gauge AS int CHECK (VALUE > 0)"
+    north, south = apart(f, [], [create, "ALTER DOMAIN gauge DROP CONSTRAINT gauge_check"], [create])
+    f.sync()
+    for node in north, south:
+        f.expect((got := answer(node, "SELECT (-1)::gauge")) == [("-1",)], f"stays-dropped: {got}")
