@@ -914,3 +914,21 @@ def second_create_domain_brings_a_dropped_check_back(f):
     f.sync()
     for node in north, south:
         f.expect((got := answer(node, "SELECT (-1)::gauge")) == [("-1",)], f"stays-dropped: {got}")
+
+
+@case("loss", "SCHEMA-28")
+def copy_and_delete_destroys_merged_rows(f):
+    """One transaction copies a table, with no lock, and deletes its rows. What a tablet delivers in between must be kept or listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE archive (id int, mm int)")
+    copies = ["INSERT INTO archive TABLE readings", "CREATE TABLE copy AS TABLE readings", "CREATE TEMP TABLE scratch AS TABLE readings",
+              "MERGE INTO archive a USING readings r ON a.id = r.id WHEN NOT MATCHED THEN INSERT VALUES (r.id, r.mm)"]
+    for n, copy in enumerate(copies, 1):
+        tablet.rows(f"INSERT INTO readings VALUES ({n}, 10)")
+        f.sync()
+        with connect(depot.port) as admin:
+            admin.execute(f"BEGIN; {copy}")
+            tablet.run([f"UPDATE readings SET mm = 700{n}", f"INSERT INTO readings VALUES (1{n}, 800{n})"])
+            f.sync()
+            admin.execute("DELETE FROM readings; COMMIT")
+        f.sync()
+        expect_kept(f, depot, [f"700{n}", f"800{n}"], "readings", "archive")

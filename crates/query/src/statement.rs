@@ -181,6 +181,18 @@ impl Prepared {
         for (relation, mode) in &self.bound.uses.locks {
             transaction.lock_table(*relation, *mode, Wait::Block)?;
         }
+        if let Step::Write(write) = &self.bound.plan.root.step
+            && matches!(
+                write.command,
+                crate::Command::Insert | crate::Command::Merge
+            )
+        {
+            for (relation, mode) in &self.bound.uses.locks {
+                if *mode == siding_tables::TableLock::AccessShare {
+                    transaction.note_copy(*relation);
+                }
+            }
+        }
         if self.bound.uses.reads_catalogs {
             transaction.choose_schema(None, siding_tables::TableLock::AccessShare);
         }
