@@ -9,13 +9,14 @@ column, and a child that it had moved was taken back by a cascade.
 
 - A late NULL in a dropped column counts, unless it is part of the row's insert.
 - DROP TABLE deletes with the earliest version, and marks each row. A real delete beats that, and the mark then keeps the row listed and uncollected.
+  So does a DELETE on a depot whose transaction may have copied the table (see SCHEMA-28) and also inserts into it.
 - An UPDATE of a foreign key that has an action also keeps the value in a second cell (`choices.rs`), and the action notes which such value it saw.
   Giving the cascade the version of a conversion would have let the move win, but then two concurrent renumberings of one parent could have
   left its children with the key that lost.
 
-**Tests.** The four cases of SCHEMA-5.
+**Tests.** The five cases of SCHEMA-5.
 
 **Cost.** One more cell for each dropped row and for each such UPDATE. What is in a fingerprint has changed, so the formats on disk and between peers have.
 A late delete or NULL is listed also where nothing was copied.
 
-**What is left.** A delete by a restored or revoked node, for which collection has not waited, is not listed. Nor is one of a row that a migration has itself deleted with DELETE and inserted anew.
+**What is left.** A delete by a restored or revoked node, for which collection has not waited, is not listed.

@@ -932,3 +932,20 @@ def copy_and_delete_destroys_merged_rows(f):
             admin.execute("DELETE FROM readings; COMMIT")
         f.sync()
         expect_kept(f, depot, [f"700{n}", f"800{n}"], "readings", "archive")
+
+
+@case("loss", "SCHEMA-5")
+def late_delete_undone_by_delete_and_reinsert(f):
+    """A depot copies a table, deletes its rows and inserts them anew. A tablet's deletes, during and after that, must be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10), (2, 20), (3, 30)")
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; CREATE TEMP TABLE copy AS TABLE readings")
+        tablet.rows("DELETE FROM readings WHERE id = 1")
+        f.sync()
+        tablet.cut()
+        tablet.rows("DELETE FROM readings WHERE id = 2")
+        admin.execute("DELETE FROM readings; INSERT INTO readings TABLE copy; COMMIT")
+    tablet.heal()
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts ORDER BY 1", [("1", "true"), ("2", "true")])
