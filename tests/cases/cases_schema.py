@@ -949,3 +949,30 @@ def late_delete_undone_by_delete_and_reinsert(f):
     f.sync()
     for node in depot, tablet:
         arrives(f, node, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts ORDER BY 1", [("1", "true"), ("2", "true")])
+
+
+def renumber_one_twin_and_delete_the_other(f, north):
+    north.run(["UPDATE defects SET id = 8 WHERE note = 'north'", "DELETE FROM defects WHERE note = 'south'"])
+    f.expect(north.rows("TABLE remarks") == [(8,)] or listed(north), f"kept-or-listed: the remarks are {north.rows('TABLE remarks')}")
+
+
+TWINS = ["CREATE TABLE defects (id int PRIMARY KEY, note text)", "CREATE TABLE remarks (defect int)"]
+CASCADE = "ALTER TABLE remarks ADD FOREIGN KEY (defect) REFERENCES defects ON UPDATE CASCADE ON DELETE CASCADE"
+NORTHS_DEFECT = ["INSERT INTO defects VALUES (7, 'north')", "INSERT INTO remarks VALUES (7)", CASCADE]
+
+
+@case("loss", "SCHEMA-7")
+def cascade_deletes_child_that_is_older_than_the_twin(f):
+    """A child has no note of its parent, since it is older than its foreign key. It is older than the twin too, so it cannot be the twin's."""
+    north, _ = apart(f, TWINS, NORTHS_DEFECT, ["INSERT INTO defects VALUES (7, 'south')"])
+    f.sync()
+    renumber_one_twin_and_delete_the_other(f, north)
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
+    """The same where the twin came first, so that nothing tells whose the child is. It goes with the wrong one, unlisted."""
+    _, north = apart(f, TWINS, ["INSERT INTO defects VALUES (7, 'south')"], NORTHS_DEFECT)
+    f.sync()
+    renumber_one_twin_and_delete_the_other(f, north)

@@ -18,7 +18,7 @@ use siding_values::Result;
 use super::Transaction;
 use super::rows::Change;
 use crate::catalog::identity::{WITNESS_CELLS, hash_within};
-use crate::catalog::{Catalog, ReferentialAction, ScopeRule};
+use crate::catalog::{Catalog, ReferentialAction, ScopeRule, Table};
 use crate::errors::from_store;
 use crate::keys::{Link, Reference};
 use crate::layout::CellSource;
@@ -85,6 +85,48 @@ impl Snapshot {
             }
             _ => Ok(None),
         }
+    }
+
+    /// The same for a child of a key that several rows had before the transaction.
+    ///
+    /// A child with no note, such as one from before the node had peers, was not written under a row that
+    /// got the key after it. That may leave only the first to have the key.
+    pub(super) fn twin_of_child(
+        &self,
+        link: &Link,
+        key: &[u8],
+        child: RowId,
+    ) -> Result<Option<RowId>> {
+        if let Some(meant) = self.written_under(link, child)? {
+            return Ok(Some(meant));
+        }
+        let written_at = |table: &Table, row, columns: &[usize]| -> Result<_> {
+            let document = self.stored.document(table.key(row)).map_err(from_store)?;
+            let cells = columns.iter().map(|it| table.columns[*it].storage.cell);
+            Ok(cells
+                .filter_map(|it| Some(document.cell(it)?.version.time))
+                .max())
+        };
+        let committed = Snapshot::committed(self.stored.clone(), &self.reader.interrupt, None);
+        let mut twins = Vec::new();
+        for twin in committed.parents(link, key)? {
+            twins.push((
+                written_at(link.parent, twin, &link.key.parent_columns)?,
+                twin,
+            ));
+        }
+        twins.sort_unstable();
+        Ok(
+            match (
+                &twins[..],
+                written_at(link.child, child, &link.key.columns)?,
+            ) {
+                ([(_, first), (Some(second), _), ..], Some(child)) if child < *second => {
+                    Some(*first)
+                }
+                _ => None,
+            },
+        )
     }
 }
 
