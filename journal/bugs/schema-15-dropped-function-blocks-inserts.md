@@ -11,4 +11,4 @@
 **Cost.** The mark of a dropped function has a value now. Once any function has been dropped, each change of the schema looks at every default and CHECK.
 
 **What is left.** A default that uses a sequence or an extension which was dropped meanwhile still fails until it is set again. So does a
-kept function that calls another dropped one.
+kept function that calls another dropped one. `dropped_sequence_blocks_inserts` and `dropped_extension_blocks_inserts` are expected to fail.

@@ -6,4 +6,4 @@
 
 **Test.** `enum_array_literal_ignores_rename`. It cost nothing.
 
-**What is left.** A label inside the text of a composite value is still not renamed.
+**What is left.** A label inside the text of a composite value is still not renamed: `label_in_composite_literal_ignores_rename` is expected to fail.

@@ -10,3 +10,4 @@ that a merge evaluates is now that expression's error. Any other panic of a merg
 **Tests.** The two cases of SCHEMA-2.
 
 **What is left.** Such a CHECK is still shown but holds nothing, and `pg_dump` writes it in a form that does not restore. Drop it, and add it for the new type.
+`check_that_met_a_type_change_does_not_restore` shows that, and is expected to fail.

@@ -976,3 +976,32 @@ def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
     _, north = apart(f, TWINS, ["INSERT INTO defects VALUES (7, 'south')"], NORTHS_DEFECT)
     f.sync()
     renumber_one_twin_and_delete_the_other(f, north)
+
+
+@expected_failure
+@case("promise", "SCHEMA-2")
+def check_that_met_a_type_change_does_not_restore(f):
+    """One depot changes a column's type while another adds a CHECK for the old one. What pg_dump would write for the table's constraints must be valid."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD CHECK (seen / 86400 > 0)"])
+    f.sync()
+    for definition, in north.rows("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'"):
+        f.expect(not (state := north.state(f"CREATE TEMP TABLE restored (LIKE visits, {definition})")), f"restores: {definition} gets {state}")
+
+
+@expected_failure
+@case("stuck", "SCHEMA-15")
+def dropped_extension_blocks_inserts(f):
+    """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
+    north, _ = apart(f, ['CREATE EXTENSION "uuid-ossp"', "CREATE TABLE jobs (token uuid)"], ['DROP EXTENSION "uuid-ossp"'],
+                     ["ALTER TABLE jobs ALTER token SET DEFAULT uuid_generate_v4()"])
+    f.sync()
+    f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-16")
+def label_in_composite_literal_ignores_rename(f):
+    """A default is the text of a composite value with a label in it. It must follow RENAME VALUE, and not take the label that gets the old name."""
+    differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE finding AS (sev sev, mm int)", "CREATE TABLE jobs (finding finding DEFAULT '(high,1)')",
+                                "ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
+                            "INSERT INTO jobs DEFAULT VALUES RETURNING *", [("(urgent,1)",)])
