@@ -805,3 +805,203 @@ def dropped_sequence_blocks_inserts(f):
     north, _ = apart(f, ["CREATE SEQUENCE tickets", "CREATE TABLE jobs (ticket int)"], ["DROP SEQUENCE tickets"], ["ALTER TABLE jobs ALTER ticket SET DEFAULT nextval('tickets')"])
     f.sync()
     f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")
+
+
+@case("wrong", "PROM-9")
+def delete_after_for_update_lists_just_what_it_did_not_read(f):
+    """A peer's update arrives after FOR UPDATE. It counts as seen only if a later lock or RETURNING reads its column."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT id, 0 FROM generate_series(1, 4) id")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT * FROM readings FOR UPDATE")
+        tablet.rows("UPDATE readings SET mm = 7000 + id")
+        f.sync()
+        conn.execute("SELECT mm FROM readings WHERE id = 1 FOR UPDATE; DELETE FROM readings WHERE id = 1")
+        conn.execute("DELETE FROM readings WHERE id = 2 RETURNING *")
+        conn.execute("SELECT id FROM readings WHERE id = 3 FOR UPDATE; DELETE FROM readings WHERE id = 3")
+        conn.execute("DELETE FROM readings WHERE id = 4 RETURNING id; COMMIT")
+    got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [("7003",), ("7004",)], f"listed-unless-seen: {got}")
+
+
+@case("wrong", "SCHEMA-25")
+def lock_on_one_table_hides_merges_into_another(f):
+    """A READ COMMITTED transaction has locked one table. It must still see, add to and respect what a tablet delivers to another."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE counts (id int PRIMARY KEY, n int)", "INSERT INTO counts VALUES (1, 0)")
+    for key, also in (2, "SELECT 1"), (3, "INSERT INTO notes VALUES ('late')"):
+        with connect(depot.port) as conn:
+            conn.execute("BEGIN; LOCK TABLE notes")
+            tablet.run([f"INSERT INTO counts VALUES ({key}, 0)", f"UPDATE counts SET n = {key}0 WHERE id = 1", also])
+            f.sync()
+            got = [ask(conn, "UPDATE counts SET n = n + 1 WHERE id = 1 RETURNING n"), ask(conn, f"INSERT INTO counts VALUES ({key}, 1)")]
+            f.expect(got == [[(f"{key}1",)], "ERROR 23505"], f"read-committed: {got}")
+
+
+@case("stuck", "SCHEMA-25")
+def merged_row_fails_a_migration_on_a_busy_depot(f):
+    """Rows arrive between a migration's UPDATE and its new constraints, and another session commits. It must finish, and they must be listed."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10), (2, 20)")
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; ALTER TABLE readings ADD depth int; UPDATE readings SET depth = mm")
+        tablet.run(["INSERT INTO readings VALUES (3, 10)", "UPDATE readings SET mm = -1 WHERE id = 2"])
+        f.sync()
+        depot.rows("INSERT INTO notes VALUES ('busy')")
+        steps = ["ALTER TABLE readings ALTER depth SET NOT NULL", "ALTER TABLE readings ADD CHECK (mm > 0)", "CREATE UNIQUE INDEX ON readings (mm)", "COMMIT"]
+        f.require((got := [ask(admin, sql) for sql in steps])[-1] == "COMMIT", f"finishes: {got}")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind, row_data ->> 'id' FROM siding.conflicts ORDER BY 1, 2", [("check", "2"), ("not_null", "3"), ("unique", "1"), ("unique", "3")])
+
+
+@case("wrong", "SCHEMA-26")
+def snapshot_ignores_its_nodes_rules_after_an_unrelated_rewrite(f):
+    """One table is rewritten after a snapshot. The transaction must still obey what its node then does to others, even once it has read that table."""
+    for first, read in ("SELECT 1", [("1",)]), ("TABLE visits", [("1", "5")]):
+        node = f.add(f"alone{len(f.nodes)}")
+        trigger = "CREATE OR REPLACE FUNCTION guard() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {}; END$$"
+        node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)", "CREATE TYPE state AS ENUM ('new')", "CREATE TABLE jobs (state state)", trigger.format("RETURN NEW"),
+                  "CREATE TRIGGER guard BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION guard()"])
+        with connect(node.port) as conn:
+            conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()", trigger.format("RAISE 'closed'"), "ALTER TYPE state ADD VALUE 'parked'",
+                      "CREATE INDEX ON jobs (state)", "CREATE TABLE fresh (n int)"])
+            steps = [first, "INSERT INTO jobs VALUES ('new')", "INSERT INTO jobs VALUES ('parked')", "INSERT INTO fresh VALUES (1)", "CREATE INDEX ON fresh (n)",
+                     "INSERT INTO notes VALUES ('refused')"]
+            got = [ask(conn, sql) for sql in steps]
+        f.expect(got == [read, *["INSERT 0 1"] * 3, "CREATE INDEX", "ERROR P0001"], f"as-postgresql: {got}")
+
+
+@case("wrong", "SCHEMA-26")
+def catalogs_show_a_snapshots_tables_after_a_rebuild(f):
+    """As pg_dump does, a snapshot finds a table in the catalogs and then reads it. Its node has rebuilt the table before either."""
+    node = f.add("alone")
+    node.run(INVOICES)
+    steps = "SELECT oid FROM pg_class WHERE relname = 'invoices'", "TABLE invoices", "SELECT 'invoices'::regclass::oid"
+    before = [answer(node, sql) for sql in steps]
+    with connect(node.port) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1")
+        node.run([REBUILD])
+        f.expect((got := [ask(reader, sql) for sql in steps]) == before, f"one-snapshot: {before} was read as {got}")
+
+
+@case("promise", "SCHEMA-26")
+def unrelated_merged_schema_fails_a_snapshots_ddl(f):
+    """A peer changes one table. A REPEATABLE READ transaction may still migrate another, and must not then read half of the peer's change."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    with connect(north.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE notes")
+        south.run(["BEGIN; ALTER TABLE visits ADD twice int; UPDATE visits SET twice = seen * 2; COMMIT"])
+        f.sync()
+        got = [ask(conn, sql) for sql in ("ALTER TABLE notes ADD author text", "INSERT INTO notes VALUES ('a', 'b')", "SAVEPOINT s")]
+        f.expect(ask(conn, "TABLE visits") in ([("1", "5")], "ERROR 40001"), "one-snapshot: it read the new column")
+        got += [ask(conn, "ROLLBACK TO s"), ask(conn, "COMMIT")]
+    f.expect(got[-1] == "COMMIT", f"finishes: {got}")
+
+
+@case("wrong", "SCHEMA-27")
+def cascade_spares_child_of_parent_that_moved_before_its_commit(f):
+    """One transaction inserts a parent and a child, and then gives the parent another scope. Deleting the parent on the tablet must take the child."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "CREATE TABLE remarks (defect int REFERENCES defects ON DELETE CASCADE)", scopes=(1, 2))
+    tablet.run(["BEGIN; INSERT INTO defects VALUES (7, 1); INSERT INTO remarks VALUES (7); UPDATE defects SET region = 2; COMMIT", "DELETE FROM defects"])
+    f.expect(not (got := answer(tablet, "TABLE remarks")), f"cascades: {got} is left")
+
+
+@case("wrong", "SCHEMA-6")
+def second_create_domain_brings_a_dropped_check_back(f):
+    """One depot creates a domain and drops its check. Another runs only the first step, later. The check must stay dropped."""
+    create = "CREATE DOMAIN gauge AS int CHECK (VALUE > 0)"
+    north, south = apart(f, [], [create, "ALTER DOMAIN gauge DROP CONSTRAINT gauge_check"], [create])
+    f.sync()
+    for node in north, south:
+        f.expect((got := answer(node, "SELECT (-1)::gauge")) == [("-1",)], f"stays-dropped: {got}")
+
+
+@case("loss", "SCHEMA-28")
+def copy_and_delete_destroys_merged_rows(f):
+    """One transaction copies a table, with no lock, and deletes its rows. What a tablet delivers in between must be kept or listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE archive (id int, mm int)")
+    copies = ["INSERT INTO archive TABLE readings", "CREATE TABLE copy AS TABLE readings", "CREATE TEMP TABLE scratch AS TABLE readings",
+              "MERGE INTO archive a USING readings r ON a.id = r.id WHEN NOT MATCHED THEN INSERT VALUES (r.id, r.mm)"]
+    for n, copy in enumerate(copies, 1):
+        tablet.rows(f"INSERT INTO readings VALUES ({n}, 10)")
+        f.sync()
+        with connect(depot.port) as admin:
+            admin.execute(f"BEGIN; {copy}")
+            tablet.run([f"UPDATE readings SET mm = 700{n}", f"INSERT INTO readings VALUES (1{n}, 800{n})"])
+            f.sync()
+            admin.execute("DELETE FROM readings; COMMIT")
+        f.sync()
+        expect_kept(f, depot, [f"700{n}", f"800{n}"], "readings", "archive")
+
+
+@case("loss", "SCHEMA-5")
+def late_delete_undone_by_delete_and_reinsert(f):
+    """A depot copies a table, deletes its rows and inserts them anew. A tablet's deletes, during and after that, must be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10), (2, 20), (3, 30)")
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; CREATE TEMP TABLE copy AS TABLE readings")
+        tablet.rows("DELETE FROM readings WHERE id = 1")
+        f.sync()
+        tablet.cut()
+        tablet.rows("DELETE FROM readings WHERE id = 2")
+        admin.execute("DELETE FROM readings; INSERT INTO readings TABLE copy; COMMIT")
+    tablet.heal()
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts ORDER BY 1", [("1", "true"), ("2", "true")])
+
+
+def renumber_one_twin_and_delete_the_other(f, north):
+    north.run(["UPDATE defects SET id = 8 WHERE note = 'north'", "DELETE FROM defects WHERE note = 'south'"])
+    f.expect(north.rows("TABLE remarks") == [(8,)] or listed(north), f"kept-or-listed: the remarks are {north.rows('TABLE remarks')}")
+
+
+TWINS = ["CREATE TABLE defects (id int PRIMARY KEY, note text)", "CREATE TABLE remarks (defect int)"]
+CASCADE = "ALTER TABLE remarks ADD FOREIGN KEY (defect) REFERENCES defects ON UPDATE CASCADE ON DELETE CASCADE"
+NORTHS_DEFECT = ["INSERT INTO defects VALUES (7, 'north')", "INSERT INTO remarks VALUES (7)", CASCADE]
+
+
+@case("loss", "SCHEMA-7")
+def cascade_deletes_child_that_is_older_than_the_twin(f):
+    """A child has no note of its parent, since it is older than its foreign key. It is older than the twin too, so it cannot be the twin's."""
+    north, _ = apart(f, TWINS, NORTHS_DEFECT, ["INSERT INTO defects VALUES (7, 'south')"])
+    f.sync()
+    renumber_one_twin_and_delete_the_other(f, north)
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
+    """The same where the twin came first, so that nothing tells whose the child is. It goes with the wrong one, unlisted."""
+    _, north = apart(f, TWINS, ["INSERT INTO defects VALUES (7, 'south')"], NORTHS_DEFECT)
+    f.sync()
+    renumber_one_twin_and_delete_the_other(f, north)
+
+
+@expected_failure
+@case("promise", "SCHEMA-2")
+def check_that_met_a_type_change_does_not_restore(f):
+    """One depot changes a column's type while another adds a CHECK for the old one. What pg_dump would write for the table's constraints must be valid."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD CHECK (seen / 86400 > 0)"])
+    f.sync()
+    for definition, in north.rows("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'"):
+        f.expect(not (state := north.state(f"CREATE TEMP TABLE restored (LIKE visits, {definition})")), f"restores: {definition} gets {state}")
+
+
+@expected_failure
+@case("stuck", "SCHEMA-15")
+def dropped_extension_blocks_inserts(f):
+    """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
+    north, _ = apart(f, ['CREATE EXTENSION "uuid-ossp"', "CREATE TABLE jobs (token uuid)"], ['DROP EXTENSION "uuid-ossp"'],
+                     ["ALTER TABLE jobs ALTER token SET DEFAULT uuid_generate_v4()"])
+    f.sync()
+    f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-16")
+def label_in_composite_literal_ignores_rename(f):
+    """A default is the text of a composite value with a label in it. It must follow RENAME VALUE, and not take the label that gets the old name."""
+    differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE finding AS (sev sev, mm int)", "CREATE TABLE jobs (finding finding DEFAULT '(high,1)')",
+                                "ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
+                            "INSERT INTO jobs DEFAULT VALUES RETURNING *", [("(urgent,1)",)])
