@@ -411,8 +411,9 @@ impl Membership {
         Ok(())
     }
 
-    /// States which other nodes of its name this node has heard of, unless the name is known to be
-    /// shared anyway. It costs little unless there are new nodes.
+    /// States which other nodes of its name this node has heard of. A tablet does not once the name is
+    /// known to be shared anyway. A depot must, or it would be taken for one that has been replaced.
+    /// It costs little unless there are new nodes.
     pub fn note_namesakes(&self) -> Result<()> {
         let mut last_search = self.namesake_search.lock();
         let roster = self.roster();
@@ -428,10 +429,11 @@ impl Membership {
             return Ok(());
         };
         let mut unstated = roster.namesakes_of(&own)?;
-        let is_known = !roster.shared_names(&unstated)?.is_empty();
+        let is_depot = own.holdings == ScopeSet::Everything || own.rights.members;
+        let may_be_silent = !is_depot && !roster.shared_names(&unstated)?.is_empty();
         unstated.retain(|other| !own.namesakes.contains(&other.node));
         unstated.truncate(NAMESAKES_MAX - own.namesakes.len());
-        if !is_known && !unstated.is_empty() {
+        if !may_be_silent && !unstated.is_empty() {
             let mut change = Change::default();
             for Member { node, .. } in &unstated {
                 change.state(node_row(own.node), Kind::Namesake.column(node), node);
@@ -441,7 +443,7 @@ impl Membership {
         *last_search = Some(NamesakeSearch {
             at: Instant::now(),
             nodes,
-            is_complete: !is_known || unstated.is_empty(),
+            is_complete: !may_be_silent || unstated.is_empty(),
         });
         Ok(())
     }

@@ -281,10 +281,15 @@ impl siding_sync::Authority for Authority {
         // An old key never hears of the one that replaced it. That orders the two whatever the
         // depots' clocks said when they joined, so the times only settle what it leaves open.
         let by_key = HashMap::<NodeId, &Member>::from_iter(members.iter().map(|it| (it.node, it)));
+        // But a tablet that joins under a name which is known to be shared states nothing of others.
+        let shared_names = roster.shared_names(&members).unwrap_or_default();
         let mut replaced = HashSet::new();
         for member in &members {
             for other in member.namesakes.iter().filter_map(|node| by_key.get(node)) {
-                if other.name == member.name && !other.namesakes.contains(&member.node) {
+                let may_be_silent =
+                    other.joined_at > member.joined_at && shared_names.contains_key(&member.name);
+                let is_unaware = !may_be_silent && !other.namesakes.contains(&member.node);
+                if other.name == member.name && is_unaware {
                     replaced.insert(other.node);
                 }
             }
