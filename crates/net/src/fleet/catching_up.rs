@@ -339,8 +339,13 @@ impl Node {
                 continue;
             }
             let peer = self.authority.member(connection.peer);
+            // The peer may itself lack a scope that it was granted. Only a first copy waits until it has it.
+            let settled = match &status.fetched_scopes {
+                Some(fetched) if state.has_first_copy => held.union(fetched),
+                _ => held.clone(),
+            };
             let has_scope_to_send =
-                peer.is_some_and(|it| held.union(&due.intersection(&it.holdings)) != held);
+                peer.is_some_and(|it| settled.union(&due.intersection(&it.holdings)) != settled);
             let is_done = if status.holding_back {
                 !is_handing_over
             } else {

@@ -444,6 +444,11 @@ impl Round {
         wanted.intersection(&allowed)
     }
 
+    /// The scopes that the peer sends in this round, if it has them.
+    pub(crate) fn scopes_to_receive(&self) -> ScopeSet {
+        self.scopes.intersection(&self.setting.permissions.reads)
+    }
+
     /// The scopes that both nodes are to hold.
     fn mutual_scopes(&self) -> ScopeSet {
         self.scopes
