@@ -291,6 +291,7 @@ fn set_scope(call: &Call, choose: fn(&Table, usize) -> Result<ScopeRule>) -> Res
         return Err(error.with_hint("Give scopes to the tables that it reads. A tablet then sees the result for its own rows."));
     }
     let rule = choose(&table, column_position(&table, call.text(1))?)?;
+    runner.transaction.note_schema_attempt();
     void(runner.transaction.set_scope(oid, rule))
 }
 

@@ -46,8 +46,7 @@ impl Runner {
             Written::AlterRole { .. } | Written::SetDefault { role: Some(_), .. }
         ) {
             self.check_may_write(&tag)?;
-            if !matches!(statement, Written::CreateTable(create) if create.persistence == ast::Persistence::Temporary)
-            {
+            if may_concern_peers(statement) {
                 self.transaction.note_schema_attempt();
             }
         }
@@ -186,6 +185,15 @@ impl Runner {
             oid,
             name: name.to_owned(),
         }))
+    }
+}
+
+/// Roles and temporary tables belong to one node.
+fn may_concern_peers(statement: &Written) -> bool {
+    match statement {
+        Written::CreateTable(create) => create.persistence != ast::Persistence::Temporary,
+        Written::CreateRole { .. } | Written::DropRole { .. } | Written::GrantRole { .. } => false,
+        _ => true,
     }
 }
 

@@ -29,6 +29,7 @@ pub(super) fn set_attachment(call: &Call) -> Result<Value> {
     transaction.lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
     let table = runner.table(oid)?;
     let position = column_position(&table, call.text(1))?;
+    transaction.note_schema_attempt();
     void(transaction.set_attachment(&table.columns[position]))
 }
 
