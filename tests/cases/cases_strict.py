@@ -599,6 +599,16 @@ def redefined_sequence_repeats_a_tablets_keys(f):
     f.expect(found == [(str(first + 100),)], f"serial-keys: {found}")
 
 
+@case("wrong", "STRICT-31")
+def founder_obeys_restart_and_setval_below_loaded_keys(f):
+    """Keys are loaded by hand, and the founder restarts before it has used their sequences. It must then count from where it is told to."""
+    depot, _ = f.pair(*(f"CREATE TABLE {name} (id serial PRIMARY KEY); INSERT INTO {name} SELECT generate_series(1, 50)" for name in "ab"))
+    restart(depot)
+    depot.run(["ALTER SEQUENCE a_id_seq RESTART", "SELECT setval('b_id_seq', 10)"])
+    found = answer(depot, "SELECT nextval('a_id_seq'), nextval('b_id_seq')")
+    f.expect(found == [("1", "11")], f"obeys-setval: {found}")
+
+
 @expected_failure
 @case("stuck", "STRICT-22")
 def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):

@@ -51,6 +51,8 @@ pub(super) struct Setting {
     stays: bool,
     /// Whether the value is the greatest key, or the one after it.
     is_greatest_key: bool,
+    /// Whether the values that follow run into keys, which the caller so asks for again.
+    is_below_keys: bool,
     pub is_restart: bool,
 }
 
@@ -148,6 +150,7 @@ impl Setting {
             is_handed_out: false,
             stays: false,
             is_greatest_key: false,
+            is_below_keys: false,
             is_restart: false,
         };
         if subject.sequence.cycle {
@@ -167,6 +170,7 @@ impl Setting {
         let is_greatest_key =
             furthest.is_some_and(|key| (key..=key + layout.step).contains(&value));
         setting.is_greatest_key = is_greatest_key;
+        setting.is_below_keys = furthest.is_some_and(|key| key >= position.next_rank(&layout));
         let is_partial = !running.is_depot(&snapshot);
         let is_key = furthest.map_or(is_partial, |key| value <= key + layout.step);
         setting.is_handed_out = is_handed_out(value, is_key)
@@ -259,7 +263,7 @@ impl Running {
             self.count.position = position;
             self.count.plain.position = position;
             self.count.plain.extension = 0..0;
-            self.count.checks_plain &= !goes_back;
+            self.count.checks_plain &= !goes_back && !setting.is_below_keys;
             if goes_back || sequence.cycle {
                 self.count.plain.resets = self.count.plain.resets.saturating_add(1);
             }
