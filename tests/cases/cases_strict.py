@@ -316,8 +316,8 @@ def load_behind_a_quorum(f, lag):
     for client in clients:
         client.start()
     try:
-        until(lambda: writer.one("SELECT count(*) FROM ticks") > lag, 90, 0.5)
-        if far.one("SELECT count(*) FROM readings"):
+        has_lagged = until(lambda: writer.one("SELECT count(*) FROM ticks") > lag, 90, 0.5)
+        if not has_lagged or far.one("SELECT count(*) FROM readings"):
             raise Skip("this machine commits too slowly for the peer to lag that far")
         writer.links["far"].heal(Profile(100, 20, 0))
         arrived = until(lambda: far.one("SELECT count(*) FROM readings"), 60, 1)
