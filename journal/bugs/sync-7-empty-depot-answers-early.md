@@ -10,3 +10,4 @@ then only if every `--peer` has been caught up with, or, with no `--peer`, if no
 **Tests.** The case `emptied_depot_answers_after_one_tablet`.
 
 **Cost.** An empty depot with no `--peer` answers nobody until another depot has called it.
+If none is left, it needs a `--peer`, and its refusal says so.

@@ -436,10 +436,15 @@ impl Node {
             .dials
             .iter()
             .filter_map(|dial| Some(format!("{}: {}", dial.address, dial.explanation()?)));
-        let progress = peers
+        let mut progress = peers
             .connections()
             .next()
             .map(|connection| connection.describe_progress());
+        if let Some(progress) = progress.as_mut().filter(|_| peers.dials.is_empty()) {
+            progress.push_str(
+                "; it waits for a call from a node with all of its scopes. If none is left, name any member in --peer",
+            );
+        }
         progress
             .or(troubles.reduce(|all, next| format!("{all}; {next}")))
             .unwrap_or_else(|| "calling".to_owned())
