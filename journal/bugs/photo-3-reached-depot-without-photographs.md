@@ -16,5 +16,4 @@ records which other keeper has told it that it has each attachment of its own.
 **Cost.** A question for a value names the keeper that asks, which changes the protocol. A keeper has a record for each attachment that
 it wrote itself. After a keeper's restore, its tablets offer again all that they still keep for it.
 
-**What is left.** An attachment that two keepers have signed for, or one and its backup, is not taken back if both are lost: the author
-may have let it go.
+**What was left.** An attachment that two keepers had signed for was not taken back if both were lost. That is [SYNC-42](sync-42-both-keepers-lost.md).

@@ -112,6 +112,8 @@ struct OwnEnquiry {
 pub(crate) struct Deliveries {
     /// Taken before a connection's [`Lane`].
     state: Mutex<State>,
+    /// The peers that had commits of this node's, and have been found in this run to have left.
+    departed: Mutex<BTreeSet<NodeId>>,
 }
 
 #[derive(Default)]
@@ -167,8 +169,20 @@ impl Node {
     /// The clients' commits that no node of that kind, and in good standing, was last seen to have.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         self.store.unsynced(&|peer| {
-            (reached == Reached::Peer || self.is_depot(peer)) && !self.authority.has_left(&peer)
+            if self.authority.has_left(&peer) {
+                self.note_departure(peer);
+                return false;
+            }
+            reached == Reached::Peer || self.is_depot(peer)
         })
+    }
+
+    /// A keeper that has left is doubted once, as if it had been restored to nothing.
+    fn note_departure(&self, peer: NodeId) {
+        let is_news = self.deliveries.departed.lock().insert(peer);
+        if is_news {
+            self.note_restored_run(peer, 0);
+        }
     }
 
     /// Nothing marks a node as a depot. A regional one differs from a crew mate's tablet only in that it may invite.
