@@ -246,10 +246,13 @@ pub trait Sql {
     #[track_caller]
     fn eventually(&self, sql: &str, rows: &[&str]) {
         let start = Instant::now();
-        while self.rows(sql) != rows && start.elapsed() < PATIENCE {
+        let mut found = self.rows(sql);
+        while found != rows && start.elapsed() < PATIENCE {
             std::thread::sleep(Duration::from_millis(20));
+            found = self.rows(sql);
         }
-        self.expect(sql, rows);
+        // Not read again: `siding.collection`, for one, shows a row for a moment whenever a peer's epoch begins.
+        assert_eq!(found, rows, "{sql}");
     }
 
     #[track_caller]
