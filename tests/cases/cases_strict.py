@@ -610,6 +610,24 @@ def founder_obeys_restart_and_setval_below_loaded_keys(f):
 
 
 @expected_failure
+@case("stuck", "STRICT-32")
+def disowned_tablet_delivers_a_scope_that_its_new_invite_lacks(f):
+    """Only a distrusted depot knew of a tablet. Its new invite is for another region, and it must deliver its work in the old one."""
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    depot = f.add("depot", [founder])
+    f.settle()
+    depot.cut()
+    tablet = f.add("tablet", [depot], (1,))
+    depot.kill()
+    tablet.rows(add_defects(10))
+    founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    tablet.links = {"founder": fleet.Link(f.emu, founder.sync_port, LAN)}
+    restart(tablet, invite=founder.one("SELECT siding.create_invite(ARRAY['2'])"))
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 10, 0.5), f"delivers: {errors(tablet)}")
+
+
+@expected_failure
 @case("stuck", "STRICT-22")
 def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):
     """A tablet has a change of the schema that only its distrusted depot knew of. With a new invite it must deliver its own rows, without that change."""
