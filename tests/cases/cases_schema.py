@@ -1,9 +1,11 @@
 """Schema changes that meet each other, offline writes or open transactions; and constraints and isolation on one node.
 
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
+import itertools
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import psycopg
 from rig import Profile, answer, case, connect, expected_failure, fleet, listed, until
@@ -193,7 +195,6 @@ def same_named_domain_stops_sync(f, trigger=True):
     arrives(f, south, "SELECT body FROM notes", [("north",)])
 
 
-@expected_failure
 @case("stuck", "SCHEMA-15")
 def dropped_function_blocks_inserts(f, trigger=True):
     """One depot drops an unused function while another uses it in a CHECK. No node can insert into the table, even once it is created again."""
@@ -206,7 +207,6 @@ def dropped_function_blocks_inserts(f, trigger=True):
     f.expect(not listed(north), f"listed-rightly: {listed(north)}")
 
 
-@expected_failure
 @case("promise", "SCHEMA-18")
 def generated_twin_column_breaks_index(f, trigger=True):
     """Two depots add one column, plain and generated. An index on a column computed from it then disagrees with its rows."""
@@ -398,7 +398,6 @@ def same_named_column_changes_values(f, trigger=True):
     f.expect(rows == [("0.4", "2027-02-01 10:30:00", None)] or listed(north), f"kept-or-listed: the row is now {rows}, and nothing is listed")
 
 
-@expected_failure
 @case("promise", "SCHEMA-10")
 def concurrent_constraint_vanishes(f):
     """Of two different constraints that depots add while apart, one vanishes, so the rows that break it are not listed."""
@@ -500,7 +499,6 @@ def cascade_ignores_constraint_it_waited_for(f, trigger=True):
     f.expect(outcome in ("ERROR 23502", "ERROR 40001"), f"enforced: the DELETE gives {outcome}, and jobs has {answer(node, 'SELECT * FROM jobs')}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-14")
 def serializable_overlooks_constraint_reads(f):
     """SERIALIZABLE commits histories that no serial order explains, by way of a foreign key and of ON CONFLICT. PostgreSQL gives 40001 for both."""
@@ -522,7 +520,6 @@ def serializable_overlooks_constraint_reads(f):
         f.expect(outcomes != ["INSERT 0 0", [], "COMMIT"], "serializable: one transaction found a name both taken and absent")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-14")
 def strict_serializable_report_misses_receipt(f, trigger=True):
     """In strict mode, a SERIALIZABLE report sees a batch closed while that commit waits for its peer. A receipt then still joins the closed batch."""
@@ -555,7 +552,6 @@ def left_join_for_update_pairs_wrong_rows(f):
         f.expect((rows := finish()) in ([("2", None)], [("2", "2")]), f"join-holds: joined on equality, it gives {rows}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-16")
 def enum_array_literal_ignores_rename(f):
     """After RENAME VALUE, an array of labels in a default or a view keeps the old text: it fails, or means another label once the name is reused."""
@@ -624,3 +620,145 @@ def unscoped_twins_keep_their_own_children(f):
     north.run(["UPDATE defects SET id = 8 WHERE author = 'south'", "DELETE FROM defects WHERE author = 'north'"])
     arrives(f, north, "SELECT * FROM readings", [("8", "south")], 5)
     arrives(f, north, "SELECT table_name, row_data->>'author' FROM siding.conflicts", [("orders", "south")], 5)
+
+
+@case("stuck", "SCHEMA-15")
+def kept_function_goes_with_its_last_use(f):
+    """A dropped function that a default and a CHECK still use goes when they do, unless it was created again meanwhile."""
+    function = "CREATE OR REPLACE FUNCTION {}() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'"
+    north, south = apart(f, [function.format("one"), function.format("least_mm"), "CREATE TABLE readings (mm int)"], ["DROP FUNCTION one, least_mm"],
+                         ["ALTER TABLE readings ALTER mm SET DEFAULT one(), ADD CHECK (mm >= least_mm())"])
+    f.sync()
+    north.run(["INSERT INTO readings DEFAULT VALUES", function.format("one"), "DROP TABLE readings"])
+    names = "SELECT proname FROM pg_proc WHERE proname IN ('one', 'least_mm')"
+    arrives(f, south, names, [("one",)])
+    south.rows("DROP FUNCTION one")
+    arrives(f, north, names, [])
+
+
+@case("loss", "SCHEMA-19")
+def rebuild_keeps_what_was_listed(f):
+    """A table has a late value of a dropped column and an update of a deleted row. A rebuild cannot copy those, so they stay listed."""
+    depot = migrated_while_offline(f, LIMITS, ["UPDATE limits SET mph = 7000 + id"], ["DELETE FROM limits WHERE id = 2", "ALTER TABLE limits DROP mph"])
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE limits; DROP TABLE limits; ALTER TABLE rebuilt RENAME TO limits; COMMIT"])
+    expect_kept(f, depot, ["7001", "7002"], "limits")
+
+
+def merged_past_the_lock(f, before, after):
+    """As `merged_during`, on a depot where another session commits too, so that the transaction sees the tablet's writes."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10), (3, 30)", "CREATE TABLE log (n int)")
+    with connect(depot.port) as admin:
+        for sql in ["BEGIN", *before]:
+            admin.execute(sql)
+        tablet.run(["INSERT INTO readings VALUES (2, 7001)", "UPDATE readings SET mm = 7002 WHERE id = 1", "DELETE FROM readings WHERE id = 3"])
+        f.sync()
+        depot.rows("INSERT INTO log VALUES (1)")
+        for sql in [*after, "COMMIT"]:
+            admin.execute(sql)
+    f.sync()
+    return depot
+
+
+@case("loss", "SCHEMA-1")
+def busy_rebuild_lists_what_it_missed(f):
+    """An insert, an update and a delete arrive between the copy and the DROP, and the transaction can see them."""
+    depot = merged_past_the_lock(f, ["CREATE TABLE rebuilt AS TABLE readings"], ["DROP TABLE readings", "ALTER TABLE rebuilt RENAME TO readings"])
+    expect_kept(f, depot, ["7001", "7002", "_deleted"], "readings")
+
+
+@case("loss", "SCHEMA-1")
+def delete_under_table_lock_lists_what_it_missed(f):
+    """A transaction locks a table, archives it and deletes every row."""
+    depot = merged_past_the_lock(f, ["LOCK TABLE readings", "CREATE TABLE archive AS TABLE readings"], ["DELETE FROM readings"])
+    expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
+
+
+@case("loss", "SCHEMA-1")
+def delete_after_for_update_lists_what_it_missed(f):
+    """A transaction locks a row, and later deletes it."""
+    depot = merged_past_the_lock(f, ["SELECT * FROM readings WHERE id = 1 FOR UPDATE"], ["DELETE FROM readings WHERE id = 1"])
+    expect_kept(f, depot, ["7002"], "readings")
+
+
+@case("loss", "SCHEMA-1")
+def migration_finishes_beside_merges(f):
+    """A row that arrives between the copy of a column and its NOT NULL does not fail the migration, and is listed."""
+    depot = merged_during(f, ["BEGIN", "ALTER TABLE readings ADD depth int", "UPDATE readings SET depth = mm"],
+                          ["ALTER TABLE readings ALTER depth SET NOT NULL", "ALTER TABLE readings DROP mm"], True)
+    arrives(f, depot, "SELECT depth FROM readings WHERE id = 1", [("10",)], 5)
+    expect_kept(f, depot, ["7001", "7002"], "readings")
+
+
+@case("loss", "SCHEMA-1")
+def alembic_rebuild_beside_a_tablet_and_a_dump(f):
+    """Alembic rebuilds a table while a tablet inserts. Nothing is lost, and each dump from another depot restores with the rows that were always there."""
+    north, south = two_depots(f, "CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings SELECT -i, 0 FROM generate_series(1, 1000) i")
+    tablet = f.add("tablet", [north], (1,))
+    f.settle()
+    url = lambda node: f"postgresql://siding:{fleet.PASSWORD}@127.0.0.1:{node.port}/siding"  # noqa: E731
+    script = Path(__file__).parent.parent / "clients/rebuild_with_alembic.py"
+    written, dumps = set(), []
+
+    def dump_all_along():
+        while alembic.poll() is None:
+            dumps.append(subprocess.run(["/usr/lib/postgresql/15/bin/pg_dump", "--clean", "--if-exists", url(south)], capture_output=True, text=True))
+    with subprocess.Popen(["/usr/bin/python3", script, url(north)]) as alembic, connect(tablet.port) as clerk:
+        (dumper := threading.Thread(target=dump_all_along)).start()
+        for key in itertools.takewhile(lambda _: alembic.poll() is None, itertools.count(1)):
+            if ask(clerk, f"INSERT INTO readings (id, mm) VALUES ({key}, {key})") == "INSERT 0 1":
+                written.add(key)
+            time.sleep(0.005)
+        dumper.join()
+    f.require(alembic.returncode == 0, "Alembic failed")
+    f.sync()
+    kept = {mm for mm, in north.rows("SELECT mm FROM readings UNION SELECT (row_data->>'mm')::int FROM siding.conflicts")}
+    f.expect(written <= kept, f"kept-or-listed: {len(written - kept)} of {len(written)} inserts are gone")
+    spare = f.add("spare")
+    for dump in dumps:
+        f.expect(dump.returncode == 0, f"dump-finishes: {dump.stderr}")
+        subprocess.run(["/usr/lib/postgresql/15/bin/psql", "-qv", "ON_ERROR_STOP=1", url(spare)], input=dump.stdout, text=True, check=True, stdout=subprocess.DEVNULL)
+        f.expect((count := spare.one("SELECT count(mm) FROM readings WHERE id < 0")) == 1000, f"dump-is-whole: it has {count} of 1000 rows")
+
+
+@case("loss", "SCHEMA-20")
+def deleted_row_is_listed_with_its_last_write(f):
+    """A tablet updates a column before and after a depot replaces it, and the row is deleted meanwhile. The entry has the second value."""
+    tables = [f"limits{n}" for n in range(8)]  # The order of two columns' cells depends on their table's name.
+    depot, tablet = f.pair(*(f"CREATE TABLE {t} (id int PRIMARY KEY, mph int); INSERT INTO {t} VALUES (1, 20)" for t in tables))
+    tablet.cut()
+    for t in tables:
+        tablet.rows(f"UPDATE {t} SET mph = 7001")
+        depot.run([f"ALTER TABLE {t} DROP mph, ADD mph int"])
+    tablet.heal()
+    f.sync()
+    tablet.cut()
+    for t in tables:
+        tablet.rows(f"UPDATE {t} SET mph = 7002")
+        depot.run([f"BEGIN; TABLE {t}; TRUNCATE {t}; COMMIT"])
+    tablet.heal()
+    f.sync()
+    arrives(f, depot, "SELECT DISTINCT row_data->>'mph' FROM siding.conflicts", [("7002",)], 5)
+
+
+@case("wrong", "SCHEMA-4")
+def snapshot_meets_its_own_nodes_migration(f):
+    """Another session migrates a table after a snapshot was taken, but before its first read. That read is right, or fails."""
+    node = f.add("alone")
+    node.run(INVOICES)
+    copy = "BEGIN; ALTER TABLE invoices ADD copy int; UPDATE invoices SET copy = net; ALTER TABLE invoices DROP net; ALTER TABLE invoices RENAME copy TO net; COMMIT"
+    for migration in REWRITE, REBUILD, copy:
+        with connect(node.port) as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            before = answer(node, "SELECT id, net FROM invoices")
+            node.run([migration])
+            f.expect((got := ask(reader, "SELECT id, net FROM invoices")) in (before, "ERROR 40001"), f"one-snapshot: {before} was read as {got}")
+
+
+@case("wrong", "SCHEMA-21")
+def domain_follows_its_enum(f):
+    """A domain's check takes a label that was added later, and its default follows a rename."""
+    node = f.add("alone")
+    node.run(["CREATE TYPE state AS ENUM ('new')", "CREATE DOMAIN label AS text CHECK (VALUE::state IS NOT NULL)", "CREATE DOMAIN phase AS state DEFAULT 'new'",
+              "CREATE TABLE jobs (label label, phase phase)", "ALTER TYPE state ADD VALUE 'parked'", "ALTER TYPE state RENAME VALUE 'new' TO 'open'"])
+    got = answer(node, "INSERT INTO jobs (label) VALUES ('parked') RETURNING *")
+    f.expect(got == [("parked", "open")] and not listed(node), f"as-postgresql: it gives {got}, and lists {listed(node)}")

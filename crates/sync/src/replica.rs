@@ -304,6 +304,13 @@ impl Replica {
             let transfers = &view.transfers;
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
         }
+        for &scope in view.snapshot.hidden_scopes() {
+            let reaches_it = |transfer: &Transfer| {
+                let mut repaired = transfer.manifest.repairs.iter();
+                transfer.scopes.contains(scope) || repaired.any(|scopes| scopes.contains(scope))
+            };
+            unwanted.extend(view.transfers.select(reaches_it));
+        }
         let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
         unwanted.extend(view.transfers.select(has_lapsed));
         for transfer in view.transfers.iter() {

@@ -6,6 +6,7 @@ use siding_tables::catalog::{Definition, Index, IndexKey, KeySource, ObjectKind}
 use siding_tables::{Oid, Table, TableLock};
 use siding_values::{Error, Result, bail, error};
 
+use super::constraint::by_column_oids;
 use super::expression::{check_immutable, collation, fields};
 use super::storage;
 use crate::runner::Runner;
@@ -75,6 +76,21 @@ pub fn as_written(table: &Table, index: &Index) -> Result<ast::CreateIndex> {
     })
 }
 
+/// What tells an index from another that a peer gives the same name: the rule that it enforces, if any.
+fn shape_of(table: &Table, written: &ast::CreateIndex) -> String {
+    if !written.unique {
+        return String::new();
+    }
+    let keys = Vec::from_iter(
+        written
+            .keys
+            .iter()
+            .map(|key| by_column_oids(table, &key.expr)),
+    );
+    let filter = written.filter.as_ref().map(|it| by_column_oids(table, it));
+    format!("{keys:?} {filter:?} {}", written.nulls_not_distinct)
+}
+
 /// The parts of the name of an index that was given none. A part that repeats gets a number.
 fn name_parts(written: &ast::CreateIndex) -> Vec<String> {
     let mut parts = Vec::new();
@@ -131,8 +147,12 @@ impl Runner {
         let index = self.bind_index(
             table,
             written,
-            self.transaction
-                .new_oid(ObjectKind::Index, table.oid, &name)?,
+            self.transaction.new_oid_by_shape(
+                ObjectKind::Index,
+                table.oid,
+                &name,
+                &shape_of(table, written),
+            )?,
             name,
         )?;
         self.store(Definition::Index(index.clone()))?;

@@ -94,6 +94,8 @@ pub(crate) struct Requirements {
     pub signers: Signers,
     /// Its writes to rows that the sender can have had only before they had scopes.
     pub late_edits: LateEdits,
+    /// For a tablet's, how much each signer's heads would add to those that are stored.
+    pub head_growth: BTreeMap<NodeId, i64>,
     /// The ordinary large values that its rows refer to. They are kept for as long as these live.
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
@@ -435,6 +437,9 @@ impl Transfer {
         known.blobs.extend(added.blobs);
         known.may_withdraw |= added.may_withdraw;
         self.memory += known.signers.merge(added.signers);
+        for (signer, bytes) in added.head_growth {
+            *known.head_growth.entry(signer).or_default() += bytes;
+        }
         self.memory += known.late_edits.merge(added.late_edits);
 
         if addition.is_last {
@@ -446,7 +451,8 @@ impl Transfer {
     /// Whether its sender may no longer write what it brings.
     pub(crate) fn has_lapsed(&self, authority: &dyn Authority) -> bool {
         let scopes = self.manifest.repairs.as_ref().unwrap_or(&self.scopes);
-        authority.has_lapsed(&self.peer, scopes)
+        let senders = [self.peer, self.first_sender()];
+        senders.iter().any(|it| authority.has_lapsed(it, scopes))
     }
 
     /// Whether the session that has `handle` may add to it.
