@@ -454,6 +454,57 @@ def losing_all_files_holds_up_no_row(f):
     forget_damage(f)
 
 
+def mate_delivers_without_the_value(f, calls_depot=True):
+    """The depot has a row from the author's mate, whose copy of its value was damaged. The author is off, and has the only sound one."""
+    depot = f.add("depot", flags=PROMPT)
+    depot.run([TABLE, SCOPE])
+    mate = f.add("mate", [depot], (1,), PROMPT, start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    author = f.add("author", [depot, mate] if calls_depot else [mate], (1,), PROMPT, start=False)
+    author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    author.start()
+    f.settle()
+    depot.stop()
+    take(author, [1], MB)
+    f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
+    author.stop()
+    flip_a_bit(files(mate)[0])
+    depot.start()
+    f.require(until(lambda: count(depot), 60), f"converges: {errors(mate)}")
+    return depot, mate, author
+
+
+def wipe_once_delivered(f, depot, author):
+    f.require(until(lambda: delivered(author), 90, 0.01), f"converges: {errors(author)}")
+    for node in f.nodes[1:]:
+        if node.proc.poll() is None:
+            node.kill()
+    f.expect((found := read(depot, 1)) == digest(1, MB), f"reached_depot: it was true, and the depot gives {found}")
+
+
+@case("loss", "PHOTO-29")
+def author_drops_a_scope_whose_value_the_depot_lacks(f):
+    """A mate delivers a row without its value. The author loses the scope, and must first send the only sound copy."""
+    depot, mate, author = mate_delivers_without_the_value(f)
+    mate.stop()
+    depot.rows("SELECT siding.set_scopes('author', ARRAY['2'])")
+    depot.kill()
+    depot.start()
+    author.heal(Profile(1, 100, 0))
+    author.start()
+    wipe_once_delivered(f, depot, author)
+
+
+@case("loss", "PHOTO-29")
+def author_behind_a_mate_waits_for_a_value_that_the_depot_lacks(f):
+    """The same for an author that hears of the depot only through that mate."""
+    depot, mate, author = mate_delivers_without_the_value(f, calls_depot=False)
+    author.heal(Profile(1, 100, 0))
+    author.start()
+    wipe_once_delivered(f, depot, author)
+
+
 def overwrite_damaged(f, key, *statements):
     depot, tablet = damaged_before_delivery(f, *statements)
     until(lambda: listed(tablet), 30)

@@ -267,6 +267,11 @@ impl Blobs {
         Ok(self.recover(id)?.is_some())
     }
 
+    /// Whether anything has a pin on the blob.
+    pub fn is_pinned(&self, id: &BlobId) -> bool {
+        self.pins.lock().contains_key(id)
+    }
+
     /// Whether the blob has failed a check, and no sound copy has come since.
     pub fn is_damaged(&self, id: &BlobId) -> bool {
         self.path(id, Form::Damaged).exists() && !self.has(id)

@@ -27,6 +27,7 @@
 
 mod channel;
 mod custody;
+mod excused;
 mod fetch;
 mod link;
 mod losses;
@@ -109,6 +110,8 @@ struct State {
     /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
     lent: BTreeSet<(BlobId, NodeId, u64)>,
     custody: Custody,
+    /// The ordinary values that rows were applied without, each with its author once that is known.
+    excused: BTreeMap<BlobId, Option<NodeId>>,
     /// What [`Exchange::tend`] has yet to look into.
     events: VecDeque<Event>,
     /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique.
@@ -165,6 +168,7 @@ impl Exchange {
             wants: BTreeMap::new(),
             lent: BTreeSet::new(),
             custody: Custody::default(),
+            excused: BTreeMap::new(),
             events: VecDeque::new(),
             counter: store.writers()[0].0 >> 1,
             full_until: None,

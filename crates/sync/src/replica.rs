@@ -110,6 +110,7 @@ impl Replica {
             config.staging_bytes_per_peer,
             wake.clone(),
         );
+        blobs.load_excused()?;
         Ok(Arc::new(Self {
             inbox: recover_inbox(&store, &*authority, &blobs, &config, now)?,
             quotas: blobs.row_quotas.clone(),

@@ -394,7 +394,11 @@ impl Node {
             if open.enquiry.asker == self.id {
                 continue;
             }
-            let positions = open.enquiry.positions_in(&snapshot)?;
+            let mut positions = open.enquiry.positions_in(&snapshot)?;
+            // The asker would take its ordinary values to be here too.
+            if self.replica.blobs().awaits_values_of(open.enquiry.asker) {
+                positions.fill(0);
+            }
             let known = open.statements.get(&(self.id, run));
             if known.is_some_and(|known| {
                 (known.is_restored, &known.positions) == (is_restored, &positions)

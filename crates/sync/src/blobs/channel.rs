@@ -340,7 +340,7 @@ impl BlobChannel {
         let (number, reply) = match decode(frame)? {
             Data::Reply { number, reply } => (number, reply),
             Data::News { blob, news } => {
-                self.receive_news(blob, news);
+                self.receive_news(blob, news)?;
                 return Ok(None);
             }
         };
@@ -422,13 +422,13 @@ impl BlobChannel {
         Ok(())
     }
 
-    fn receive_news(&self, blob: BlobId, news: News) {
+    fn receive_news(&self, blob: BlobId, news: News) -> Result<()> {
         let mut state = self.exchange.state.lock();
         let Some(want) = state.wants.get_mut(&blob) else {
-            return;
+            return Ok(());
         };
         if want.answers.get(&self.id) != Some(&Answer::Fetching) {
-            return;
+            return Ok(());
         }
         match news {
             News::Progress(bytes) if want.received_by_relay < bytes => {
@@ -439,10 +439,27 @@ impl BlobChannel {
             News::Arrived => state.note_answer(blob, self.id, Answer::Has { is_here: true }),
             News::Failed => state.note_answer(blob, self.id, Answer::Lacks),
             News::Lost => {
-                want.excuse(blob, self.peer);
-                state.note_answer(blob, self.id, Answer::Lacks);
+                drop(state);
+                self.do_without(blob)?;
             }
         }
+        Ok(())
+    }
+
+    /// Lets the peer's rows go on without an ordinary value that it has lost, once that is on disk.
+    fn do_without(&self, blob: BlobId) -> Result<()> {
+        let recorded = self.exchange.record_excuse(blob);
+        let mut state = self.exchange.state.lock();
+        if let Err(error) = recorded {
+            let Some(bad_disk) = error.of_bad_disk() else {
+                return Err(error);
+            };
+            state.note_bad_disk(blob, bad_disk);
+        } else if let Some(want) = state.wants.get_mut(&blob) {
+            want.excuse(blob, self.peer);
+        }
+        state.note_answer(blob, self.id, Answer::Lacks);
+        Ok(())
     }
 }
 

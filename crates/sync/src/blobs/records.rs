@@ -3,12 +3,13 @@
 //! ```text
 //! blobs/custody/ | blob     Record     how far an attachment has come, on a node that is no keeper
 //! blobs/arrived/ | blob     Arrival    it came before its row, and stays until that is applied
+//! blobs/excused/ | blob     -          its row was applied without it, and its author may have it
 //! blobs/held/ | blob | holder  -        a strict writer's prepared transaction refers to it
 //! blobs/backup/  | blob     Version    the last backup has it, and this write of it
 //! blobs/backups             u64        counts the backups
 //! ```
 //!
-//! Losing a record costs only time or room: an attachment without one is kept, and offered again.
+//! Losing a custody record costs only time or room: an attachment without one is kept, and offered again.
 //! One whose scope was dropped has no row to tell of it, so its record is in a keep file as well.
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use crate::error::Result;
 
 pub(super) const CUSTODY: &[u8] = b"blobs/custody/";
 pub(super) const ARRIVED: &[u8] = b"blobs/arrived/";
+pub(super) const EXCUSED: &[u8] = b"blobs/excused/";
 pub(super) const HELD: &[u8] = b"blobs/held/";
 pub(super) const BACKUP: &[u8] = b"blobs/backup/";
 pub(super) const BACKUPS: &[u8] = b"blobs/backups";

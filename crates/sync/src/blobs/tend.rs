@@ -95,6 +95,7 @@ impl Exchange {
         let is_due = chores
             .reviewed_at
             .is_none_or(|at| now >= at + REVIEW_INTERVAL);
+        self.review_excused(&mut chores, is_due)?;
         if is_due {
             chores.reviewed_at = Some(now);
             self.review(&mut chores, now)?;

@@ -358,6 +358,9 @@ impl State {
         } else {
             want.release_claim(link);
             self.advance(id);
+            if self.excused.contains_key(&id) {
+                (self.wake_tender)();
+            }
         }
     }
 

@@ -551,7 +551,13 @@ impl Round {
             self.audit.repairs_applied += 1;
             return Some(Body::Repaired);
         }
-        let now @ (batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
+        let (mut batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
+        // The peer would take its ordinary values to be here too.
+        let RoundSetting { replica, peer, .. } = &self.setting;
+        if batches != self.acknowledged.0 && replica.blobs.awaits_values_of(*peer) {
+            batches = self.acknowledged.0;
+        }
+        let now = (batches, holds_back);
         (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Applied {
             batches,
             holds_back,

@@ -303,6 +303,38 @@ fn an_author_owes_the_ordinary_value_that_its_mate_delivered_the_row_without() {
     assert_eq!(fleet.lost(0), []);
 }
 
+/// A depot that has the row of tablet 1 from its mate, without the value, and has been restarted since.
+fn delivered_by_a_mate_without_its_value() -> (Fleet, BlobId) {
+    let mut fleet = fleet(&["all", "a", "a"]);
+    let id = fleet.photograph(1, 'a', &noise(0, MB), ORDINARY);
+    fleet.sync(1, 2);
+    damage(fleet.store(2), id);
+    fleet.sync(2, 0);
+    fleet.restart(0);
+    assert!(fleet.shows(0, id) && !fleet.has(0, id));
+    (fleet, id)
+}
+
+#[test]
+fn a_depot_confirms_nothing_to_an_author_before_it_has_asked_for_a_value_that_it_lacks() {
+    for is_sound in [true, false] {
+        let (mut fleet, id) = delivered_by_a_mate_without_its_value();
+        if !is_sound {
+            damage(fleet.store(1), id);
+        }
+        let (link, depot) = (fleet.connect(1, 0), fleet.store(0).node());
+        for _ in 0..10 {
+            let now = fleet.now;
+            fleet.link(link).exhaust(&Step::SYNC, now).unwrap();
+            fleet.publish();
+        }
+        assert!(fleet.store(1).unsynced(&|peer| peer == depot).is_some());
+        fleet.settle();
+        assert!(fleet.store(1).unsynced(&|peer| peer == depot).is_none());
+        assert_eq!(fleet.has(0, id), is_sound);
+    }
+}
+
 #[test]
 fn a_tablet_cannot_call_a_value_lost_that_the_depot_has_from_another_scope() {
     let mut fleet = fleet(&["all", "a"]);

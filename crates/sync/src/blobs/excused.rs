@@ -1,0 +1,108 @@
+//! Ordinary values that this node took the rows of without the bytes, since the sender had lost them.
+//!
+//! The sender may only have carried the row, and its author may have a sound copy. The author takes
+//! an ordinary value to be wherever its row is: it would say that its work has reached a depot, or
+//! hand the scope over and delete the file. So this node confirms nothing to the author until it has
+//! the bytes, or the author has said that it lacks them too.
+
+use siding_store::{BlobId, NodeId, Snapshot};
+
+use super::records::{self, EXCUSED};
+use super::reference::Reference;
+use super::tend::Chores;
+use super::wants::Answer;
+use super::{Exchange, State};
+use crate::error::Result;
+
+impl Exchange {
+    /// Reads the records. It must be done before any peer is answered.
+    pub(crate) fn load_excused(&self) -> Result<()> {
+        let ids = records::list(&self.store.snapshot(), EXCUSED)?;
+        let unknown_authors = ids.into_iter().map(|id| (id, None));
+        self.state.lock().excused.extend(unknown_authors);
+        Ok(())
+    }
+
+    /// Records that rows are about to be applied without a blob.
+    pub(super) fn record_excuse(&self, id: BlobId) -> Result<()> {
+        let writes = &mut self.chores.lock().writes;
+        self.state.lock().excused.insert(id, None);
+        writes.put(records::key(EXCUSED, id), &());
+        writes.commit(&self.store)
+    }
+
+    /// Whether this node has rows of `author` without an ordinary value which that node may yet supply.
+    /// The answer covers all that was applied before the call. If in doubt, it has.
+    pub fn awaits_values_of(&self, author: NodeId) -> bool {
+        let mut candidates = Vec::new();
+        for (id, known) in &self.state.lock().excused {
+            if known.is_none_or(|known| known == author) {
+                candidates.push(*id);
+            }
+        }
+        candidates.into_iter().any(|id| {
+            let found = Reference::find(&self.store.snapshot(), id);
+            let is_authors = |it: Reference| !it.is_attachment && it.author == Some(author);
+            found.map_or(true, |found| found.is_some_and(is_authors))
+                && !self.store.blobs().has(&id)
+        })
+    }
+
+    /// Forgets those that have come, that their authors lack, or that no row needs any more. Those
+    /// that are still wanted are looked up in the store only if `is_thorough`.
+    pub(super) fn review_excused(&self, chores: &mut Chores, is_thorough: bool) -> Result<()> {
+        let (mut settled, mut doubtful) = (Vec::new(), Vec::new());
+        let state = self.state.lock();
+        for &id in state.excused.keys() {
+            if state.is_denied_by_author(id) {
+                settled.push(id);
+            } else if is_thorough || !state.wants.contains_key(&id) {
+                doubtful.push(id);
+            }
+        }
+        drop(state);
+        for id in doubtful {
+            // Before the snapshot, since a batch pins its blobs until its rows are visible.
+            let may_get_row = self.store.blobs().is_pinned(&id);
+            let author = self.author_of_missing(&self.store.snapshot(), id)?;
+            if author.is_some() {
+                self.state.lock().excused.insert(id, author);
+            } else if !may_get_row || self.store.blobs().has(&id) {
+                settled.push(id);
+            }
+        }
+        if settled.is_empty() {
+            return Ok(());
+        }
+        for id in &settled {
+            chores.writes.delete(records::key(EXCUSED, *id));
+        }
+        // A full disk must not hold the authors up. The records are then deleted later.
+        _ = chores.writes.commit(&self.store);
+        let mut state = self.state.lock();
+        for id in &settled {
+            state.excused.remove(id);
+        }
+        drop(state);
+        (self.wake_rows)();
+        Ok(())
+    }
+
+    /// The other node that wrote an ordinary value which a row refers to and this node lacks.
+    fn author_of_missing(&self, snapshot: &Snapshot, id: BlobId) -> Result<Option<NodeId>> {
+        let reference = Reference::find(snapshot, id)?;
+        let missing = reference.filter(|it| !it.is_attachment && !self.store.blobs().has(&id));
+        let author = missing.and_then(|it| it.author);
+        Ok(author.filter(|author| *author != self.store.node()))
+    }
+}
+
+impl State {
+    fn is_denied_by_author(&self, id: BlobId) -> bool {
+        self.wants.get(&id).is_some_and(|want| {
+            want.answers.iter().any(|(link, answer)| {
+                *answer == Answer::Lacks && want.author == Some(self.links[link].peer)
+            })
+        })
+    }
+}
