@@ -582,6 +582,25 @@ def row_with_a_damaged_key_can_be_used_and_repaired(f):
     forget_damage(f)
 
 
+def expect_answers(f, node, statements):
+    """Each statement gives these rows, or an error with this code."""
+    for sql, expected in statements:
+        found = answer(node, sql)
+        f.expect(found == expected or (isinstance(found, str) and found.startswith(f"ERROR {expected}")), f"rows-or-error: {sql} gives {found}")
+
+
+@case("wrong", "PHOTO-31")
+def generated_null_of_a_damaged_value_counts_as_a_value(f):
+    """A generated column is NULL, and its input is damaged. IS NULL and count() must not answer as if it had a value."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE reports (body text, fault text GENERATED ALWAYS AS (substring(body FROM 'crack')) STORED)",
+               "INSERT INTO reports VALUES (repeat('sound ', 9000))"])
+    flip_a_bit(files(depot)[0])
+    unknown = ["fault IS NULL", "count(fault)", "fault IS DISTINCT FROM nullif(_row_id, _row_id)::text", "fault = fault", "ROW(fault) IS NULL"]
+    expect_answers(f, depot, [(f"SELECT {it} FROM reports", "XX001") for it in unknown] + [("SELECT count(body) FROM reports", [("1",)])])
+    forget_damage(f)
+
+
 @case("stuck", "PHOTO-9")
 def damaged_converted_value_cannot_be_removed(f):
     """A damaged value that was written before ALTER TYPE can be neither overwritten nor deleted."""

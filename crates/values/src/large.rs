@@ -78,6 +78,12 @@ impl LargeValue {
         std::ptr::from_ref(self).addr()
     }
 
+    /// Whether not even that is known without loading it. No stored value is both large and empty, so
+    /// this is one that could not be computed.
+    pub(crate) fn may_be_null(&self) -> bool {
+        self.length == 0
+    }
+
     /// The length of a string in bytes, if that is what this is.
     pub(crate) fn octet_length(&self) -> Option<usize> {
         matches!(self.tag, tag::BYTES | tag::TEXT).then_some(self.length)
@@ -125,6 +131,15 @@ impl Value {
         }
     }
 
+    /// Whether this is a [`Value::Large`], or a record that has one, which may turn out to be NULL.
+    pub fn hides_null(&self) -> bool {
+        match self {
+            Self::Large(large) => large.may_be_null(),
+            Self::Record(record) => record.values.iter().any(Self::hides_null),
+            _ => false,
+        }
+    }
+
     /// This value with the bytes of all that is large in it.
     #[inline(always)]
     pub fn loaded(self, context: &dyn Context) -> Result<Self> {
@@ -169,7 +184,7 @@ impl Value {
                     return Ok(true);
                 }
                 // Values of other types can be equal and be written differently, as 1.0 and 1.00 are.
-                if other.is_null() || large.octet_length().is_some() {
+                if (other.is_null() && !large.may_be_null()) || large.octet_length().is_some() {
                     return Ok(false);
                 }
                 Ok(large.load(context)? == other.load(context)?)

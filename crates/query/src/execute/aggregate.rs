@@ -168,7 +168,9 @@ impl<'p> Grouping<'p> {
                         .map(|key| &key.expr)
                         .chain(&call.aggregate.arguments);
                     evaluate_lazily_into(&mut self.scratch, values, frame, run)?;
-                    if self.scratch.iter().any(Value::is_lazy) && !only_counts(call) {
+                    if self.scratch.iter().any(Value::is_lazy)
+                        && (!only_counts(call) || self.scratch.iter().any(Value::hides_null))
+                    {
                         load_row(&mut self.scratch, run)?;
                     }
                     state.add(call, &self.scratch, &mut self.reservation, run)?;

@@ -307,7 +307,8 @@ impl Expr {
             ExprKind::Is { operand, test } => {
                 let mut value = operand.borrow_lazily(row, context)?;
                 // Whether a composite value is NULL depends on its fields.
-                if matches!(*value, Value::Large(_)) && operand.ty.is_record() {
+                let is_large_record = matches!(*value, Value::Large(_)) && operand.ty.is_record();
+                if is_large_record || value.hides_null() {
                     value = Cow::Owned(value.load(context)?);
                 }
                 Some(test.holds(&value))
@@ -499,9 +500,10 @@ fn compare_lazy(
     if left.is_null() || right.is_null() {
         return Ok(None);
     }
+    let is_known = !left.hides_null() && !right.hides_null();
     Ok(match comparison {
-        Comparison::Equal => Some(left.equals(right, context)?),
-        Comparison::NotEqual => Some(!left.equals(right, context)?),
+        Comparison::Equal if is_known => Some(left.equals(right, context)?),
+        Comparison::NotEqual if is_known => Some(!left.equals(right, context)?),
         _ => compare(&left.load(context)?, &right.load(context)?).map(|it| comparison.holds(it)),
     })
 }
