@@ -601,6 +601,31 @@ def generated_null_of_a_damaged_value_counts_as_a_value(f):
     forget_damage(f)
 
 
+@case("wrong", "PHOTO-32")
+def parent_with_a_damaged_key_leaves_orphans(f):
+    """Children point to the hash of a damaged value. Its row can be updated and repaired, and deleted once no child can be its own."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE reports (id int PRIMARY KEY, note text, body text, digest text GENERATED ALWAYS AS (md5(body)) STORED UNIQUE)",
+               "CREATE TABLE signatures (id int, digest text REFERENCES reports (digest))",
+               "CREATE TABLE readings (id int, digest text REFERENCES reports (digest) ON DELETE CASCADE ON UPDATE CASCADE)",
+               "INSERT INTO reports SELECT n, '', repeat(n::text, 50000) FROM generate_series(1, 2) n", "INSERT INTO reports VALUES (3, '', 'short')",
+               "INSERT INTO signatures SELECT id, digest FROM reports", "INSERT INTO readings SELECT id, digest FROM reports"])
+    for path in files(depot):
+        flip_a_bit(path)
+    expect_answers(f, depot, [
+        ("UPDATE reports SET note = 'seen' RETURNING note", [("seen",)] * 3),
+        ("DELETE FROM reports WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET body = 'other' WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET body = repeat('1', 50000) WHERE id = 1 RETURNING id", [("1",)]),
+        ("DELETE FROM signatures WHERE id = 2 RETURNING id", [("2",)]),
+        ("DELETE FROM reports WHERE id = 2 RETURNING id", "XX001"),
+        ("DELETE FROM readings WHERE id = 2 RETURNING id", [("2",)]),
+        ("DELETE FROM reports WHERE id = 2 RETURNING id", [("2",)]),
+        ("SELECT count(*) FROM reports JOIN signatures USING (digest) JOIN readings USING (digest)", [("2",)]),
+    ])
+    until(lambda: not answer(depot, "SELECT * FROM siding.check()"), 60, 0.5)  # The indexes are mended in the background.
+
+
 @case("stuck", "PHOTO-9")
 def damaged_converted_value_cannot_be_removed(f):
     """A damaged value that was written before ALTER TYPE can be neither overwritten nor deleted."""

@@ -285,8 +285,8 @@ pub(crate) fn generated_stand_in(row: RowId, column: &Column, error: Error) -> V
     large.into()
 }
 
-/// Whether a value is a [stand-in](Owner::stand_in).
-pub(crate) fn is_stand_in(value: &Value) -> bool {
+/// Whether a value only stands in for one that cannot be read.
+pub fn is_stand_in(value: &Value) -> bool {
     matches!(value, Value::Large(large) if large.tag == NO_TAG)
 }
 

@@ -47,7 +47,7 @@ pub use errors::{from_coded, from_members, from_store};
 pub use interpreter::{Interpreter, Judge};
 pub use interrupt::Interrupt;
 pub use keys::KeyRange;
-pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES};
+pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;

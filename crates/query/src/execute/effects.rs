@@ -9,7 +9,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use siding_tables::catalog::{Constraint, ForeignKey, ReferentialAction, Timing, Trigger};
-use siding_tables::{Catalog, Locked, LockedRow, PendingChecks, RowId, RowLock, Table, Wait};
+use siding_tables::{
+    Catalog, Locked, LockedRow, PendingChecks, RowId, RowLock, Table, Wait, is_stand_in,
+};
 use siding_values::{Coercion, Error, Expr, Result, SqlState, Type, Value};
 
 use super::buffer::{Memory, Reservation, saved, size_of_row};
@@ -346,6 +348,16 @@ impl Effects {
             let Some(key) = constraint.foreign_key() else {
                 continue;
             };
+            if key.parent_columns.iter().any(|it| is_stand_in(&old[*it])) {
+                let mut columns = key.parent_columns.iter();
+                let is_kept =
+                    new.is_some_and(|new| columns.all(|it| old[*it].is_identical(&new[*it])));
+                if !is_kept && !host.transaction().ignores_foreign_keys(writer.table()?) {
+                    host.transaction()
+                        .require_no_orphans(constraint, old, new)?;
+                }
+                continue;
+            }
             // A key that is only spelled anew, as 1.00 for 1.0, is passed on too.
             let is_kept = new.is_some_and(|new| {
                 key.parent_columns
