@@ -928,6 +928,18 @@ def overlapping_backups_leave_none_that_restores(f):
     f.expect(codes[1] != 0 or read(depot, 0) == digest(1000), f"whole: {read(depot, 0)}")
 
 
+@case("hole", "PHOTO-33")
+def lock_file_of_a_backup_follows_a_link(f):
+    """Somebody who may write beside the backups makes the lock file a link, and its target is emptied. And the lock must fit a long name."""
+    depot = f.add("depot")
+    (target := f.dir / "passwd").write_text("root")
+    (f.dir / ".siding-lock-nightly.backup").symlink_to(target)
+    back_up(f, depot)
+    f.expect(target.read_text() == "root", "untouched: the link's target was emptied")
+    done = siding(f, "backup", "--data", depot.dir, f.dir / ("n" * 245))
+    f.expect(done.returncode == 0, f"backs-up: {done.stderr[-100:]}")
+
+
 def back_up_damaged_value(f, *options):
     depot = f.add("depot")
     depot.run([TABLE, SCOPE, ATTACH])

@@ -1,13 +1,15 @@
 //! `siding backup`, `siding seed` and `siding restore`.
 
 use std::cell::RefCell;
-use std::ffi::OsString;
+use std::ffi::OsStr;
 use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, IsTerminal, Read};
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::OFlags;
 use siding_backup::{
     BlobDirectory, BlobsApart, Contents, EarlierFile, Loaded, Purpose, Shelf, Values,
 };
@@ -135,6 +137,10 @@ impl Destination for Files {
     }
 }
 
+const LOCK_PREFIX: &[u8] = b".siding-lock-";
+/// How much of a backup's name fits in that of its lock file.
+const LOCK_NAME_BYTES: usize = 255 - LOCK_PREFIX.len();
+
 /// The right to write the backup with one name. Two that overlapped would remove each other's large
 /// values, or the older would replace the newer.
 struct Claim {
@@ -145,13 +151,20 @@ struct Claim {
 impl Claim {
     fn take(backup: &Path) -> Result<Self> {
         let parent = backup.parent().unwrap_or(backup);
-        let mut name = OsString::from(".siding-lock-");
-        name.push(backup.file_name().unwrap_or_default());
-        let path = parent.join(name);
+        let name = backup.file_name().unwrap_or_default().as_bytes();
+        let name = [LOCK_PREFIX, &name[..name.len().min(LOCK_NAME_BYTES)]].concat();
+        let path = parent.join(OsStr::from_bytes(&name));
+        // Others may write in that directory, and must not be able to lead this to another file.
+        let open = |may_write| {
+            let mut options = File::options();
+            options.read(true).write(may_write).create(may_write);
+            options.custom_flags(OFlags::NOFOLLOW.bits() as i32);
+            options.open(&path)
+        };
         loop {
             // One that another user's backup left when it was killed can still be read, and so locked.
-            let file = File::create(&path)
-                .or_else(|error| File::open(&path).map_err(|_| error))
+            let file = open(true)
+                .or_else(|error| open(false).map_err(|_| error))
                 .with_context(|| format!("could not write in {}", parent.display()))?;
             match file.try_lock() {
                 Ok(()) => {}
