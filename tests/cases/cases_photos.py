@@ -1121,6 +1121,19 @@ def import_accepts_generated_values_that_are_the_same(f):
     f.expect(done.returncode == 0, f"imports: {done.stderr[-300:]}")
 
 
+@case("stuck", "PHOTO-34")
+def import_fails_for_the_last_digit_of_a_power(f):
+    """A generated distance differs in its last digit. The import says so and succeeds, but still fails if a number is really another."""
+    with postgres() as (url, source):
+        source.execute("CREATE TABLE points (x float8, name text, far float8 GENERATED ALWAYS AS (sqrt(x ^ 2 + ln(x))) STORED)")
+        source.execute("INSERT INTO points SELECT nullif(n, 7) * 1.37, 'ŷ' FROM generate_series(1, 3000) n")
+        done = run_import(f, url, f.add("first"))
+        f.expect(done.returncode == 0 and "public.points.far" in done.stdout, f"imports: {done.stderr}")
+        source.execute("ALTER TABLE points ADD code float8 GENERATED ALWAYS AS (x + ascii(upper(name))) STORED")
+        done = run_import(f, url, f.add("second"))
+        f.expect(done.returncode == 1 and "public.points.code" in done.stderr, f"named: {done.stderr}")
+
+
 @case("wrong", "PHOTO-27")
 def import_doubles_backslashes_in_the_schema(f):
     """With standard_conforming_strings off in the source, defaults and CHECK constraints come out with their backslashes doubled."""

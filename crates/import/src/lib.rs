@@ -75,6 +75,7 @@ impl Import {
         let mut findings = rehearsal::rehearse(&mut target, &mut before, &mut after, &mut tables)?;
         findings.add_what_no_dump_has(&source)?;
         findings.add_partitioned(&tables);
+        findings.add_generated_floats(&tables);
         findings.different.extend(rules.strays());
         findings.scoped = rules.describe();
         Ok(Self {

@@ -166,6 +166,18 @@ impl Findings {
             }));
     }
 
+    pub(crate) fn add_generated_floats(&mut self, tables: &[Table]) {
+        for table in tables {
+            let columns = table.columns.iter();
+            for column in columns.filter(|column| column.is_generated && column.is_float) {
+                self.different.push(Finding::new(
+                    format!("generated column {}.{}", table.sql_name, column.sql_name),
+                    "it is computed anew, and powers, logarithms and the like may differ in their last digit",
+                ));
+            }
+        }
+    }
+
     pub(crate) fn add_what_no_dump_has(&mut self, source: &Source) -> Result<()> {
         let query = format!("SELECT datcollate AS collation, datctype AS character_classes,
                 current_setting('timezone') AS time_zone,

@@ -70,18 +70,42 @@ pub(crate) fn changed_generated_columns(
     let mut changed = Vec::new();
     for table in &import.tables {
         for column in table.columns.iter().filter(|column| column.is_generated) {
-            let query =
-                |rows: &str| format!("COPY (SELECT {} FROM {rows}) TO STDOUT", column.sql_name);
+            let order = if column.is_float { "ORDER BY 1" } else { "" };
+            let name = &column.sql_name;
+            let query = |rows: &str| format!("COPY (SELECT {name} FROM {rows} {order}) TO STDOUT");
             let theirs = format!("{SAME_FORMS}; {}", query(&table.own_rows()));
             let mut source = import.source.start(&theirs)?;
-            let expected = digest(&mut source.output)?;
+            let our_query = query(&table.sql_name);
+            let ours = target.copy_out(&our_query)?;
+            let is_same = if column.is_float {
+                are_close(&mut source.output, ours)?
+            } else {
+                digest(&mut source.output)? == digest(ours)?
+            };
             source.finish()?;
-            if digest(target.copy_out(&query(&table.sql_name))?)? != expected {
+            if !is_same {
                 changed.push(format!("{}.{}", table.sql_name, column.sql_name));
             }
         }
     }
     Ok(changed)
+}
+
+/// Whether two sorted lists of numbers differ only as two libraries of mathematics may. It reads both to their ends.
+fn are_close(theirs: impl BufRead, ours: impl BufRead) -> Result<bool> {
+    const RELATIVE_ERROR_MAX: f64 = 1e-14;
+    let is_close = |one: &str, other: &str| match (one.parse::<f64>(), other.parse::<f64>()) {
+        (Ok(one), Ok(other)) => (1.0 - one / other).abs() <= RELATIVE_ERROR_MAX,
+        _ => false,
+    };
+    let (mut theirs, mut ours, mut is_same) = (theirs.lines(), ours.lines(), true);
+    loop {
+        match (theirs.next().transpose()?, ours.next().transpose()?) {
+            (None, None) => return Ok(is_same),
+            (Some(one), Some(other)) => is_same &= one == other || is_close(&one, &other),
+            _ => is_same = false,
+        }
+    }
 }
 
 /// Stands for some lines, whatever their order.

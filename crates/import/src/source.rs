@@ -63,6 +63,8 @@ pub(crate) struct Column {
     pub name: String,
     pub sql_name: String,
     pub is_generated: bool,
+    /// Whether its type is `double precision`.
+    pub is_float: bool,
 }
 
 pub(crate) struct Source {
@@ -93,7 +95,8 @@ impl Source {
             "SELECT n.nspname AS schema, c.relname AS name, c.oid::regclass::text AS sql_name,
                     greatest(c.reltuples, 0)::int8 AS rows,
                     ARRAY(SELECT jsonb_build_object('name', attname, 'sql_name', quote_ident(attname),
-                                                    'is_generated', attgenerated <> '')
+                                                    'is_generated', attgenerated <> '',
+                                                    'is_float', atttypid = 'float8'::regtype)
                           FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
                           ORDER BY attnum) AS columns,
                     CASE c.relkind WHEN 'p' THEN ARRAY(SELECT relid::text FROM pg_partition_tree(c.oid) WHERE level > 0)
