@@ -121,6 +121,9 @@ fn the_rest_of_a_row_is_read_and_written_without_its_large_value() {
         let save = "UPDATE photos SET seen = 4, jpeg = $1 WHERE id = 1";
         assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
         assert_eq!(inodes(), before, "the same bytes were stored again");
+        let fingerprint = node.rows("SELECT siding.fingerprint()");
+        assert_eq!(client.execute(save, &[&first]).unwrap(), 1);
+        assert_eq!(node.rows("SELECT siding.fingerprint()"), fingerprint);
 
         without_blobs(&node, || {
             node.fails("SELECT jpeg FROM photos WHERE id = 1", kind.unreadable());
