@@ -8,9 +8,11 @@ without it. The author, which has the only sound copy, then sees its row on the 
 **Fix.** At first an author owed such a value only once a keeper had asked for it. That left the moments before the question, an author that loses the
 scope, and one behind its mate: the last two lost the value on real nodes. Now a node records on disk each value that it takes a row without. It
 acknowledges no batch of the value's author, and states no heads to it, until it has the bytes or the author has said that it lacks them too.
+And a new scope rule does not erase such a value's cell in the global scope, which would have the author delete it.
 
-**Tests.** The two `PHOTO-29` cases, and `a_depot_confirms_nothing_to_an_author_before_it_has_asked_for_a_value_that_it_lacks`.
+**Tests.** The three `PHOTO-29` cases, and `a_depot_confirms_nothing_to_an_author_before_it_has_asked_for_a_value_that_it_lacks`.
 
 **Cost, and what is left.** A new local record. The author's later commits wait for the value, as they do for any ordinary one. An author that has lost
 the value too, and reaches a depot only through a mate, says "not yet" until the value is overwritten or it meets a depot. A seed carries no such
-records, so a depot that is seeded from one that lacks the value relies on its question alone.
+records, so a depot that is seeded from one that lacks the value relies on its question alone. A value that was missing when its table got
+a scope rule still goes to every node, until its row is deleted.

@@ -454,10 +454,10 @@ def losing_all_files_holds_up_no_row(f):
     forget_damage(f)
 
 
-def mate_delivers_without_the_value(f, calls_depot=True):
+def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), region=1):
     """The depot has a row from the author's mate, whose copy of its value was damaged. The author is off, and has the only sound one."""
     depot = f.add("depot", flags=PROMPT)
-    depot.run([TABLE, SCOPE])
+    depot.run(schema)
     mate = f.add("mate", [depot], (1,), PROMPT, start=False)
     mate.sync_port = fleet.free_port()
     mate.enrol()
@@ -466,7 +466,7 @@ def mate_delivers_without_the_value(f, calls_depot=True):
     author.start()
     f.settle()
     depot.stop()
-    take(author, [1], MB)
+    take(author, [1], MB, region)
     f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
     author.stop()
     flip_a_bit(files(mate)[0])
@@ -491,6 +491,17 @@ def author_drops_a_scope_whose_value_the_depot_lacks(f):
     depot.rows("SELECT siding.set_scopes('author', ARRAY['2'])")
     depot.kill()
     depot.start()
+    author.heal(Profile(1, 100, 0))
+    author.start()
+    wipe_once_delivered(f, depot, author)
+
+
+@case("loss", "PHOTO-29")
+def scoping_a_table_spares_a_value_that_the_depot_lacks(f):
+    """The same for a row that a new scope rule takes from its author."""
+    depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    mate.stop()
+    depot.rows(SCOPE)
     author.heal(Profile(1, 100, 0))
     author.start()
     wipe_once_delivered(f, depot, author)

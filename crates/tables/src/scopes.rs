@@ -150,7 +150,10 @@ pub(crate) fn lineage<'a>(
 /// there, and lives on as a conversion of itself, which overwrites no edit that is still on its way.
 ///
 /// None if the row follows a parent already. Another node could then be keeping it where it is, and would show it empty.
+///
+/// An ordinary large value that this node lacks is not erased. Its author may have the only copy, and would delete it.
 pub(crate) fn withdrawal(
+    (table, key): (&Table, RowKey),
     seen: &Document,
     to: ScopeId,
     is_copied: impl Fn(ColumnId) -> bool,
@@ -158,12 +161,15 @@ pub(crate) fn withdrawal(
     let leaves = seen.location() == Some(Location::GLOBAL) && to != ScopeId::GLOBAL;
     let mut cells = Vec::new();
     for cell in seen.columns().filter(|cell| leaves && !cell.erased) {
-        cells.push(Cell {
-            scope: ScopeId::GLOBAL,
-            erased: true,
-            value: CellValue::new(),
-            ..cell.clone()
-        });
+        let is_missing = matches!(cell.blob(key), Some((id, false)) if !table.blobs().has(&id));
+        if !is_missing {
+            cells.push(Cell {
+                scope: ScopeId::GLOBAL,
+                erased: true,
+                value: CellValue::new(),
+                ..cell.clone()
+            });
+        }
         cells.extend(is_copied(cell.column).then(|| Cell {
             scope: to,
             version: cell.version.converted(),

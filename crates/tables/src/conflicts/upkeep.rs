@@ -78,9 +78,8 @@ impl Upkeep<'_> {
             draft
                 .update::<&[u8]>(key, &document, location, [])
                 .map_err(from_store)?;
-            draft
-                .adopt(key, scopes::withdrawal(&document, location.scope, |_| true))
-                .map_err(from_store)?;
+            let withdrawal = scopes::withdrawal((table, key), &document, location.scope, |_| true);
+            draft.adopt(key, withdrawal).map_err(from_store)?;
         }
         Ok(())
     }
