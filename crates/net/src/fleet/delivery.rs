@@ -42,11 +42,13 @@ const MOST_LANES_OF_A_PEER: usize = 1 << 17;
 const ENQUIRY_WEIGHT: usize = 32;
 /// The same for the statements that answer one enquiry.
 const MOST_STATEMENTS: usize = 256;
+/// How many of those may be by keys that this node has not heard of, which any peer can make up.
+const MOST_STATEMENTS_OF_STRANGERS: usize = 16;
 /// The pause after each review, so that a busy depot signs one statement for many commits.
 const REVIEW_PAUSE: Duration = Duration::from_millis(100);
 
 /// Where are your heads in these lanes of mine?
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enquiry {
     id: u64,
     asker: NodeId,
@@ -97,6 +99,8 @@ impl Enquiry {
 struct Correspondence {
     enquiry: Arc<Enquiry>,
     statements: BTreeMap<(NodeId, u64), Statement>,
+    /// How many of those were by unknown keys when they first came.
+    strangers: usize,
 }
 
 /// This node's own enquiry.
@@ -208,6 +212,10 @@ impl Node {
         let mut state = self.deliveries.state.lock();
         let mut lane = connection.deliveries.state.lock();
         let id = enquiry.id;
+        // The one that stands is what would be kept, and it may be far larger than this one.
+        if state.open.get(&id).is_some_and(|it| *it.enquiry != enquiry) {
+            return Ok(());
+        }
         if !lane.theirs.contains_key(&id) {
             if lane.their_weight > MOST_LANES_OF_A_PEER {
                 return Ok(());
@@ -218,6 +226,7 @@ impl Node {
         state.open.entry(id).or_insert_with(|| Correspondence {
             enquiry: Arc::new(enquiry),
             statements: BTreeMap::new(),
+            strangers: 0,
         });
         self.wakers.deliveries.notify_one();
         Ok(())
@@ -235,7 +244,7 @@ impl Node {
     }
 
     /// One that is not as it should be is ignored: the peer may only have passed it on.
-    pub fn hear_statement(&self, statement: Statement) {
+    pub fn hear_statement(&self, connection: &Connection, statement: Statement) {
         let Statement {
             depot,
             run,
@@ -248,15 +257,23 @@ impl Node {
         let Some(open) = state.open.get_mut(&statement.enquiry) else {
             return;
         };
+        let lane = connection.deliveries.state.lock();
+        let was_asked = lane.ours.contains_key(&statement.enquiry);
+        drop(lane);
+        if !was_asked || positions.len() != open.enquiry.lanes.len() {
+            return;
+        }
+        // A depot that this node has yet to hear of counts once it has.
+        let is_stranger = self.authority.member(depot).is_none();
         let is_news = match open.statements.get(&(depot, run)) {
             Some(known) => known.sequence < sequence,
+            None if is_stranger => open.strangers < MOST_STATEMENTS_OF_STRANGERS,
             None => open.statements.len() < MOST_STATEMENTS,
         };
         let message = open
             .enquiry
             .answer(self.store.fleet(), (run, sequence, is_restored, positions));
-        // A depot that this node has yet to hear of counts once it has.
-        let may_be_depot = self.authority.member(depot).is_none() || self.is_depot(depot);
+        let may_be_depot = is_stranger || self.is_depot(depot);
         if !is_news || !may_be_depot || !statement.signature.is_by(depot, &message) {
             return;
         }
@@ -281,11 +298,13 @@ impl Node {
             if self.store.note_heads(depot, &heads, only_given_up) {
                 self.replica.note_loss(depot);
             }
-            if !other_runs.is_empty() {
+            if !other_runs.is_empty() && !is_stranger {
                 state.own = None;
             }
         }
-        open.statements.insert((depot, run), statement);
+        if open.statements.insert((depot, run), statement).is_none() && is_stranger {
+            open.strangers += 1;
+        }
     }
 
     fn review_enquiries(&self) -> Result<()> {
@@ -375,6 +394,7 @@ impl Node {
         let correspondence = Correspondence {
             enquiry,
             statements,
+            strangers: 0,
         };
         state.open.insert(id, correspondence);
         state.own = Some(OwnEnquiry {

@@ -1,0 +1,101 @@
+//! Enquiries and statements stay in a depot's memory, so a stolen tablet must not be able to pile them up.
+
+use siding_store::Signature;
+
+use super::*;
+
+type Lane = (ScopeId, WriterId);
+/// As `fleet/delivery.rs` encodes them.
+type Enquiry = (u64, NodeId, Vec<Lane>, Signature);
+type Statement = (u64, NodeId, u64, u64, bool, Vec<u64>, Signature);
+
+fn bytes_of(content: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(content).unwrap()
+}
+
+impl Scene {
+    fn enquiry(&self, id: u64, lane_count: usize) -> Enquiry {
+        let lanes = vec![(ScopeId::GLOBAL, self.stolen.writers()[0]); lane_count];
+        let content = bytes_of(&(self.stolen.fleet().0, id, &lanes));
+        let message = blake3::derive_key("siding delivery enquiry", &content);
+        let key = self.stolen.key();
+        (id, key.id(), lanes, key.sign(&message))
+    }
+}
+
+impl Call {
+    async fn notify(&mut self, notice: Notice) {
+        let frame = bytes_of(&notice).into();
+        self.ours.greeting.write(frame).await.unwrap();
+    }
+
+    async fn enquire(&mut self, enquiry: &Enquiry) {
+        let enquiry = postcard::from_bytes(&bytes_of(enquiry)).unwrap();
+        self.notify(Notice::Enquiry(enquiry, 0)).await;
+    }
+
+    /// The statements that arrive, up to the first that answers the enquiry `last`.
+    async fn statements_until(&mut self, last: u64) -> Vec<Statement> {
+        let lane = &mut self.theirs.as_mut().unwrap().greeting;
+        let mut statements = Vec::<Statement>::new();
+        while statements.last().is_none_or(|it| it.0 != last) {
+            let frame = timeout(PATIENCE, lane.read(LARGEST_FRAME)).await;
+            if let Notice::Statement(it) = postcard::from_bytes(&frame.unwrap().unwrap()).unwrap() {
+                statements.push(postcard::from_bytes(&bytes_of(&it)).unwrap());
+            }
+        }
+        statements
+    }
+}
+
+/// The thief withdraws each large enquiry, and at once makes an empty one with the same id.
+#[test]
+fn a_small_enquiry_does_not_keep_a_large_one_standing() {
+    const LAST: u64 = 100;
+    let scene = Scene::new();
+    let statements = block_on(async {
+        let mut call = scene.greet().await;
+        for id in 0..40 {
+            call.enquire(&scene.enquiry(id, 8000)).await;
+            call.notify(Notice::Withdrawal(id)).await;
+            call.enquire(&scene.enquiry(id, 0)).await;
+        }
+        call.enquire(&scene.enquiry(LAST, 0)).await;
+        call.statements_until(LAST).await;
+
+        // The depot answers anew each enquiry that still stands and names a head that has moved.
+        write(&scene.stolen, &[(5, "", "news")]).unwrap();
+        let writer = scene.stolen.writers()[0];
+        let head = scene.stolen.snapshot().head(ScopeId::GLOBAL, writer);
+        let heads = VersionVector::from([((ScopeId::GLOBAL, writer), head.unwrap().unwrap())]);
+        scene
+            .depot
+            .store
+            .publish(Publication::new(Vec::new(), heads))
+            .unwrap();
+        call.enquire(&scene.enquiry(LAST + 1, 0)).await;
+        call.statements_until(LAST + 1).await
+    });
+    let large = statements.iter().filter(|it| !it.5.is_empty());
+    assert_eq!(large.count(), 0, "withdrawn enquiries are still answered");
+}
+
+/// The thief answers its own enquiry in the name of a made-up depot. What a node keeps, it passes back.
+#[test]
+fn a_depot_keeps_no_statement_that_it_has_not_asked_for() {
+    let scene = Scene::new();
+    let (enquiry, stranger) = (scene.enquiry(1, 1), NodeKey::from_seed([7; 32]).unwrap());
+    let content = (1u64, 1u64, false, vec![0u64]);
+    let signed = bytes_of(&(scene.stolen.fleet().0, &enquiry, &content));
+    let signature = stranger.sign(&blake3::derive_key("siding delivery statement", &signed));
+    let forged: Statement = (1, stranger.id(), 1, 1, false, content.3, signature);
+    let statements = block_on(async {
+        let mut call = scene.greet().await;
+        call.enquire(&enquiry).await;
+        let forged = postcard::from_bytes(&bytes_of(&forged)).unwrap();
+        call.notify(Notice::Statement(forged)).await;
+        call.enquire(&scene.enquiry(2, 1)).await;
+        call.statements_until(2).await
+    });
+    assert!(statements.iter().all(|it| it.1 == scene.depot.store.node()));
+}
