@@ -58,6 +58,11 @@ impl DeathRecords {
         self.0.iter().map(key)
     }
 
+    pub(crate) fn retain(&mut self, is_kept: impl Fn(RowKey) -> bool) {
+        self.0
+            .retain(|bytes| RowKey::from_bytes(bytes).is_some_and(&is_kept));
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         size_of_val(&self.0[..])
     }

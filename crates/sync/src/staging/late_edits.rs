@@ -6,14 +6,17 @@
 //!
 //! Only what the sender answers for is held against it: its own lanes, and cells for places that are
 //! behind a head. What it passes on from an older mate counts, and so does its own work on those rows.
+//!
+//! A live set can delete such rows too. That part of it is [ignored](spare_other_scopes).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::{Cell, Item, NodeId, RowKey, ScopeId, ScopeSet, Store, TableId, Version};
 
-use crate::authority::Review;
+use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::reconcile::sets::{is_within, position};
+use crate::staging::payload::StagedRows;
 
 const REFUSAL: &str = "it writes a row of another scope, which was given its scope before this node \
     joined; if its software is not altered, give it that scope for a while with siding.set_scopes";
@@ -99,6 +102,52 @@ impl LateEdits {
         }
         Ok(())
     }
+}
+
+/// Keeps the live sets of `sender` from deleting rows that it can never have had.
+///
+/// Of such a row it has only a stub, and hears only that somebody else has deleted it. So a node that
+/// holds the row takes its word only along with another's head. One that has a mere stub itself could
+/// be made to pass the lie on, and waits to hear of the delete from a node that could have seen it.
+pub(crate) fn spare_other_scopes(
+    store: &Store,
+    authority: &dyn Authority,
+    membership: &dyn Review,
+    sender: NodeId,
+    rows: &mut StagedRows,
+) -> Result<()> {
+    let scopes = authority
+        .rights(&sender)
+        .map_or(ScopeSet::only([]), |it| it.write);
+    if scopes == ScopeSet::Everything {
+        return Ok(());
+    }
+    let snapshot = store.snapshot();
+    let mut brings_anothers_head = false;
+    for (lane, head) in &rows.heads {
+        brings_anothers_head = brings_anothers_head
+            || (lane.0 == ScopeId::GLOBAL
+                && head.position > position(&snapshot, *lane)?
+                && !membership.is_same_device(sender, head.origin.node));
+    }
+    let mut has_joined_after = BTreeMap::new();
+    for live_set in &mut rows.live_sets {
+        live_set.spare(&snapshot, |row| {
+            let Some(departure) = row.departure_from(&scopes).filter(|_| !row.is_deleted()) else {
+                return false;
+            };
+            let is_held = row
+                .scope()
+                .is_some_and(|it| snapshot.holdings().contains(it));
+            if is_held && brings_anothers_head {
+                return false;
+            }
+            *has_joined_after
+                .entry(departure)
+                .or_insert_with(|| membership.has_joined_after(sender, departure))
+        })?;
+    }
+    Ok(())
 }
 
 fn edits_in_global_scope(item: &Item) -> bool {
