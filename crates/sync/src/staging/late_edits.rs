@@ -104,17 +104,17 @@ impl LateEdits {
     }
 }
 
-/// Keeps the live sets of `sender` from deleting rows that it can never have had.
+/// Keeps the live sets of `sender` from deleting rows that it can never have had. `parts` are its
+/// transfers in one merge.
 ///
-/// Of such a row it has only a stub, and hears only that somebody else has deleted it. So a node that
-/// holds the row takes its word only along with another's head. One that has a mere stub itself could
-/// be made to pass the lie on, and waits to hear of the delete from a node that could have seen it.
+/// Of such a row it has only a stub, and hears only that somebody else has deleted it. So its word
+/// counts only along with another node's new head.
 pub(crate) fn spare_other_scopes(
     store: &Store,
     authority: &dyn Authority,
     membership: &dyn Review,
     sender: NodeId,
-    rows: &mut StagedRows,
+    parts: Vec<&mut StagedRows>,
 ) -> Result<()> {
     let scopes = authority
         .rights(&sender)
@@ -123,28 +123,23 @@ pub(crate) fn spare_other_scopes(
         return Ok(());
     }
     let snapshot = store.snapshot();
-    let mut brings_anothers_head = false;
-    for (lane, head) in &rows.heads {
-        brings_anothers_head = brings_anothers_head
-            || (lane.0 == ScopeId::GLOBAL
-                && head.position > position(&snapshot, *lane)?
-                && !membership.is_same_device(sender, head.origin.node));
+    for (lane, head) in parts.iter().flat_map(|rows| &rows.heads) {
+        if lane.0 == ScopeId::GLOBAL
+            && head.position > position(&snapshot, *lane)?
+            && !membership.is_same_device(sender, head.origin.node)
+        {
+            return Ok(());
+        }
     }
     let mut has_joined_after = BTreeMap::new();
-    for live_set in &mut rows.live_sets {
+    for live_set in parts.into_iter().flat_map(|rows| &mut rows.live_sets) {
         live_set.spare(&snapshot, |row| {
-            let Some(departure) = row.departure_from(&scopes).filter(|_| !row.is_deleted()) else {
-                return false;
-            };
-            let is_held = row
-                .scope()
-                .is_some_and(|it| snapshot.holdings().contains(it));
-            if is_held && brings_anothers_head {
-                return false;
-            }
-            *has_joined_after
-                .entry(departure)
-                .or_insert_with(|| membership.has_joined_after(sender, departure))
+            let departure = row.departure_from(&scopes).filter(|_| !row.is_deleted());
+            departure.is_some_and(|departure| {
+                *has_joined_after
+                    .entry(departure)
+                    .or_insert_with(|| membership.has_joined_after(sender, departure))
+            })
         })?;
     }
     Ok(())
