@@ -16,6 +16,6 @@ Heads cannot be deleted, and a new node keeps them all in memory, so a tablet ma
 **Tests.** The three in `hostile/poison.rs`, `many_large_heads_do_not_stop_the_fleet` and `a_tablet_cannot_make_heads_without_end`.
 
 **Cost, and what is left.** One more look-up for each head that is sent, each that a tablet brings, and each item that arrives from behind a head; and
-a local key for each tablet. **Left, as SEC-20:** two peers' batches that bring different rows for one *new* place, and are merged at the same moment,
-leave one of those rows unsendable from that node. Also, two signed cells that a thief has put at one place on two nodes both spread, but those nodes'
+a local key for each tablet. Two batches that bring different rows for one *new* place were SEC-20. **Left:**
+two signed cells that a thief has put at one place on two nodes both spread, but those nodes'
 fingerprints go on differing; and a thief gets the allowance of heads anew from each mate that it reaches, which then passes them on.

@@ -73,6 +73,24 @@ impl Changes {
         self.tables.iter().any(|table| table.is_schema())
     }
 
+    /// Shows `visit` all that has been added, in no particular order.
+    pub(crate) fn visit(
+        &mut self,
+        mut visit: impl FnMut(RowKey, &Document) -> Result<()>,
+    ) -> Result<()> {
+        if let Some(listed) = &self.listed {
+            return listed
+                .iter()
+                .try_for_each(|(key, change)| visit(*key, change));
+        }
+        for chunk in Chunk::cut(Merge::new(self.sorter.runs()?, &[], None)?) {
+            for (key, change) in chunk?.decode()? {
+                visit(key, &change)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn into_list(self) -> ChangeList {
         self.listed.expect("only small changes are listed")
     }

@@ -10,9 +10,20 @@
 //!
 //! Such cells cannot be refused, since an honest mate may be passing them on, and the forgery may
 //! even be what came first. So they are given a new place of this node's own.
+//!
+//! The same can happen past a head, if two batches bring the same positions. They are then either
+//! [merged in one step](separate), or a small one [passes a large one](super::round::Round::catch_up).
 
+use std::collections::BTreeSet;
+
+use foldhash::HashMap;
+
+use crate::store::Shared;
+use crate::write::changes::Changes;
 use crate::write::write_set::ROW_BYTES_MAX;
-use crate::{Cell, Document, Dot, Result, RowKey, ScopeId, Snapshot, Version};
+use crate::{
+    Batch, Cell, Document, Dot, Result, RowKey, ScopeId, Seq, Snapshot, Version, WriterId,
+};
 
 /// Far more than a table has columns.
 pub(crate) const ITEM_CELLS_MAX: usize = 1 << 15;
@@ -47,18 +58,27 @@ pub(crate) fn make_room(
     if has_room {
         return Ok(());
     }
-    tracing::warn!(
-        ?key,
-        hint = "a tablet's software may have been altered; see docs/security.md",
-        "a peer has sent cells for a place that has no room for them"
-    );
     let is_there = |cell: &Cell| (cell.scope, cell.place) == (scope, place);
     let is_news = |cell: &Cell| {
         let known = crate::crdt::document::find(stored.fragment(scope), cell.column);
         known.is_none_or(|known| cell.compare_writes(known).is_gt())
     };
     change.retain(|cell| !is_there(cell) || is_news(cell));
-    for cell in change.all_cells_mut().filter(|cell| is_there(cell)) {
+    displace(key, change, (scope, place));
+    Ok(())
+}
+
+/// Takes their place from the cells of the row `key` that are at `place`.
+pub(crate) fn displace(key: RowKey, document: &mut Document, place: (ScopeId, Dot)) {
+    tracing::warn!(
+        ?key,
+        hint = "a tablet's software may have been altered; see docs/security.md",
+        "a peer has sent cells for a place that has no room for them"
+    );
+    for cell in document
+        .all_cells_mut()
+        .filter(|cell| (cell.scope, cell.place) == place)
+    {
         cell.place = Dot::PENDING;
         // So that it replaces itself on the nodes that have it at the old place. The others'
         // versions are signed, or have a meaning of their own.
@@ -66,7 +86,99 @@ pub(crate) fn make_room(
             cell.version = cell.version.converted();
         }
     }
-    Ok(())
+}
+
+/// Displaces the items of `document` that several batches have overfilled together.
+pub(crate) fn displace_overfull(key: RowKey, document: &mut Document) {
+    if fit_in_one_item(document.all_cells()) {
+        return;
+    }
+    for (scope, place) in document.places() {
+        if place != Dot::PENDING && !fit_in_one_item(document.cells_at(scope, place)) {
+            displace(key, document, (scope, place));
+        }
+    }
+}
+
+/// The first and the last position of some items, in each lane that has any.
+#[derive(Default)]
+pub(crate) struct Extent(HashMap<(ScopeId, WriterId), (Seq, Seq)>);
+
+impl Extent {
+    pub(crate) fn add(&mut self, scope: ScopeId, place: Dot) {
+        self.widen((scope, place.writer), (place.position, place.position));
+    }
+
+    pub(crate) fn contains(&self, (scope, place): (ScopeId, Dot)) -> bool {
+        let range = self.0.get(&(scope, place.writer));
+        range.is_some_and(|(first, last)| (first..=last).contains(&&place.position))
+    }
+
+    fn widen(&mut self, lane: (ScopeId, WriterId), (first, last): (Seq, Seq)) {
+        let range = self.0.entry(lane).or_insert((first, last));
+        *range = (range.0.min(first), range.1.max(last));
+    }
+
+    /// The parts of this that are in `other` too.
+    fn shared_with<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = ((ScopeId, WriterId), (Seq, Seq))> + 'a {
+        self.0.iter().filter_map(|(lane, ours)| {
+            let theirs = other.0.get(lane)?;
+            let (first, last) = (ours.0.max(theirs.0), ours.1.min(theirs.1));
+            (first <= last).then_some((*lane, (first, last)))
+        })
+    }
+}
+
+/// Leaves each place of `batches` to one row, and returns the extent of them all. Only batches that
+/// overlap are read.
+pub(crate) fn separate(shared: &Shared, batches: &mut [Batch]) -> Result<Extent> {
+    let (mut whole, mut overlap) = (Extent::default(), Extent::default());
+    for batch in batches.iter() {
+        for (lane, range) in batch.extent.shared_with(&whole) {
+            overlap.widen(lane, range);
+        }
+        for (lane, range) in &batch.extent.0 {
+            whole.widen(*lane, *range);
+        }
+    }
+    let mut rivals = Vec::from_iter(batches.iter_mut());
+    rivals.retain(|batch| batch.extent.shared_with(&overlap).next().is_some());
+    // The places of the last need not be kept in memory.
+    rivals.sort_by_key(|batch| batch.len());
+    let count = rivals.len();
+
+    let mut owners = HashMap::<(ScopeId, Dot), RowKey>::default();
+    for (index, batch) in rivals.into_iter().enumerate() {
+        let mut lost = BTreeSet::new();
+        batch.changes.visit(|key, change| {
+            for place in change.places() {
+                match owners.get(&place) {
+                    Some(owner) if *owner != key => _ = lost.insert(place),
+                    None if index + 1 < count && overlap.contains(place) => {
+                        owners.insert(place, key);
+                    }
+                    _ => {}
+                }
+            }
+            Ok(())
+        })?;
+        if lost.is_empty() {
+            continue;
+        }
+        let mut displaced = Changes::new(shared);
+        batch.changes.visit(|key, change| {
+            let mut change = change.clone();
+            for place in change.places().into_iter().filter(|it| lost.contains(it)) {
+                displace(key, &mut change, place);
+            }
+            displaced.add(key, change)
+        })?;
+        batch.changes = displaced;
+    }
+    Ok(whole)
 }
 
 /// Whether a row other than `key` has cells at this place.

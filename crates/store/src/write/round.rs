@@ -16,8 +16,9 @@ use crate::rocks::keys::{self, Sink};
 use crate::write::changes::value_bytes;
 use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
+use crate::write::room::{displace, displace_overfull};
 use crate::write::staged::{Prepared, Staged, child_of_any};
-use crate::{Document, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId};
+use crate::{Document, Dot, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -95,6 +96,8 @@ pub(crate) struct Round<'a> {
     wave: BTreeMap<RowKey, Row>,
     /// The children among `rows` that no stored list has yet.
     new_children: BTreeMap<RowKey, Vec<RowKey>>,
+    /// The places that rows have [given up](Self::give_way), each with the row that keeps it.
+    vacated: Vec<((ScopeId, Dot), RowKey)>,
     has_wanderers: bool,
     pub(crate) to_follow: Follow,
 }
@@ -111,6 +114,7 @@ impl<'a> Round<'a> {
             bytes: 0,
             wave,
             new_children,
+            vacated: Vec::new(),
             has_wanderers,
             to_follow,
         }
@@ -158,11 +162,39 @@ impl<'a> Round<'a> {
     /// a row that the publish moves, or the parent of one that it brings. Says how many bytes it read.
     pub(crate) fn catch_up(&mut self, wave: &[RowKey], placer: &mut Placer) -> Result<usize> {
         let bytes = self.read(wave.iter().copied())?;
+        self.give_way(wave)?;
         for &key in wave {
+            displace_overfull(key, &mut self.load(key)?.new);
             self.merge(key, Document::default(), placer)?;
             self.look_into(key);
         }
         Ok(bytes)
+    }
+
+    /// Displaces the cells of `wave` that a smaller merge has put where the publish has another row.
+    fn give_way(&mut self, wave: &[RowKey]) -> Result<()> {
+        let Some(staged) = self.staged else {
+            return Ok(());
+        };
+        let mut doubtful = BTreeMap::new();
+        for &key in wave {
+            let row = self.rows.get(&key).unwrap_or_else(|| &self.wave[&key]);
+            let prepared = row.prepared.as_ref().map(|it| it.document.places());
+            for place in row.stored.places() {
+                let is_agreed = prepared.as_ref().is_some_and(|it| it.contains(&place));
+                if !is_agreed && staged.plan.extent.contains(place) {
+                    doubtful.insert(place, key);
+                }
+            }
+        }
+        let owners = staged.rows_at(&Vec::from_iter(doubtful.keys().copied()))?;
+        for ((place, key), owner) in doubtful.into_iter().zip(owners) {
+            if let Some(owner) = owner.filter(|owner| *owner != key) {
+                displace(key, &mut self.load(key)?.new, place);
+                self.vacated.push((place, owner));
+            }
+        }
+        Ok(())
     }
 
     /// Moves children to their parents' scopes, until none is left or the round takes `bytes_max`.
@@ -226,6 +258,12 @@ impl<'a> Round<'a> {
             .staged
             .map_or(stored_schema, |staged| &*staged.plan.schema);
         let outdated = self.staged.and_then(|staged| staged.plan.outdated.as_ref());
+        let mut vacated = self.vacated;
+        vacated.retain(|(place, owner)| {
+            self.rows
+                .get(owner)
+                .is_none_or(|row| row.new.places().contains(place))
+        });
         let mut written = Vec::new();
         for (
             key,
@@ -260,6 +298,10 @@ impl<'a> Round<'a> {
                 }
             }
             written.push(key);
+        }
+        // The row that has left such a place has just deleted its item.
+        for ((scope, place), owner) in vacated {
+            out.sink.put(&keys::item(scope, place), &owner.to_bytes());
         }
         written
     }

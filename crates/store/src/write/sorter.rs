@@ -55,11 +55,19 @@ impl Sorter {
 
     /// All that was added, oldest run first. What never filled the buffer stays in memory.
     pub(crate) fn finish(mut self) -> Result<Vec<Run>> {
+        self.runs()?;
+        Ok(self.runs)
+    }
+
+    /// The same, for a sorter that is to be finished later.
+    pub(crate) fn runs(&mut self) -> Result<&[Run]> {
         self.status()?;
         if !self.slots.is_empty() {
             self.write_run()?;
+            self.entries.clear();
+            self.slots.clear();
         }
-        Ok(self.runs)
+        Ok(&self.runs)
     }
 
     fn spill(&mut self) -> Result<()> {

@@ -555,7 +555,6 @@ fn rows_read_together_are_those_read_one_by_one() {
 
 /// A thief relays a fresh head with a row of its own, and its batch is merged with the genuine one.
 #[test]
-#[should_panic(expected = "cannot be sent")] // Open bug: SEC-20
 fn two_rows_that_arrive_at_one_new_place_can_both_be_sent() {
     let (author, depot) = (Node::depot(), Node::depot());
     let key = author.insert(Location::GLOBAL, 1)[0];
@@ -578,4 +577,82 @@ fn two_rows_that_arrive_at_one_new_place_can_both_be_sent() {
     let items = depot.store.snapshot().item_keys(scope, Dot::MIN..=Dot::MAX);
     let mut keys = items.map(|item| item.unwrap().1);
     assert!(keys.any(|it| it == key), "the genuine row cannot be sent");
+}
+
+/// A batch with the cells of `author`'s row `key`, as `alter` leaves them.
+fn forged_batch(node: &Node, author: &Node, key: RowKey, alter: impl FnOnce(&mut Item)) -> Batch {
+    let cells = author.store.snapshot().document(key).unwrap().into_cells();
+    let mut item = Item {
+        key,
+        scope: cells[0].scope,
+        place: cells[0].place,
+        cells,
+    };
+    alter(&mut item);
+    let mut batch = node.store.batch();
+    batch.add(item).unwrap();
+    batch
+}
+
+/// Publishes all of `author`'s rows and a forgery of the first: in one step, or while that is under way.
+fn publish_with_forgery(
+    rows: usize,
+    is_passing: bool,
+    forge: impl Fn(&mut Item),
+    also_alter_genuine: Option<fn(&mut Item)>,
+) -> Node {
+    let (author, depot) = (Node::depot(), Node::depot());
+    let key = author.insert(Location::GLOBAL, 1)[0];
+    let first_heads = depot.fetch(&author).heads;
+    let others = author.insert(Location::GLOBAL, rows);
+    let mut genuine = depot.fetch(&author);
+    genuine
+        .batches
+        .extend(also_alter_genuine.map(|alter| forged_batch(&depot, &author, key, alter)));
+    let forgery = forged_batch(&depot, &author, key, forge);
+    if is_passing {
+        let forgery = Publication::new(vec![forgery], first_heads);
+        in_the_middle_of(&depot, genuine, others[rows - 1], || {
+            depot.store.publish(forgery).unwrap()
+        });
+    } else {
+        genuine.batches.push(forgery);
+        depot.store.publish(genuine).unwrap();
+    }
+    depot.assert_sound();
+    depot
+}
+
+#[test]
+fn a_row_in_anothers_new_place_hides_neither_in_merges_of_any_size() {
+    for (rows, is_passing) in [(1, false), (ROWS, false), (ROWS, true)] {
+        let squat = |item: &mut Item| {
+            item.key.row = RowId(item.key.row.0 - RowId::STEP).born_in(ScopeId::GLOBAL)
+        };
+        let depot = publish_with_forgery(rows, is_passing, squat, None);
+        let newcomer = Node::depot();
+        newcomer.pull(&depot);
+        assert_eq!(newcomer.rows().len(), rows + 2);
+    }
+}
+
+#[test]
+fn two_batches_do_not_overfill_a_new_place_together() {
+    fn swell<const COLUMN: u32, const BYTES: usize>(item: &mut Item) {
+        let mut cell = item.cells.last().unwrap().clone();
+        (cell.column, cell.value) = (ColumnId(COLUMN), vec![0; BYTES].into());
+        item.cells.push(cell);
+    }
+    for is_passing in [false, true] {
+        let nearly_full = swell::<1000, { ROW_BYTES_MAX - 500 }>;
+        let depot = publish_with_forgery(ROWS, is_passing, swell::<1001, 1000>, Some(nearly_full));
+        let snapshot = depot.store.snapshot();
+        for item in snapshot.item_keys(ScopeId::GLOBAL, Dot::MIN..=Dot::MAX) {
+            let (place, key) = item.unwrap();
+            let row = snapshot.document(key).unwrap();
+            assert!(fit_in_one_item(
+                row.cells().iter().filter(|cell| cell.place == place)
+            ));
+        }
+    }
 }
