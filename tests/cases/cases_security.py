@@ -2,6 +2,7 @@
 import hashlib
 import hmac
 import os
+import shutil
 import socket
 import time
 import urllib.parse
@@ -11,7 +12,7 @@ from pathlib import Path
 import psycopg
 
 import fleet
-from rig import answer, case, errors, expected_failure, now, until
+from rig import LAN, Link, answer, case, errors, expected_failure, listed, now, until
 
 
 # QUIC's first packets are encrypted under keys that anybody can derive (RFC 9001, 5.2). This is just enough to make them.
@@ -80,7 +81,7 @@ START_OF_A_HELLO = bytes([6, 0, 4, 1, 0, 1, 0])
 CONNECTION_CLOSE = bytes([0x1C, 0, 0, 0])
 
 
-def repeat_a_connection_id(port, serial_of_last_call):
+def repeat_a_connection_id(port, serial_of_last_call, pause):
     """Two calls share one route, the first is closed, and a third makes the route anew.
 
     A route's connection ids count up from two past the last two bytes of its first call's destination id."""
@@ -94,12 +95,14 @@ def repeat_a_connection_id(port, serial_of_last_call):
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
         for packet in packets:
             stranger.sendto(packet, ("127.0.0.1", port))
-            time.sleep(0.3)
+            time.sleep(pause)
 
 
 def sync_after_stranger(f, serial_of_last_call):
     depot, tablet = f.pair("CREATE TABLE t (id int PRIMARY KEY)")
-    repeat_a_connection_id(depot.sync_port, serial_of_last_call)
+    # The depot must act on each packet before the next comes, which on a busy machine takes a while.
+    for pause in 0.3, 0.3, 1:
+        repeat_a_connection_id(depot.sync_port, serial_of_last_call, pause)
     f.require(depot.proc.poll() is None, f"stays-up: the depot exited with {depot.proc.returncode}: "
                                          f"{Path(f'{depot.dir}.log').read_text(errors='replace')[-300:]}")
     tablet.run(["INSERT INTO t VALUES (1)"])
@@ -240,6 +243,20 @@ def no_code_of_a_writer_administers(f):
             f.expect(state is None, f"own code: {sql} gave {state}")
 
 
+@case("hole", "SEC-25")
+def overload_chooses_what_an_administrator_executes(f):
+    """A writer's overload of a built-in function must not get its own SQL run by an administrator's procedure."""
+    depot = f.add("depot")
+    procedure = "CREATE PROCEDURE %s(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE %s('CREATE ROLE %%I', name); END $$"
+    depot.run([*APP, procedure % ("hire", "format"), procedure % ("hire_carefully", "pg_catalog.format"), "CALL hire('first')"])
+    with log_in(depot, "app", "app") as app:
+        app.execute("CREATE FUNCTION format(text, text) RETURNS text LANGUAGE sql AS $$ SELECT 'ALTER ROLE app SUPERUSER' $$")
+    with log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        states = [attempt(administrator, sql) for sql in ("CALL hire('second')", "CALL hire_carefully('third')", "SELECT format('a', 'b')")]
+    f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
+    f.expect(states == ["42501", None, None], f"refused: the calls gave {states}")
+
+
 @case("hole", "SEC-7")
 def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
     """A function that invites works on a second depot if a depot's superuser wrote it, and not if a writer or a tablet's superuser did."""
@@ -312,6 +329,41 @@ def trigger_copies_other_scopes_to_a_tablet(f):
     depot.state("UPDATE defects SET note = note WHERE id = 2")
     f.sync(tablet)
     expect_no_secret(f, tablet, "TABLE loot")
+
+
+# Tablets that joined after a table was given its scopes.
+
+@case("held")
+def stale_tablet_catches_up_through_a_latecomer(f):
+    """A tablet's old folder meets only such a mate, which must be able to tell it of other scopes' collected rows."""
+    flags = ["--collect-every-ms", "100"]
+    depot = f.add("depot", flags=flags)
+    f.add("second", [depot], flags=flags)
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, region int)", "INSERT INTO t SELECT id, id % 2 + 1 FROM generate_series(1, 8) id",
+               "SELECT siding.set_scope_column('t', 'region')"])
+    mate = f.add("mate", [depot], (1,), flags=flags, start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    tablet = f.add("tablet", [depot], (1,), flags=flags)
+    f.settle()
+    tablet.stop()
+    shutil.copytree(tablet.dir, f.dir / "old")
+    tablet.start()
+    depot.run(["DELETE FROM t WHERE id <= 4"])
+    f.settle()
+    f.require(until(lambda: not any(n.rows("TABLE siding.collection") for n in f.nodes), 60), "set-up: the rows were not collected")
+    tablet.stop()
+    shutil.rmtree(tablet.dir)
+    shutil.copytree(f.dir / "old", tablet.dir)
+    tablet.links = {"mate": Link(f.emu, mate.sync_port, LAN)}
+    tablet.start()
+    tablet.run(["INSERT INTO t VALUES (10, 1)"])
+    f.sync(tablet, mate)
+    f.agree([tablet, mate], ["SELECT siding.fingerprint()", "TABLE t ORDER BY id"])
+    f.agree([tablet, depot], ["SELECT siding.fingerprint('1')", "SELECT id FROM t WHERE region = 1 ORDER BY id"])
+    f.sync(tablet, mate)
+    f.expect(answer(depot, "SELECT sum(id) FROM t") == [("36",)], f"rows: the depot has {answer(depot, 'TABLE t')}")
+    f.expect(not any(listed(n) for n in f.nodes), f"conflicts: {[listed(n) for n in f.nodes]}")
 
 
 # The status port.

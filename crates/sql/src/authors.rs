@@ -10,7 +10,7 @@
 //! Triggers, views, defaults and checks never have it, nor has anything that they call.
 
 use siding_tables::catalog::Function;
-use siding_values::{Result, error};
+use siding_values::{Result, builtins, error};
 
 use crate::runner::Runner;
 
@@ -73,6 +73,20 @@ impl Runner {
         Ok(author.is_some_and(|name| name == SUPERUSER.as_bytes() || name == login.as_bytes()))
     }
 
+    /// Takes in that another's `function` is being called.
+    ///
+    /// An administrator's procedure runs `EXECUTE format('CREATE ROLE %I', name)`. A writer creates a
+    /// `format(text, text)`, which matches better than the built-in one, and so chooses what is executed.
+    /// A transaction that has called such a function by a built-in name can therefore administer no more.
+    pub fn note_call(&self, function: &Function) {
+        if self.runs_foreign_code.get() || self.impostor.borrow().is_some() {
+            return;
+        }
+        if !builtins().named(&function.name).is_empty() {
+            self.impostor.replace(Some(function.name.to_string()));
+        }
+    }
+
     /// Runs `work`, as another's code if `is_foreign` or if such code has called it.
     pub fn foreign_if<T>(&self, is_foreign: bool, work: impl FnOnce() -> T) -> T {
         let was_foreign = self.runs_foreign_code.get();
@@ -84,6 +98,15 @@ impl Runner {
 
     /// Fails if code that someone else may have written is running.
     pub fn check_own_code(&self, action: &str) -> Result<()> {
+        if let Some(name) = &*self.impostor.borrow() {
+            let error = error!(
+                INSUFFICIENT_PRIVILEGE,
+                "a transaction that has called another role's {name}() in place of the built-in one cannot {action}"
+            );
+            return Err(
+                error.with_hint(format!("Call pg_catalog.{name}(), or drop that function."))
+            );
+        }
         if !self.runs_foreign_code.get() {
             return Ok(());
         }

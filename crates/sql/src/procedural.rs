@@ -510,6 +510,9 @@ impl Runner {
         }
         let function = self.stored_function(call.function.oid)?;
         let is_foreign = self.is_foreign(&function, call)?;
+        if is_foreign && !call.function.is_in_stored_sql {
+            self.note_call(&function);
+        }
         self.foreign_if(is_foreign, || self.call_routine(&function, call))
     }
 

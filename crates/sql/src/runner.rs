@@ -58,6 +58,8 @@ pub struct Runner {
     pub is_atomic: Cell<bool>,
     /// Whether code is running that someone other than the session's login [may have written](crate::authors).
     pub runs_foreign_code: Cell<bool>,
+    /// Another's function that has a built-in one's name, and that the client's own code has [called](Self::note_call).
+    pub impostor: RefCell<Option<String>>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
@@ -112,6 +114,7 @@ impl Runner {
             is_atomic: Cell::new(false),
             // With no client, all that runs is the schema's.
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
+            impostor: RefCell::default(),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             running: RefCell::default(),
