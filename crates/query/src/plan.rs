@@ -257,7 +257,7 @@ pub struct Join {
     pub is_merge: bool,
     /// The slots of each input that are read later: those to keep, or to fill with NULL.
     pub carried: [Vec<Slot>; 2],
-    /// The slots from outside that the right input reads. What is kept of it is good for one value of these.
+    /// The slots from outside that the right input and its keys read. What is kept of it is good for one value of these.
     pub outer: Vec<Slot>,
     /// Whether the right input has no effects, and always gives the same rows for the same outer values.
     pub is_repeatable: bool,

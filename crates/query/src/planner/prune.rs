@@ -170,8 +170,10 @@ impl Planner<'_> {
         match (&mut node.step, node.inputs.as_mut_slice()) {
             (Step::Join(join), [left, right]) => {
                 self.prune(right, needed.clone(), pending);
-                (join.outer, join.is_repeatable) =
-                    (right.outer_reads([]), self.is_repeatable(right));
+                // A hash table keeps the right keys too, and those may read outer slots that the input does not.
+                let right_keys = join.hash.iter().flatten().map(|(_, key)| key);
+                join.outer = right.outer_reads(right_keys);
+                join.is_repeatable = self.is_repeatable(right);
                 needed.extend(&join.outer);
                 self.prune(left, needed, pending);
             }
