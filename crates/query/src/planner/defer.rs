@@ -8,7 +8,7 @@ use siding_values::{Expr, ExprKind};
 
 use super::conditions::is_null_then;
 use super::{Planner, SUBSTITUTION_LIMIT};
-use crate::plan::{JoinKind, Node, Slot, Slots, Step, substitute};
+use crate::plan::{JoinKind, Node, Recheck, Slot, Slots, Step, reads_any, substitute};
 
 /// Slots that a node no longer writes, each with the expression that its readers must use instead.
 type Deferred = Vec<(Slot, Expr)>;
@@ -48,6 +48,13 @@ impl Planner<'_> {
             (_, [input]) => self.defer(input),
             _ => Vec::new(),
         };
+        match (&mut node.step, &mut node.inputs[..]) {
+            (Step::Lock(lock), [input]) => adapt_recheck(&mut lock.recheck, input, &mut deferred),
+            (Step::Write(write), [input]) => {
+                adapt_recheck(&mut write.recheck, input, &mut deferred)
+            }
+            _ => {}
+        }
         if !deferred.is_empty() {
             node.step
                 .for_each_expression_mut(&mut |expr| substitute(expr, &deferred));
@@ -121,12 +128,35 @@ fn compute_unless_strict(side: &mut Node, deferred: &mut Deferred) {
         return;
     }
     let nullable = side.writes();
+    compute_some(side, deferred, |_, expr| !is_strict(expr, &nullable));
+}
+
+/// Whether an expression is NULL when all of these slots are.
+fn is_strict(expr: &Expr, nullable: &Slots) -> bool {
     // A domain may refuse NULL.
-    let checks_null =
+    let mut checks_null =
         |part: &Expr| matches!(part.kind, ExprKind::Cast { .. }) && part.ty.as_domain().is_some();
-    compute_some(side, deferred, |_, expr| {
-        !is_null_then(expr, &|slot| nullable.contains(&slot))
-            || expr.any(&mut |part| checks_null(part))
+    is_null_then(expr, &|slot| nullable.contains(&slot)) && !expr.any(&mut checks_null)
+}
+
+/// Makes what is done again after a wait for a lock agree with what `input` defers.
+fn adapt_recheck(recheck: &mut Vec<Recheck>, input: &mut Node, deferred: &mut Deferred) {
+    // A recheck fills the right side of a left join with NULL, even if that join was planned as an inner one.
+    for step in recheck.iter_mut() {
+        if let Recheck::Optional { steps, slots } = step {
+            let nullable: Slots = slots.iter().copied().collect();
+            compute_some(input, deferred, |slot, expr| {
+                let is_affected =
+                    nullable.contains(&slot) || reads_any(expr, |read| nullable.contains(&read));
+                is_affected && !is_strict(expr, &nullable)
+            });
+            adapt_recheck(steps, input, deferred);
+        }
+    }
+    // Nothing reads a deferred slot, and its expression may fail for this row.
+    recheck.retain(|step| match step {
+        Recheck::Compute(slot, _) => deferred.iter().all(|(other, _)| other != slot),
+        _ => true,
     });
 }
 
