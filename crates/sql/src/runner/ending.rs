@@ -121,9 +121,15 @@ impl Runner {
 
     fn commit_in_place(&self) -> Result<()> {
         self.session.activity.check_alive()?;
-        self.fire_postponed(true)?;
+        loop {
+            self.fire_postponed(true)?;
+            // The rest of a held cursor's query may write, and so set off more deferred triggers.
+            self.hold_cursors()?;
+            if self.postponed().is_empty() {
+                break;
+            }
+        }
         self.relay_warnings();
-        self.hold_cursors()?;
         self.clear_temporary_tables()?;
         self.current_snapshot.take();
         let _notifying = self.take_turn_to_notify()?;
