@@ -108,6 +108,14 @@ impl Writer {
     ) -> Result<bool> {
         for firing in self.firings(timing, true) {
             let has_new = self.event != Event::Delete;
+            if let (WriteTarget::Table(table), Event::Update) = (&self.target, self.event) {
+                // Generated columns are computed after the triggers, which see NULL and not the old value.
+                for (value, column) in new.iter_mut().zip(&table.columns) {
+                    if column.generated.is_some() {
+                        *value = Value::Null;
+                    }
+                }
+            }
             match host.fire_trigger(Firing {
                 old,
                 new: has_new.then_some(new),
