@@ -11,3 +11,7 @@ table. So a longer loop of this shape still ends early, at the same row as in Po
 **Tests.** The case of ENGINE-5.
 
 **Cost.** None.
+
+**Later.** PostgreSQL does not read ahead in a DO block or a procedure that has its transaction to itself, and the first fix did. Such a loop then saw
+rows that its body had since written, and could fail on a row that it never reached. It reads one row at a time again: see the script
+`procedural/reading_ahead`.

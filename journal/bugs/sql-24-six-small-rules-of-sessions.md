@@ -12,3 +12,9 @@ over a query in a block that may commit still lets its body drop the table, whic
 **Tests.** The case of SQL-24, and the script `procedural/what_may_run`.
 
 **Cost.** None.
+
+**Later.** The rule for tables in use refused too much: a table that only an unread WITH query names, and one that a loop's query has finished writing
+to. It now asks the plan: see the script `ddl/tables_not_in_use`.
+
+**Still open.** A table under a view that is being read does not count as in use. The query goes on with its snapshot. And a table in a branch that a
+constant rules out, as in `true OR EXISTS (...)`, does count. The case `tables_in_use_differ_at_the_edges` is expected to fail.

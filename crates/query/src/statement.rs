@@ -151,6 +151,26 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
+    /// Whether it names a table that its latest run may read or write. A part that the planner dropped does not count.
+    pub fn uses_table(&self, table: Oid) -> bool {
+        if !self.bound.uses.dependencies.contains(&table) {
+            return false;
+        }
+        // A function may ask this while the statement is being planned.
+        let latest = self
+            .plans
+            .try_lock()
+            .and_then(|plans| plans.first().cloned());
+        let Some(planned) = latest.filter(|_| !self.writes_or_locks()) else {
+            return true;
+        };
+        let mut is_read = false;
+        planned.plan.walk(&mut |node| {
+            is_read |= matches!(&node.step, Step::Scan(scan) if scan.slots.table.oid == table)
+        });
+        is_read
+    }
+
     /// The tables that the result may be made from, through materialized views too.
     pub fn sources(&self) -> Sources {
         let Bound { catalog, uses, .. } = &self.bound;

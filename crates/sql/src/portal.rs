@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_query::{OutputColumn, RowLog};
+use siding_query::{OutputColumn, Prepared, RowLog};
 use siding_syntax::ast::{self, FetchDirection};
 use siding_tables::Oid;
 use siding_values::{Context, Error, Result, Value, error};
@@ -48,6 +48,8 @@ pub struct Cursor {
     passed: Option<RowLog>,
     /// Why those could not be logged. The cursor can then only go forwards.
     passed_lost: Option<Error>,
+    /// The query of DECLARE, whose tables are in use until the cursor is closed or its transaction ends.
+    declared: Option<Rc<Prepared>>,
     /// Rows count from 1, with a place before the first and one after the last.
     position: usize,
     exhausted: bool,
@@ -89,17 +91,17 @@ impl Portal {
         Ok(())
     }
 
-    /// Whether it is part of the way through a query on this table.
+    /// Whether it is an open cursor on this table, or part of the way through a query on it.
     pub fn is_reading(&self, table: Oid) -> bool {
         let cursor = self.cursor.try_borrow();
-        let open = cursor
-            .as_ref()
-            .ok()
-            .and_then(|it| it.as_ref())
-            .filter(|it| !it.exhausted && !it.failed);
-        open.is_some_and(
-            |it| matches!(&it.results, Results::Running { plan, .. } if plan.dependencies().contains(&table)),
-        )
+        let Some(cursor) = cursor.as_ref().ok().and_then(|it| it.as_ref()) else {
+            return false;
+        };
+        let plan = match &cursor.results {
+            Results::Running { plan, .. } if !cursor.exhausted => Some(plan),
+            _ => cursor.declared.as_ref(),
+        };
+        !cursor.failed && plan.is_some_and(|plan| plan.uses_table(table))
     }
 
     /// The cursor, after starting the statement if that is still to do.
@@ -130,6 +132,7 @@ impl Cursor {
             results,
             passed: None,
             passed_lost: None,
+            declared: None,
             position: 0,
             exhausted: false,
             failed: false,
@@ -204,6 +207,12 @@ impl Cursor {
                 (Results::listed(columns, Vec::new(), "SELECT"), Some(rows));
         }
         Ok(self.kept.as_deref().unwrap_or_default())
+    }
+
+    /// Makes it independent of its transaction and its tables.
+    fn hold(&mut self, runner: &Runner) -> Result<()> {
+        self.declared = None;
+        self.keep(runner).map(drop)
     }
 
     /// Moves, and shows `visit` each row that FETCH returns.
@@ -326,7 +335,8 @@ impl Runner {
         let columns = portal.columns.as_ref().map_or(0, Vec::len);
         portal.reserve(self, statement_bytes(Some(&declare.statement), columns))?;
         (portal.hold, portal.scroll) = (declare.hold, declare.scroll);
-        let mut cursor = Cursor::new(self.start_plan(plan, inputs.values)?);
+        let mut cursor = Cursor::new(self.start_plan(Rc::clone(&plan), inputs.values)?);
+        cursor.declared = Some(plan);
         match declare.scroll {
             Some(true) => _ = cursor.keep(self)?,
             Some(false) => {}
@@ -410,7 +420,7 @@ impl Runner {
     pub fn hold_pinned_cursors(&self) -> Result<()> {
         for (_, portal) in self.cursors() {
             if portal.is_pinned.get() {
-                portal.cursor(self)?.keep(self)?;
+                portal.cursor(self)?.hold(self)?;
             }
         }
         Ok(())
@@ -424,7 +434,7 @@ impl Runner {
             .retain(|_, portal| portal.hold || portal.is_pinned.get());
         for (_, portal) in self.cursors() {
             if let Ok(mut cursor) = portal.cursor(self) {
-                cursor.keep(self)?;
+                cursor.hold(self)?;
             }
         }
         Ok(())

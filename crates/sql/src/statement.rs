@@ -369,7 +369,7 @@ impl Runner {
                 .running
                 .borrow()
                 .iter()
-                .any(|plan| plan.dependencies().contains(&oid))
+                .any(|plan| plan.uses_table(oid))
         {
             bail!(
                 OBJECT_IN_USE,

@@ -41,6 +41,8 @@ pub struct Frame<'a> {
     budget: Budget,
     /// The running statement's line and kind.
     place: (u32, &'static str),
+    /// Whether the call began where no transaction may end: in a function, or in a transaction block.
+    is_atomic: bool,
 }
 
 /// How a statement ended.
@@ -107,6 +109,7 @@ impl<'a> Frame<'a> {
         let mut frame = Self {
             runner,
             program,
+            is_atomic: !runner.may_end_within(),
             values: vec![Value::Null; program.variables.len()],
             types: vec![Type::RECORD; program.variables.len()],
             row_count: 0,
@@ -522,16 +525,18 @@ impl<'a> Frame<'a> {
             }
             Loop::Rows { targets, source } => {
                 let results = self.start(source)?;
-                // A loop that may commit has read all of its rows before its body runs.
+                // A loop that may commit has read all of its rows before its body runs, and one that writes has finished that.
                 let in_use = match &results {
                     Results::Running { plan, .. }
-                        if !self.may_end_transaction() && plan.command() == Command::Select =>
+                        if !self.may_end_transaction()
+                            && plan.command() == Command::Select
+                            && plan.targets().next().is_none() =>
                     {
                         Some(self.runner.use_tables_of(plan))
                     }
                     _ => None,
                 };
-                let mut rows = LoopRows::new(self.runner, results, self.may_end_transaction());
+                let mut rows = LoopRows::new(self, results);
                 let mut is_first = true;
                 Box::new(move |frame| {
                     let _for_the_whole_loop = &in_use;
@@ -599,7 +604,8 @@ type Advance<'a> = Box<dyn FnMut(&mut Frame<'a>) -> Result<bool> + 'a>;
 /// The rows of `FOR ... IN query`, which are read ahead of the loop's body where that makes a difference.
 ///
 /// If the body may end the transaction, all are read first. A query that locks rows drops those that the body has
-/// written by then, so it is read ahead exactly as far as in PostgreSQL: 10 rows, and then 50 at a time.
+/// written by then, so it is read ahead exactly as far as in PostgreSQL: 10 rows, and then 50 at a time, but
+/// not at all in a DO block or a procedure that has its transaction to itself.
 struct LoopRows {
     results: Results,
     ahead: VecDeque<Vec<Value>>,
@@ -610,16 +616,16 @@ struct LoopRows {
 }
 
 impl LoopRows {
-    fn new(runner: &Runner, results: Results, may_end_transaction: bool) -> Self {
+    fn new(frame: &Frame, results: Results) -> Self {
         let batches = match &results {
-            _ if may_end_transaction => (usize::MAX, usize::MAX),
-            Results::Running { plan, .. } if plan.writes_or_locks() => (10, 50),
+            _ if frame.may_end_transaction() => (usize::MAX, usize::MAX),
+            Results::Running { plan, .. } if frame.is_atomic && plan.writes_or_locks() => (10, 50),
             _ => (1, 1),
         };
         Self {
             results,
             ahead: VecDeque::new(),
-            budget: Budget::new(runner),
+            budget: Budget::new(frame.runner),
             batches,
             is_exhausted: false,
         }
