@@ -5,9 +5,9 @@ undone. `current_setting('app.x')` failed after its SET LOCAL had ended.
 
 **Cause.** Four separate omissions.
 
-**Fix.** Each now follows PostgreSQL. A session remembers the names of up to 1,024 settings of the application's own. What is left: a plain SET in a
-function to the very value that the session has already is not noticed, so an outer SET LOCAL comes back.
+**Fix.** Each now follows PostgreSQL. A session remembers the names of up to 1,024 settings of the application's own. A plain SET in a function counts
+even if it is to the value that the session has already.
 
-**Tests.** The case of SQL-20, and the script `session/settings_that_last`.
+**Tests.** The case of SQL-20, and the scripts `session/settings_that_last` and `session/setting_the_same_value`.
 
 **Cost.** None.

@@ -478,7 +478,7 @@ impl Runner {
         for ((name, _), before) in settings.iter().zip(outer) {
             // A plain SET in the body outlasts the function's own SET clause.
             let lasting = self.lasting_values();
-            let was_set = lasting.get(name) != lasting_before.get(name);
+            let was_set = lasting.was_set_since(&lasting_before, name);
             self.set(
                 name,
                 if was_set {

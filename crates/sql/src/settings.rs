@@ -26,8 +26,8 @@ use crate::runner::Runner;
 /// A value for every setting, with those that statements need at hand already parsed.
 #[derive(Clone)]
 pub struct Values {
-    /// Those that have been set, by the name that the table gives them.
-    texts: BTreeMap<String, String>,
+    /// Those that have been set, by the name that the table gives them. Each SET makes a new text.
+    texts: BTreeMap<String, Rc<str>>,
     /// About what `texts` and `search_path` take.
     bytes: usize,
     /// A clone shares it until its first change.
@@ -112,7 +112,7 @@ impl Values {
         ];
         Self {
             texts: texts
-                .map(|(name, value)| (name.to_owned(), value.to_owned()))
+                .map(|(name, value)| (name.to_owned(), value.into()))
                 .into(),
             bytes: 0,
             memory: None,
@@ -134,21 +134,21 @@ impl Values {
 
     /// Gives one of the settings that describe the server its value.
     pub fn describe(&mut self, name: &str, value: &str) {
-        self.texts.insert(name.to_owned(), value.to_owned());
+        self.texts.insert(name.to_owned(), value.into());
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
         match table::find(name) {
-            Some(known) => Some(
-                self.texts
-                    .get(known.name)
-                    .map_or(known.default, String::as_str),
-            ),
-            None => self
-                .texts
-                .get(&name.to_ascii_lowercase())
-                .map(String::as_str),
+            Some(known) => Some(self.texts.get(known.name).map_or(known.default, Rc::as_ref)),
+            None => self.texts.get(&name.to_ascii_lowercase()).map(Rc::as_ref),
         }
+    }
+
+    /// Whether a setting has been set since an earlier version, if only to the value that it had.
+    pub fn was_set_since(&self, earlier: &Self, name: &str) -> bool {
+        let lower = name.to_ascii_lowercase();
+        let key = table::find(name).map_or(lower.as_str(), |known| known.name);
+        self.texts.get(key).map(Rc::as_ptr) != earlier.texts.get(key).map(Rc::as_ptr)
     }
 
     /// Sets one of the table's settings, or one of the application's own, whose names have a dot.
@@ -172,7 +172,7 @@ impl Values {
         let factor = if name == "search_path" { 16 } else { 1 };
         let entry_bytes = ENTRY_BYTES + name.len();
         self.bytes += entry_bytes + factor * text.len();
-        if let Some(old) = self.texts.insert(name, text) {
+        if let Some(old) = self.texts.insert(name, text.into()) {
             self.bytes = self.bytes.saturating_sub(entry_bytes + factor * old.len());
         }
     }
@@ -394,7 +394,7 @@ impl Runner {
             let before = std::mem::replace(values, (*self.session.initial_values).clone());
             for name in ["session_authorization", "role"] {
                 if let Some(text) = before.texts.get(name) {
-                    values.put(name.to_owned(), text.clone());
+                    values.put(name.to_owned(), text.to_string());
                 }
             }
             values.current_user = before.current_user;
