@@ -13,3 +13,6 @@ An EXISTS also drops a GROUP BY with no aggregates, and a HAVING with neither ke
 **Tests.** The cases of both numbers.
 
 **Cost.** An aggregate over a moving frame evaluates its argument each time that a row is added again. Not measured.
+
+**Later.** The input of a query with HAVING and no aggregate was dropped while binding, which let FOR UPDATE through. The planner drops it now: see the
+script `queries/locking_one_group`.

@@ -236,13 +236,6 @@ impl Binder<'_> {
             })?;
         }
         self.depend_on_primary_keys(&aggregate);
-        // With neither keys nor aggregates, the one group is the same whatever the rows, so none is read.
-        let reads_rows = !aggregate.keys.is_empty() || !aggregate.calls.is_empty();
-        let node = if reads_rows {
-            node
-        } else {
-            Node::leaf(Step::Unit)
-        };
         Ok(node.then(Step::Aggregate(Box::new(aggregate))))
     }
 

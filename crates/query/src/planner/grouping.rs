@@ -29,7 +29,14 @@ impl Planner<'_> {
         let (below, unmoved) = self.push_through(&aggregate.keys, on_keys);
         above.extend(unmoved);
 
-        let input = &node.inputs[0];
+        // With neither keys nor aggregates, the one group is the same whatever the rows, so none is read.
+        let no_input = Node::leaf(Step::Unit);
+        let reads_rows = !aggregate.keys.is_empty() || !aggregate.calls.is_empty();
+        let input = if reads_rows {
+            &node.inputs[0]
+        } else {
+            &no_input
+        };
         let mut best = self.group(
             self.plan(input, below.clone(), &Goal::default()),
             aggregate,
