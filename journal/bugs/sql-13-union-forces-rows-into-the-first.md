@@ -14,3 +14,10 @@ where PostgreSQL fails.
 **Tests.** The case of SQL-13, and the script `queries/anonymous_rows`.
 
 **Cost.** None.
+
+**Later.** Plain `record` hides the fields, so `(r).id` failed even if the rows differed only as `varchar` and `text`. Fields that differ only in length,
+scale or integer width now share the wider type. A recursive term's rows were also still rounded to the seed's scale. See the script
+`queries/similar_anonymous_rows`.
+
+**Still open.** Rows with truly unlike fields are judged by their types before the query runs, where PostgreSQL judges each comparison. Values compare
+without a way to fail. The cases `unlike_anonymous_rows_are_told_apart` and `unlike_anonymous_rows_are_refused` are expected to fail.

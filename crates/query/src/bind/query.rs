@@ -322,7 +322,9 @@ pub fn shared_type<'a>(
 ) -> Result<Type> {
     let common = common_type(types.clone(), construct)?;
     if let Some(plain) = common.as_plain_record_for(types.clone()) {
-        return Ok(plain);
+        // Unlike plain `record`, this lets the fields be read by name.
+        let widened = types.try_fold(common, |wide, ty| wide.widened_to_hold(ty));
+        return Ok(widened.unwrap_or(plain));
     }
     Ok(match types.next() {
         Some(first) if first.is(&common) && types.all(|other| other == first) => first.clone(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use siding_syntax::ast::{self, DataStatement, QueryBody, SetOperator};
 use siding_syntax::visit::{Visitor, walk_source};
-use siding_values::{Coercion, Result, Text, Type, bail, can_coerce};
+use siding_values::{Coercion, Field, Result, Text, Type, bail, can_coerce};
 
 use super::call::check_equality;
 use super::query::{shared_type, slots_of};
@@ -153,6 +153,16 @@ impl Binder<'_> {
         Ok(output)
     }
 
+    /// A recursive term's anonymous rows are given the seed's fields, which must not round or cut them.
+    fn drop_field_modifiers(&mut self, column: &mut Column) {
+        let ty = &column.expr.ty;
+        if let Some(fields) = ty.fields().filter(|_| ty.is(&Type::RECORD)) {
+            let open = |field: &Field| Field::new(&field.name, field.ty.without_typmod());
+            let ty = Type::new_record(fields.iter().map(open).collect());
+            *column = self.new_column("", &column.name, ty);
+        }
+    }
+
     fn recursive_union(
         &mut self,
         table: &ast::CommonTable,
@@ -174,6 +184,9 @@ impl Binder<'_> {
                 .map(|seed| self.with_trail(table, seed, &columns, None))
                 .collect::<Result<_>>()?;
             columns = self.shared_columns(&seeds, "UNION")?;
+        }
+        for column in &mut columns[..declared] {
+            self.drop_field_modifiers(column);
         }
         let own = self.levels[depth].named_queries.len() - 1;
         let named = &mut self.levels[depth].named_queries[own];
@@ -367,11 +380,13 @@ fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -
             shared_type([&seed.expr.ty, &later.expr.ty].into_iter(), "UNION")?,
         );
         // The term has been bound with the seed's fields, so its own rows must convert to those without loss.
+        // An integer that is too large for its field is an error.
+        let converts = |(wanted, found): (&Field, &Field)| {
+            can_coerce(&found.ty, &wanted.ty, Coercion::Implicit)
+                || (found.ty.is_integer() && wanted.ty.is_integer())
+        };
         if let (Some(wanted), Some(found)) = (seed.fields(), later.expr.ty.fields())
-            && wanted
-                .iter()
-                .zip(found)
-                .any(|(wanted, found)| !can_coerce(&found.ty, &wanted.ty, Coercion::Implicit))
+            && !wanted.iter().zip(found).all(converts)
         {
             bail!(
                 DATATYPE_MISMATCH,

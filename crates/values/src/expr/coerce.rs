@@ -2,7 +2,7 @@
 
 use super::{Expr, ExprKind};
 use crate::cast::{cannot_cast, relabels};
-use crate::{Coercion, Context, Result, Type, Value, bail, can_coerce, common_type, error};
+use crate::{Coercion, Context, Field, Result, Type, Value, bail, can_coerce, common_type, error};
 
 impl Expr {
     /// Converts to `ty`, with its modifier and domain checks; 42846 if there is no such cast. See [`can_coerce`].
@@ -112,7 +112,10 @@ impl Expr {
         if self.ty != *ty
             && self.ty.is(&Type::RECORD)
             && ty.is(&Type::RECORD)
-            && self.ty.has_field_types_of(ty)
+            && self
+                .ty
+                .widened_to_hold(ty)
+                .is_some_and(|wide| wide.has_field_types_of(ty))
         {
             return Ok(Self::new(ExprKind::Relabel(Box::new(self)), ty.clone()));
         }
@@ -191,6 +194,33 @@ impl Type {
         } else {
             Some(Type::RECORD)
         }
+    }
+
+    /// For two anonymous rows: this one with its fields so widened that the other's values fit too, unchanged. `None` if
+    /// some field would need a conversion.
+    pub fn widened_to_hold(&self, other: &Type) -> Option<Type> {
+        let (own, others) = (self.fields()?, other.fields()?);
+        if !self.is(&Type::RECORD) || !other.is(&Type::RECORD) || own.len() != others.len() {
+            return None;
+        }
+        let is_string = |ty: &Type| ty.is(&Type::TEXT) || ty.is(&Type::VARCHAR);
+        let mut fields = Vec::with_capacity(own.len());
+        for (field, other) in own.iter().zip(others) {
+            let (left, right) = (&field.ty, &other.ty);
+            let ty = if left == right {
+                left.clone()
+            } else if left.without_typmod() == right.without_typmod() {
+                left.without_typmod()
+            } else if is_string(left) && is_string(right) {
+                Type::TEXT
+            } else if left.is_integer() && right.is_integer() {
+                common_type([left, right], "UNION").ok()?
+            } else {
+                return None;
+            };
+            fields.push(Field::new(&field.name, ty));
+        }
+        Some(Type::new_record(fields))
     }
 
     fn has_field_types_of(&self, other: &Type) -> bool {
