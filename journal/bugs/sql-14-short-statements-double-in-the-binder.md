@@ -10,4 +10,7 @@ the statement fails with 54001. That also bounds the time.
 
 **Tests.** The case of SQL-14.
 
-**Cost.** A statement whose views expand to over 300,000 expressions and columns is refused.
+**Later.** A large view could be created but not read. Each view's first use now counts as spelled out: see the case `large_view_can_be_read`.
+
+**Cost.** A statement that copies more than the allowance is refused, though it may be harmless: a row of some hundred parts IN a list of thousands.
+The case `long_list_for_a_large_row_is_refused` is expected to fail.

@@ -5,7 +5,7 @@ import threading
 
 import psycopg
 from fleet import PASSWORD
-from rig import answer, case, connect, until
+from rig import answer, case, connect, expected_failure, until
 
 SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
 
@@ -429,3 +429,70 @@ def empty_query_and_finished_portal(f):
         f.expect((got := node.one("SELECT count(*) FROM t")) == 1, f"committed: {got} rows")
         f.expect((got := exchange(*insert, execute, (b"S", b""))) == "12CEZ", f"the second Execute gave {got}")
         replies.close()
+
+
+@case("wrong", "SQL-14")
+def large_view_can_be_read(f):
+    """A view's own text does not count as a copy, so a view that could be created can be read."""
+    rows = ",".join(f"({i},1,2,3,4,5,6,7)" for i in range(40_000))
+    session(f, f"CREATE VIEW listed AS VALUES {rows}", ("SELECT count(*) FROM listed", "40000"))
+
+
+@expected_failure
+@case("wrong", "SQL-14")
+def long_list_for_a_large_row_is_refused(f):
+    """A row of some hundred parts can be looked for in a list of thousands."""
+    branches = " ".join(f"WHEN b = {i} THEN {i}" for i in range(50))
+    pairs = ",".join(f"({i},1)" for i in range(3000))
+    session(f, "CREATE TABLE t AS SELECT 1 AS a, 2 AS b", (f"SELECT count(*) FROM t WHERE (CASE {branches} END, a) IN ({pairs})", "1"))
+
+
+@expected_failure
+@case("wrong", "ENGINE-6")
+def large_view_column_is_computed_early(f):
+    """A view's column of over 200 parts does not fail on a row for which nothing reads it."""
+    branches = " ".join(f"WHEN kind = {i} THEN value::int" for i in range(100))
+    session(f, "CREATE TABLE answers AS SELECT 1 AS kind, 'fine'::text AS value",
+            f"CREATE VIEW numbers AS SELECT kind, CASE {branches} END AS number FROM answers",
+            ("SELECT CASE WHEN kind = 0 THEN number END FROM numbers", "NULL"))
+
+
+@expected_failure
+@case("wrong", "SQL-13")
+def unlike_anonymous_rows_are_told_apart(f):
+    """DISTINCT and ORDER BY fail when they compare anonymous rows whose fields have different types."""
+    rows = "(VALUES (ROW(1, 2.0)), (ROW(1, 2))) v"
+    session(f, (f"SELECT DISTINCT * FROM {rows}", "ERROR 42804"), (f"SELECT * FROM {rows} ORDER BY 1", "ERROR 42804"))
+
+
+@expected_failure
+@case("wrong", "SQL-13")
+def unlike_anonymous_rows_are_refused(f):
+    """Anonymous rows whose fields have different types can be mixed for as long as those fields are not compared or read."""
+    session(f, ("SELECT ROW(1, 2) UNION SELECT ROW(2, 2.5) ORDER BY 1", "(1,2);(2,2.5)"),
+            ("SELECT (r).f1 FROM (SELECT ROW(1, 2) AS r UNION ALL SELECT ROW(2, 2.5)) s", "1;2"),
+            ("WITH RECURSIVE r (n, p) AS (SELECT 1, ROW(2) UNION ALL SELECT 2, ROW(2.5) FROM r WHERE n = 1) SELECT p FROM r", "(2);(2.5)"))
+
+
+@expected_failure
+@case("wrong", "SQL-24")
+def tables_in_use_differ_at_the_edges(f):
+    """A running query uses the tables under its views, and not those of a branch that a constant rules out."""
+    session(f, "CREATE TABLE t AS SELECT 1 AS id", "CREATE VIEW v AS SELECT * FROM t",
+            "CREATE FUNCTION empty() RETURNS int LANGUAGE plpgsql AS $$ BEGIN TRUNCATE t; RETURN 1; END $$",
+            ("SELECT empty() FROM v", "ERROR 55006"),
+            ("SELECT empty() WHERE true OR EXISTS (SELECT FROM t)", "1"))
+
+
+@expected_failure
+@case("wrong", "SQL-27")
+def msk_in_the_hour_that_moscow_skipped(f):
+    """MSK has PostgreSQL's offset in the hour that Moscow skipped in 2011."""
+    session(f, "SET TIME ZONE 'UTC'", ("SELECT timestamptz '2011-03-27 02:30 MSK'", "2011-03-26 22:30:00+00"))
+
+
+@expected_failure
+@case("wrong", "SQL-33")
+def back_reference_to_an_empty_group_matches(f):
+    """A back reference to a group that matched no text behaves as in PostgreSQL."""
+    session(f, (r"SELECT 'a' ~ '($)*\1'", "f"), (r"SELECT 'a' ~ '$()|^\1'", "f"))

@@ -108,6 +108,10 @@ pub struct Binder<'a> {
     copies_left: Cell<usize>,
     /// Whether a named window's definition is being bound, which happens anew for each call over it.
     in_named_window: bool,
+    /// The views that have been bound at least once.
+    known_views: BTreeSet<Oid>,
+    /// Whether a view is being bound that was bound before.
+    in_repeated_view: bool,
 }
 
 impl Context for Binder<'_> {
@@ -153,6 +157,8 @@ impl<'a> Binder<'a> {
             uses: Uses::default(),
             copies_left: Cell::new(COPY_ALLOWANCE),
             in_named_window: false,
+            known_views: BTreeSet::new(),
+            in_repeated_view: false,
         }
     }
 
@@ -293,12 +299,13 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Counts expressions or slots that are being made. Those of the statement's own text are limited by its length.
+    /// Counts expressions or slots that are being made. Those of the statement's own text, and of each view's first
+    /// use, are limited by the length of that text.
     fn count_parts(&self, count: usize) -> Result<()> {
         if self.in_named_window {
             return self.count_copies(count * NAMED_WINDOW_WEIGHT);
         }
-        if !self.views.is_empty() {
+        if self.in_repeated_view {
             return self.count_copies(count);
         }
         self.copies_left

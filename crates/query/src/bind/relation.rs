@@ -220,7 +220,10 @@ impl Binder<'_> {
         };
         let levels = std::mem::take(&mut self.levels);
         self.views.push(view.clone());
+        let was_in_repeated_view = self.in_repeated_view;
+        self.in_repeated_view |= !self.known_views.insert(view.oid);
         let bound = bind(self, &query).map_err(Error::without_position)?;
+        self.in_repeated_view = was_in_repeated_view;
         self.views.pop();
         self.levels = levels;
         Ok(bound)
