@@ -496,3 +496,41 @@ def msk_in_the_hour_that_moscow_skipped(f):
 def back_reference_to_an_empty_group_matches(f):
     """A back reference to a group that matched no text behaves as in PostgreSQL."""
     session(f, (r"SELECT 'a' ~ '($)*\1'", "f"), (r"SELECT 'a' ~ '$()|^\1'", "f"))
+
+
+# 320 MB of text, of which a statement may keep 160.
+DOCUMENTS = "CREATE VIEW documents AS SELECT id, body FROM generate_series(1, 100000) id, unnest(ARRAY[repeat(md5(id::text), 100)]) body"
+
+
+@case("wrong", "SQL-34")
+def report_over_a_view_of_documents_runs_out_of_memory(f):
+    """A hash table, a window and an IN keep the number that a view reads from a document, and not the document."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, DOCUMENTS, "CREATE VIEW sizes AS SELECT id, length(body) AS size FROM documents",
+               ("SELECT sum(a.size + b.size) FROM sizes a FULL JOIN sizes b USING (id)", "640000000"),
+               ("SELECT max(total) FROM (SELECT sum(size) OVER () AS total FROM sizes) s", "320000000"),
+               ("SELECT count(*) FROM generate_series(3199, 3201) i WHERE i NOT IN (SELECT size FROM sizes)", "2"))
+
+
+@expected_failure
+@case("wrong", "SQL-34")
+def own_function_in_a_view_of_documents_runs_out_of_memory(f):
+    """The same where the view reads the document with a function of the user's."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, DOCUMENTS, "CREATE FUNCTION size(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1); END'",
+               "CREATE VIEW sizes AS SELECT id, size(body) FROM documents",
+               ("SELECT max(total) FROM (SELECT sum(size) OVER () AS total FROM sizes) s", "320000000"))
+
+
+@expected_failure
+@case("wrong", "SQL-35")
+def ntile_that_starts_with_null(f):
+    """ntile takes its number of buckets from the first row that has one."""
+    session(f, ("SELECT ntile(nullif(i, 1)) OVER (ORDER BY i) FROM generate_series(1, 5) i", "NULL;1;1;1;2"))
+
+
+@expected_failure
+@case("wrong", "SQL-36")
+def volatile_argument_and_order_of_an_aggregate_differ(f):
+    """An aggregate that is ordered by its own volatile argument evaluates that once for each row."""
+    session(f, "CREATE SEQUENCE s", ("SELECT array_agg(nextval('s') ORDER BY nextval('s')) FROM generate_series(1, 3)", "{1,2,3}"))

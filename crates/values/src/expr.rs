@@ -129,6 +129,8 @@ pub enum ExprKind {
         id: usize,
         arguments: Vec<Expr>,
     },
+    /// The operand's value, or NULL if the data make it fail. Only plans have it.
+    Attempt(Box<Expr>),
 }
 
 /// A value within an expression, where `1.0` is not the same as `1.00`.

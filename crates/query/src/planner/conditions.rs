@@ -231,6 +231,15 @@ pub fn is_null_then(expr: &Expr, is_local: &dyn Fn(Slot) -> bool) -> bool {
             function,
             arguments,
         } => function.strict && arguments.iter().any(|it| is_null_then(it, is_local)),
+        ExprKind::Case {
+            branches,
+            otherwise,
+        } => {
+            branches
+                .iter()
+                .all(|(condition, _)| is_null_then(condition, is_local))
+                && is_null_then(otherwise, is_local)
+        }
         _ => false,
     }
 }

@@ -3,20 +3,40 @@
 //! Take a view with `value::int AS number`, of which a query joins only the numeric rows, or reads the column only under
 //! a CASE. The cast must not fail on the other rows. So once the plan is chosen, such columns are taken out of their
 //! [`Step::Project`], and their expressions are put in the place of each use, as in PostgreSQL.
+//!
+//! A hash table, a sort or a window would then keep a whole document in place of the one number that is read from it.
+//! So below those steps such a column is attempted, and the document is kept only for a row where that fails.
 
-use siding_values::{Expr, ExprKind};
+use std::sync::Arc;
+
+use siding_values::{Body, Expr, ExprKind, Test, Text, Type};
 
 use super::conditions::is_null_then;
 use super::{Planner, SUBSTITUTION_LIMIT};
-use crate::plan::{JoinKind, Node, Recheck, Slot, Slots, Step, reads_any, substitute};
+use crate::plan::{
+    Join, JoinKind, Node, Recheck, Slot, SlotInfo, Slots, Step, reads_any, substitute,
+};
 
 /// Slots that a node no longer writes, each with the expression that its readers must use instead.
 type Deferred = Vec<(Slot, Expr)>;
 
+/// The plan's slots, to which attempts add some.
+type AllSlots = Arc<Vec<SlotInfo>>;
+
 impl Planner<'_> {
-    /// Defers columns as far as the expressions that are evaluated against the node's rows.
-    pub(super) fn defer_into(&self, node: &mut Node, outputs: &mut [Expr]) {
-        let deferred = self.defer(node);
+    /// Defers columns as far as the expressions that are evaluated against the node's rows. `is_kept` says whether what
+    /// those read is stored first.
+    pub(super) fn defer_into(
+        &self,
+        node: &mut Node,
+        outputs: &mut [Expr],
+        is_kept: bool,
+        slots: &mut AllSlots,
+    ) {
+        let mut deferred = self.defer(node, slots);
+        if is_kept {
+            self.attempt(node, &mut deferred, slots);
+        }
         if !deferred.is_empty() {
             outputs
                 .iter_mut()
@@ -25,27 +45,34 @@ impl Planner<'_> {
     }
 
     /// Defers columns within a node whose slots are read directly.
-    pub(super) fn defer_within(&self, node: &mut Node) {
-        let deferred = self.defer(node);
+    pub(super) fn defer_within(&self, node: &mut Node, slots: &mut AllSlots) {
+        let deferred = self.defer(node, slots);
         compute(node, deferred);
     }
 
-    fn defer(&self, node: &mut Node) -> Deferred {
+    fn defer(&self, node: &mut Node, slots: &mut AllSlots) -> Deferred {
         let mut deferred = match (&node.step, &mut node.inputs[..]) {
             (Step::Append | Step::Compare { .. } | Step::Recursive { .. }, inputs) => {
-                inputs.iter_mut().for_each(|input| self.defer_within(input));
+                inputs
+                    .iter_mut()
+                    .for_each(|input| self.defer_within(input, slots));
                 return Vec::new();
             }
-            (Step::Join(join), [left, right]) => self.defer_in_join(join.kind, left, right),
+            (Step::Join(join), [left, right]) => self.defer_in_join(join, left, right, slots),
             (Step::Write(write), [input]) => {
                 // The old row of a view with triggers is read from its slots.
-                let mut deferred = self.defer(input);
+                let mut deferred = self.defer(input, slots);
                 compute_some(input, &mut deferred, |slot, _| {
                     (write.first..=write.row_id()).contains(&slot)
                 });
                 deferred
             }
-            (_, [input]) => self.defer(input),
+            (Step::Sort(_) | Step::Window(_), [input]) => {
+                let mut deferred = self.defer(input, slots);
+                self.attempt(input, &mut deferred, slots);
+                deferred
+            }
+            (_, [input]) => self.defer(input, slots),
             _ => Vec::new(),
         };
         match (&mut node.step, &mut node.inputs[..]) {
@@ -69,9 +96,15 @@ impl Planner<'_> {
         deferred
     }
 
-    fn defer_in_join(&self, kind: JoinKind, left: &mut Node, right: &mut Node) -> Deferred {
-        let mut deferred = self.defer(left);
-        if matches!(kind, JoinKind::Right | JoinKind::Full) {
+    fn defer_in_join(
+        &self,
+        join: &Join,
+        left: &mut Node,
+        right: &mut Node,
+        slots: &mut AllSlots,
+    ) -> Deferred {
+        let mut deferred = self.defer(left, slots);
+        if matches!(join.kind, JoinKind::Right | JoinKind::Full) {
             compute_unless_strict(left, &mut deferred);
         }
         if !deferred.is_empty() {
@@ -85,12 +118,77 @@ impl Planner<'_> {
             compute_some(left, &mut deferred, |slot, _| passed_on.contains(&slot));
             substitute_throughout(right, &deferred);
         }
-        let mut from_right = self.defer(right);
-        if matches!(kind, JoinKind::Left | JoinKind::Full) {
+        let mut from_right = self.defer(right, slots);
+        if matches!(join.kind, JoinKind::Left | JoinKind::Full) {
             compute_unless_strict(right, &mut from_right);
+        }
+        if join.hash.is_some() && !join.is_merge {
+            self.attempt(right, &mut from_right, slots);
         }
         deferred.append(&mut from_right);
         deferred
+    }
+
+    /// Has a node try the deferred columns that read long values of its own, so that those need not be kept.
+    ///
+    /// Each becomes `CASE WHEN failed THEN expression ELSE value END`. There the expression reads copies of the long
+    /// values, which are NULL unless it has failed, and so raises its error only where the column is used.
+    fn attempt(&self, node: &mut Node, deferred: &mut Deferred, slots: &mut AllSlots) {
+        if deferred.is_empty() || self.locks_rows() {
+            return;
+        }
+        let written = node.writes();
+        let (mut values, mut failures, mut copies) = (Vec::new(), Vec::new(), Vec::new());
+        for (slot, expr) in deferred {
+            let mut long_inputs = expr.columns();
+            // The copies of an earlier attempt are not among the binder's slots.
+            long_inputs.retain(|input| {
+                written.contains(input)
+                    && self
+                        .bound
+                        .slots
+                        .get(*input)
+                        .is_some_and(|it| is_long(&it.ty))
+            });
+            if long_inputs.is_empty() || !self.may_attempt(expr) {
+                continue;
+            }
+            let (value_slot, value) = add_slot(slots, *slot, "", &expr.ty);
+            let (failed_slot, failed) = add_slot(slots, *slot, "_failed", &Type::BOOL);
+            values.push((value_slot, attempted(expr.clone())));
+            // A NULL may also be the true value. Only then is the expression evaluated a second time.
+            let fails = is_null(attempted(is_null(expr.clone())));
+            failures.push((failed_slot, Expr::and(vec![is_null(value.clone()), fails])));
+            for input in long_inputs {
+                let ty = &self.bound.slots[input].ty;
+                let (copy_slot, _) = add_slot(slots, input, "", ty);
+                let original = Expr::column(input, ty.clone());
+                copies.push((copy_slot, choice(&failed, original, Expr::null(ty.clone()))));
+                expr.map_columns(|read| if read == input { copy_slot } else { read });
+            }
+            *expr = choice(&failed, expr.clone(), value);
+        }
+        for assignments in [values, failures, copies] {
+            compute(node, assignments);
+        }
+    }
+
+    /// Whether an expression can be given up halfway, and needs nothing from a peer.
+    fn may_attempt(&self, expr: &Expr) -> bool {
+        let mut runs_statements = |part: &Expr| match &part.kind {
+            ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
+            ExprKind::Subquery { .. } => true,
+            _ => false,
+        };
+        !expr.any(&mut runs_statements) && !self.needs_an_attachment(expr)
+    }
+
+    /// A row that is locked may turn out to have changed, after its columns were attempted.
+    fn locks_rows(&self) -> bool {
+        let mut locks = false;
+        self.bound
+            .walk(&mut |node| locks |= matches!(node.step, Step::Lock(_)));
+        locks
     }
 
     fn may_defer(&self, slot: Slot, expr: &Expr) -> bool {
@@ -103,6 +201,47 @@ impl Planner<'_> {
         let can_fail = expr.as_column().is_none() && expr.as_constant().is_none();
         is_column && can_fail && expr.size() <= SUBSTITUTION_LIMIT && !self.is_volatile(expr)
     }
+}
+
+fn is_long(ty: &Type) -> bool {
+    ty.length() < 0 && !ty.base().is(&Type::NUMERIC)
+}
+
+/// A new slot, which EXPLAIN shows under the name of another, and the column that reads it.
+fn add_slot(slots: &mut AllSlots, named_as: Slot, suffix: &str, ty: &Type) -> (Slot, Expr) {
+    let slot = slots.len();
+    let info = SlotInfo {
+        ty: ty.clone(),
+        source: None,
+        relation: slots[named_as].relation.clone(),
+        name: Text::new(&format!("{}{suffix}", slots[named_as].name)),
+    };
+    Arc::make_mut(slots).push(info);
+    (slot, Expr::column(slot, ty.clone()))
+}
+
+fn attempted(expr: Expr) -> Expr {
+    let ty = expr.ty.clone();
+    Expr::new(ExprKind::Attempt(Box::new(expr)), ty)
+}
+
+fn is_null(expr: Expr) -> Expr {
+    Expr::new(
+        ExprKind::Is {
+            operand: Box::new(expr),
+            test: Test::Null,
+        },
+        Type::BOOL,
+    )
+}
+
+fn choice(condition: &Expr, then: Expr, otherwise: Expr) -> Expr {
+    let ty = then.ty.clone();
+    let kind = ExprKind::Case {
+        branches: vec![(condition.clone(), then)],
+        otherwise: Box::new(otherwise),
+    };
+    Expr::new(kind, ty)
 }
 
 fn compute(node: &mut Node, assignments: Deferred) {

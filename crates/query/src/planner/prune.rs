@@ -9,7 +9,7 @@ use siding_values::{Expr, ExprKind};
 
 use super::parallel::WORK_MIN;
 use super::{Planner, fetch};
-use crate::plan::{Node, Plan, Slot, Slots, Step, add_reads};
+use crate::plan::{Node, Plan, Slot, Slots, Step, SubqueryKind, add_reads};
 
 /// The queries that have frames of their own, and that are yet to be pruned.
 #[derive(Default)]
@@ -41,13 +41,13 @@ impl Planner<'_> {
         pending.common_tables.extend(writes.map(|(id, _)| id));
         // Most statements are far too small for threads, and need no copy of the slots.
         let is_large = |node: &Node| node.estimate.total >= WORK_MIN;
-        let mut share_out = |node: &mut Node, is_drained| {
+        let share_out = |node: &mut Node, slots: &mut Arc<Vec<_>>| {
             if is_large(node) {
-                self.share_out(node, is_drained, Arc::<Vec<_>>::make_mut(&mut plan.slots));
+                self.share_out(node, false, Arc::make_mut(slots));
             }
         };
-        self.defer_into(&mut plan.root, &mut plan.outputs);
-        share_out(&mut plan.root, false);
+        self.defer_into(&mut plan.root, &mut plan.outputs, false, &mut plan.slots);
+        share_out(&mut plan.root, &mut plan.slots);
         self.prune_under(&mut plan.root, &plan.outputs, &mut pending);
         loop {
             if let Some(id) = pending.subqueries.pop() {
@@ -56,10 +56,12 @@ impl Planner<'_> {
                     self.defer_into(
                         &mut subquery.node,
                         std::slice::from_mut(&mut subquery.result),
+                        subquery.kind == SubqueryKind::Any,
+                        &mut plan.slots,
                     );
                     // One that is run for each row may be run by a thread that is itself a helper.
                     if subquery.outer.is_empty() {
-                        share_out(&mut subquery.node, false);
+                        share_out(&mut subquery.node, &mut plan.slots);
                     }
                     self.prune_under(
                         &mut subquery.node,
@@ -70,8 +72,8 @@ impl Planner<'_> {
             } else if let Some(id) = pending.common_tables.pop() {
                 if plan.common_tables[id].is_none() {
                     let table = plan.common_tables[id].insert(self.common_table(id).clone());
-                    self.defer_within(&mut table.node);
-                    share_out(&mut table.node, false);
+                    self.defer_within(&mut table.node, &mut plan.slots);
+                    share_out(&mut table.node, &mut plan.slots);
                     self.prune(
                         &mut table.node,
                         table.slots.iter().copied().collect(),

@@ -432,6 +432,11 @@ impl Expr {
                 }
                 eval(otherwise)
             }
+            ExprKind::Attempt(operand) => match operand.eval(row, context) {
+                // Those classes are data exceptions and broken constraints of domains.
+                Err(error) if matches!(&error.state.as_str()[..2], "22" | "23") => Ok(Value::Null),
+                outcome => outcome,
+            },
             ExprKind::NullIf { left, right } => {
                 let (left, right) = (eval(left)?, eval(right)?);
                 Ok(if left == right { Value::Null } else { left })
