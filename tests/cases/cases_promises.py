@@ -61,7 +61,7 @@ def control_absent_mate_with_small_value(f):
 def depot_restored_after_delete(f, born_in):
     depot, tablet = f.pair(*DEFECTS, f"INSERT INTO defects VALUES (1, {born_in}, 'to go'), (2, 1, 'open')", "UPDATE defects SET region = 1")
     siding(f, "backup", "--data", depot.dir, f.dir / "backup")
-    depot.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'seen'"])
+    depot.run(["BEGIN", *["UPDATE defects SET region = 1 WHERE id = 1"] * back, "DELETE FROM defects WHERE id = 1", "COMMIT", "UPDATE defects SET note = 'seen'"])
     f.sync()
     depot.kill(), shutil.rmtree(depot.dir)
     siding(f, "restore", "--data", depot.dir, f.dir / "backup")
@@ -276,3 +276,60 @@ def reached_depot_forgets_returned_commits(f):
     tablet.stop(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
     f.require(until(lambda: tablet.rows("TABLE defects"), 20), "set-up: the row did not come back")
     f.expect(not tablet.one("SELECT siding.reached_depot()"), f"reached_depot: true, and the depot has {depot.rows('TABLE defects')}")
+
+
+def write_under_the_losing_cast(f, loser):
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE assets (id int PRIMARY KEY, size int)", "INSERT INTO assets VALUES (1, 100)"])
+    other = f.add("other", [depot])
+    f.settle()
+    other.cut()
+    depot.run([f"ALTER TABLE assets ALTER size TYPE {loser}", "UPDATE assets SET size = '488'"])
+    time.sleep(0.1)
+    other.rows("ALTER TABLE assets ALTER size TYPE bigint")
+    other.heal()
+    f.sync()
+    f.expect((got := answer(depot, "SELECT size FROM assets")) == [("488",)], f"converted: 488 now reads {got}; listed: {listed(depot)}")
+
+
+@expected_failure
+@case("promise", "PROM-7")
+def value_under_losing_cast_to_text_reads_null(f):
+    """D26: one depot casts a column to text and writes '488'. Another's later cast to bigint wins. Both are plain casts, so the value must be cast."""
+    write_under_the_losing_cast(f, "text")
+
+
+@case("held")
+def control_value_under_losing_cast_to_numeric(f):
+    """The same if the loser was a cast to numeric."""
+    write_under_the_losing_cast(f, "numeric")
+
+
+@expected_failure
+@case("promise", "PROM-8")
+def snapshot_is_refused_after_unrelated_columns_change(f):
+    """B1, D12: another session drops one column and adds another, with a constant default. A snapshot's first read of the table must work."""
+    node = f.add("alone")
+    node.run(LIMITS)
+    with connect(node.port) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1")
+        node.run(["ALTER TABLE limits DROP unit", "ALTER TABLE limits ADD line int DEFAULT 5"])
+        try:
+            got = reader.execute("SELECT * FROM limits ORDER BY id").fetchall()
+        except psycopg.Error as e:
+            got = e.sqlstate
+    f.expect(got == [(1, 100, 5), (2, 60, 5)], f"snapshot: it read {got}")
+
+
+@expected_failure
+@case("wrong", "PROM-9")
+def update_is_listed_although_the_locking_delete_saw_it(f):
+    """D16: a peer's update arrives after FOR UPDATE. The transaction locks the row again, sees the update, and deletes the row. Nothing is lost."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT note FROM defects FOR UPDATE")
+        tablet.rows("UPDATE defects SET note = 'mended'")
+        f.sync()
+        seen = conn.execute("SELECT note FROM defects FOR UPDATE").fetchall() + conn.execute("DELETE FROM defects RETURNING note").fetchall()
+        conn.execute("COMMIT")
+    f.expect(seen != [("mended",)] * 2 or not listed(depot), f"listed: the delete saw {seen}, and the depot lists {listed(depot)}")
