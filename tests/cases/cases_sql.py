@@ -522,14 +522,12 @@ def own_function_in_a_view_of_documents_runs_out_of_memory(f):
                ("SELECT max(total) FROM (SELECT sum(size) OVER () AS total FROM sizes) s", "320000000"))
 
 
-@expected_failure
 @case("wrong", "SQL-35")
 def ntile_that_starts_with_null(f):
     """ntile takes its number of buckets from the first row that has one."""
     session(f, ("SELECT ntile(nullif(i, 1)) OVER (ORDER BY i) FROM generate_series(1, 5) i", "NULL;1;1;1;2"))
 
 
-@expected_failure
 @case("wrong", "SQL-36")
 def volatile_argument_and_order_of_an_aggregate_differ(f):
     """An aggregate that is ordered by its own volatile argument evaluates that once for each row."""

@@ -54,6 +54,33 @@ fn only_counts(call: &AggregateCall) -> bool {
     call.aggregate.function.name == "count" && !call.distinct && call.order.is_empty()
 }
 
+/// Gives a call's sort keys for a row, and then its arguments.
+#[inline]
+fn evaluate_inputs(
+    call: &AggregateCall,
+    values: &mut Vec<Value>,
+    frame: &[Value],
+    run: &Run,
+) -> Result<()> {
+    if call.order.is_empty() {
+        return evaluate_lazily_into(values, call.aggregate.arguments.iter(), frame, run);
+    }
+    evaluate_lazily_into(values, call.order.iter().map(|key| &key.expr), frame, run)?;
+    for argument in &call.aggregate.arguments {
+        // An argument that is also a key must have the key's value, even if it is volatile.
+        let value = match call
+            .order
+            .iter()
+            .position(|key| key.expr.peel() == argument.peel())
+        {
+            Some(key) => values[key].clone(),
+            None => argument.eval_lazily(frame, run)?,
+        };
+        values.push(value);
+    }
+    Ok(())
+}
+
 impl State {
     #[inline]
     fn add(
@@ -162,12 +189,7 @@ impl<'p> Grouping<'p> {
                     .as_ref()
                     .map_or(Ok(true), |filter| filter.test(frame, run))?
                 {
-                    let values = call
-                        .order
-                        .iter()
-                        .map(|key| &key.expr)
-                        .chain(&call.aggregate.arguments);
-                    evaluate_lazily_into(&mut self.scratch, values, frame, run)?;
+                    evaluate_inputs(call, &mut self.scratch, frame, run)?;
                     if self.scratch.iter().any(Value::is_lazy) && !only_counts(call) {
                         load_row(&mut self.scratch, run)?;
                     }

@@ -96,13 +96,17 @@ impl<'p> Windowing<'p> {
             true => Some(Running::new(call)?),
             false => None,
         };
-        // The number of buckets is read once, from the partition's first row.
-        let buckets = match &call.function.arguments[..] {
-            [count] if call.function.function.name == "ntile" && partition.rows.len() > 0 => {
-                partition.value(count, 0, run, frame)?.as_int()
+        // The number of buckets is read once, from the first row that has one. The buckets start at that row.
+        let mut buckets = None;
+        if call.function.function.name == "ntile" {
+            for row in 0..partition.rows.len() {
+                let count = partition.value(&call.function.arguments[0], row, run, frame)?;
+                if let Some(count) = count.as_int() {
+                    buckets = Some((row, count));
+                    break;
+                }
             }
-            _ => None,
-        };
+        }
         let mut results = Vec::with_capacity(partition.rows.len());
         for row in 0..partition.rows.len() {
             run.check_interrupt()?;
@@ -224,7 +228,7 @@ fn built_in(
     row: usize,
     partition: &Partition,
     frames: &Frames,
-    buckets: Option<i64>,
+    buckets: Option<(usize, i64)>,
     mut argument: impl FnMut(usize, usize) -> Result<Option<Value>>,
 ) -> Result<Value> {
     let count = partition.rows.len();
@@ -262,7 +266,12 @@ fn built_in(
 }
 
 /// The result of a function that only looks at a row's place in its partition.
-fn ranking(name: &str, row: usize, partition: &Partition, buckets: Option<i64>) -> Result<Value> {
+fn ranking(
+    name: &str,
+    row: usize,
+    partition: &Partition,
+    buckets: Option<(usize, i64)>,
+) -> Result<Value> {
     let (count, peers) = (partition.rows.len(), partition.peers_of(row));
     Ok(match name {
         "row_number" => Value::from(row + 1),
@@ -271,13 +280,14 @@ fn ranking(name: &str, row: usize, partition: &Partition, buckets: Option<i64>) 
         "percent_rank" => Value::Float8(peers.start as f64 / (count - 1).max(1) as f64),
         "cume_dist" => Value::Float8(peers.end as f64 / count as f64),
         "ntile" => match buckets {
-            Some(..=0) => bail!(
+            Some((_, ..=0)) => bail!(
                 INVALID_ARGUMENT_FOR_NTILE_FUNCTION,
                 "argument of ntile must be greater than zero"
             ),
-            buckets => buckets
-                .map(|buckets| bucket(row, count, buckets as usize))
-                .into(),
+            Some((first, buckets)) if row >= first => {
+                bucket(row - first, count, buckets as usize).into()
+            }
+            _ => Value::Null,
         },
         _ => return Err(Error::unsupported(format_args!("window function {name}"))),
     })
