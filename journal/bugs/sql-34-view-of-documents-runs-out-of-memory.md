@@ -11,6 +11,6 @@ fails, and the error is raised if the column is used for that row.
 **Still open.** A column is not attempted if it calls a function of the user's or a subquery, which cannot be given up halfway, nor in a query that locks
 rows. The case `own_function_in_a_view_of_documents_runs_out_of_memory` is expected to fail.
 
-**Tests.** The other case of SQL-34, and the script `queries/attempted_view_columns`.
+**Tests.** The other cases of SQL-34, and the script `queries/attempted_view_columns`.
 
 **Cost.** Such a column is evaluated twice for a row where it is NULL. EXPLAIN shows it as a CASE.

@@ -512,6 +512,16 @@ def report_over_a_view_of_documents_runs_out_of_memory(f):
                ("SELECT count(*) FROM generate_series(3199, 3201) i WHERE i NOT IN (SELECT size FROM sizes)", "2"))
 
 
+@case("wrong", "SQL-34")
+def view_that_passes_large_values_on_loads_none(f):
+    """A column that only passes a large value on does not load it below a window."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, "CREATE TABLE scans (id int, body text)",
+               *[f"INSERT INTO scans SELECT i, repeat(md5(i::text), 32768) FROM generate_series({i}, {i + 24}) i" for i in range(0, 200, 25)],
+               "CREATE VIEW bodies AS SELECT id, coalesce(body, '') AS body FROM scans",
+               ("SELECT count(*) FROM (SELECT body, count(*) OVER () AS n FROM bodies) s WHERE octet_length(body) > n", "200"))
+
+
 @expected_failure
 @case("wrong", "SQL-34")
 def own_function_in_a_view_of_documents_runs_out_of_memory(f):

@@ -214,7 +214,7 @@ fn add_slot(slots: &mut AllSlots, named_as: Slot, suffix: &str, ty: &Type) -> (S
         ty: ty.clone(),
         source: None,
         relation: slots[named_as].relation.clone(),
-        name: Text::new(&format!("{}{suffix}", slots[named_as].name)),
+        name: Text::new(format!("{}{suffix}", slots[named_as].name)),
     };
     Arc::make_mut(slots).push(info);
     (slot, Expr::column(slot, ty.clone()))

@@ -70,7 +70,9 @@ impl Expr {
         match &self.kind {
             Column(column) if *column < row.len() => Ok(row[*column].clone()),
             Parameter(index) => context.parameter(*index),
-            Relabel(_) | Field { .. } | Case { .. } | Coalesce(_) => self.choose(row, context),
+            Relabel(_) | Field { .. } | Case { .. } | Coalesce(_) | Attempt(_) => {
+                self.choose(row, context)
+            }
             _ => self.eval(row, context),
         }
     }
@@ -80,6 +82,11 @@ impl Expr {
     fn choose(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
         match &self.kind {
             ExprKind::Relabel(operand) => operand.eval_lazily(row, context),
+            ExprKind::Attempt(operand) => match operand.eval_lazily(row, context) {
+                // Those classes are data exceptions and broken constraints of domains.
+                Err(error) if matches!(&error.state.as_str()[..2], "22" | "23") => Ok(Value::Null),
+                outcome => outcome,
+            },
             ExprKind::Field { record, index } => {
                 let mut record = record.borrow_lazily(row, context)?;
                 if let Value::Large(large) = &*record {
@@ -414,9 +421,10 @@ impl Expr {
             )
         };
         match &self.kind {
-            ExprKind::Case { .. } | ExprKind::Coalesce(_) | ExprKind::Field { .. } => {
-                self.choose(row, context)?.loaded(context)
-            }
+            ExprKind::Case { .. }
+            | ExprKind::Coalesce(_)
+            | ExprKind::Field { .. }
+            | ExprKind::Attempt(_) => self.choose(row, context)?.loaded(context),
             ExprKind::Switch {
                 operand,
                 branches,
@@ -432,11 +440,6 @@ impl Expr {
                 }
                 eval(otherwise)
             }
-            ExprKind::Attempt(operand) => match operand.eval(row, context) {
-                // Those classes are data exceptions and broken constraints of domains.
-                Err(error) if matches!(&error.state.as_str()[..2], "22" | "23") => Ok(Value::Null),
-                outcome => outcome,
-            },
             ExprKind::NullIf { left, right } => {
                 let (left, right) = (eval(left)?, eval(right)?);
                 Ok(if left == right { Value::Null } else { left })
