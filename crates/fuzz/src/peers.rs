@@ -35,6 +35,7 @@ pub const GREETINGS: Target = Target {
             credential,
             run,
             joining: true,
+            may_go_back: true,
             strict: true,
             clock: 3,
             your_last_run: Some(run),

@@ -41,6 +41,8 @@ pub struct Hello {
     pub run: Run,
     /// Whether the sender has yet to get its first copy.
     pub joining: bool,
+    /// Whether the sender is mending, and may yet go back to its damaged database and forget what it is sent.
+    pub may_go_back: bool,
     /// Whether the sender is a strict node. If it dialled, its commits count on the receiver's disk.
     pub strict: bool,
     /// Microseconds since 1970.

@@ -29,6 +29,12 @@ pub trait Authority: Send + Sync {
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
+    /// Whether this peer is mending, and may yet go back to its damaged database. It would then
+    /// forget what it has applied, so nothing counts as delivered to it.
+    fn may_go_back(&self, _peer: &NodeId) -> bool {
+        false
+    }
+
     /// Whether this peer's right to write in some of `scopes` has lapsed. It may have had it when it
     /// sent a batch that is still waiting.
     fn has_lapsed(&self, _peer: &NodeId, _scopes: &ScopeSet) -> bool {

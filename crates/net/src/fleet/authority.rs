@@ -15,6 +15,8 @@ pub(crate) struct Authority {
     store: Arc<Store>,
     /// Of the peers that were admitted in this run. The roster may not have heard of them yet.
     credentials: Mutex<HashMap<NodeId, Credential>>,
+    /// The peers that were mending at their last hello, and have not said since that they are done.
+    mending: Mutex<HashSet<NodeId>>,
     /// Who is known to answer at the configured addresses.
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
@@ -38,6 +40,7 @@ impl Authority {
         Self {
             store,
             credentials: Mutex::default(),
+            mending: Mutex::default(),
             dialled: Mutex::default(),
             foreseen: Mutex::default(),
             foreseen_grants: Mutex::default(),
@@ -48,6 +51,15 @@ impl Authority {
     pub fn introduce(&self, node: NodeId, credential: Credential) {
         self.credentials.lock().insert(node, credential);
         self.forget(node);
+    }
+
+    /// Tells whether that is news.
+    pub fn set_may_go_back(&self, peer: NodeId, may_go_back: bool) -> bool {
+        if may_go_back {
+            self.mending.lock().insert(peer)
+        } else {
+            self.mending.lock().remove(&peer)
+        }
     }
 
     /// Tells whether that is news.
@@ -167,6 +179,10 @@ impl siding_sync::Authority for Authority {
         };
         let dialled = self.dialled.lock().clone();
         is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
+    }
+
+    fn may_go_back(&self, peer: &NodeId) -> bool {
+        self.mending.lock().contains(peer)
     }
 
     fn has_lapsed(&self, peer: &NodeId, scopes: &ScopeSet) -> bool {

@@ -279,6 +279,7 @@ impl Node {
             // Logins are turned away meanwhile, and should not have to wait to be told.
             MutexGuard::unlocked(&mut state, || self.store.salvage(&writable))?;
             self.wakers.sessions.notify_one();
+            self.wakers.deliveries.notify_one();
         }
         if has_copy && !self.has_salvaged_scopes_to_hand_over()? {
             // Before any client is let in, so that the first wait for sync covers it.

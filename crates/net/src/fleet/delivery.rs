@@ -314,7 +314,9 @@ impl Node {
             standing.insert(own.id, (MAX_HOPS + 1, self.id));
         }
         state.open.retain(|id, _| standing.contains_key(id));
-        if !state.open.is_empty() && self.is_depot(self.id) && self.shut_out().is_none() {
+        let may_vouch =
+            || self.is_depot(self.id) && self.shut_out().is_none() && !self.store.may_go_back();
+        if !state.open.is_empty() && may_vouch() {
             self.make_statements(state)?;
         }
 

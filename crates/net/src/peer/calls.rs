@@ -266,6 +266,7 @@ impl Node {
             credential: self.membership.credential()?,
             run: self.catch_up.run,
             joining: self.catch_up.is_joining(),
+            may_go_back: self.store.may_go_back(),
             strict: self.strict.is_some(),
             clock: (self.store.options().clock)(),
             your_last_run: local::read(&self.store, &local::run_key(peer))?,
@@ -315,6 +316,7 @@ impl Node {
             Ok(admitted) => admitted,
             Err(refusal) => return Ok(Err(Rejection::Membership(refusal))),
         };
+        self.authority.set_may_go_back(peer, hello.may_go_back);
         self.authority.introduce(peer, hello.credential.clone());
         hello
             .witness

@@ -2,7 +2,7 @@
 //!
 //! A node that limps still serves its crew, and one that has set its database aside serves nobody until a peer's copy is in.
 //! So if the link goes, or the copy does not fit, the node puts the damaged database back and limps on. No client has been let in
-//! meanwhile, so the new database has nothing that a peer cannot supply again.
+//! meanwhile, and peers are told not to count on it, so the new database has nothing that a peer cannot supply again.
 //!
 //! One file holds the [`Attempt`], and its name says how that stands. Giving up renames it, which takes no room.
 //!
@@ -90,6 +90,13 @@ impl Store {
     /// Whether the database that is set aside could be put back.
     pub fn can_give_up_mending(&self) -> bool {
         self.needs_salvage() && self.shared.engine.folder.has(MENDING)
+    }
+
+    /// Whether it could be or is about to be, so that whatever this database takes in may be forgotten.
+    pub fn may_go_back(&self) -> bool {
+        // In this order, since giving up renames the one file to the other.
+        self.can_give_up_mending()
+            || (self.needs_salvage() && failed_attempt(&self.shared.engine.folder).is_some())
     }
 
     /// Has the next start put the damaged database back, and tells whether it will. It is too late while the salvage runs.

@@ -45,6 +45,8 @@ pub(crate) struct Permissions {
     pub peer_reads: ScopeSet,
     /// Whether this node holds more than it is to, and may give it to this peer.
     may_hand_over: bool,
+    /// When this ends, a new round finds out what the peer has for good.
+    peer_may_go_back: bool,
 }
 
 impl Permissions {
@@ -68,12 +70,15 @@ impl Permissions {
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
-        let may_hand_over = !is_within(&involved, &ours.read) && authority.may_take_over(peer);
+        let peer_may_go_back = authority.may_go_back(peer);
+        let may_hand_over =
+            !is_within(&involved, &ours.read) && authority.may_take_over(peer) && !peer_may_go_back;
         Ok(Self {
             scopes,
             reads: ours.read,
             peer_reads: theirs.read,
             may_hand_over,
+            peer_may_go_back,
         })
     }
 }
