@@ -9,4 +9,4 @@ before an ingested commit is acknowledged. It used to notice a new list one writ
 
 **Test.** `spoilt_last_manifest_record_drops_commit`.
 
-**Cost.** The list, of 1 MB at most, is read again whenever it has grown. The watermark is not synced, so a power cut followed by damage to exactly the last record can still go unnoticed.
+**Cost.** The list, of 1 MB at most, is read again whenever it has grown. See STORE-17 for power cuts.

@@ -253,6 +253,7 @@ impl Engine {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
+        self.watermark.lock().begin_ingestion();
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));

@@ -81,15 +81,17 @@ impl ListedFile {
 /// Takes the edit of an ingestion that failed off the list in `rows`.
 ///
 /// If the list cannot be synced, RocksDB fails the ingestion and deletes its files, although the edit may have been written.
-/// The next start would miss them, and take that for damage. The watermark tells the two apart: it passes an ingestion's edit
-/// before the commit is acknowledged, and never passes one that failed.
+/// The next start would miss them, and take that for damage. The watermark tells the two apart: it says that an ingestion
+/// is under way until that has succeeded, and never passes the edit of one that failed. One that is merely old says neither.
 pub(crate) fn drop_failed_ingestion(rows: &Path) -> Result<()> {
     // Whatever is wrong with the list itself is for the next check to find.
     let Ok((number, path)) = current_list(rows) else {
         return Ok(());
     };
-    let (Ok(list), Some(watermark)) = (fs::read(&path), Level::read(rows).end_in_list(number))
-    else {
+    let (Ok(list), Some(watermark)) = (
+        fs::read(&path),
+        Level::read(rows).before_failed_ingestion(number),
+    ) else {
         return Ok(());
     };
     let ends = ends_of_writes(&list);

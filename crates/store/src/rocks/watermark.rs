@@ -4,10 +4,10 @@
 //! ago. After each write we therefore note how far both had got:
 //!
 //! ```text
-//! rows/WATERMARK   | writes to the log: 8 | the list's number: 8 | the list's length: 8 | checksum: 4 |
+//! rows/WATERMARK   | writes to the log: 8 | the list's number: 8 | the list's length: 8 | is ingesting: 1 | checksum: 4 |
 //! ```
 //!
-//! The file is never synced, which makes it cheap. It only ever names what is on disk already, so an older form of it is
+//! The file is synced only after an ingestion, which makes it cheap. It only ever names what is on disk already, so an older form of it is
 //! just as true, and one that cannot be read proves nothing.
 //!
 //! The list is also copied, as far as the watermark, to `rows/SPARE-LIST`. Only the list says in which order ingested files
@@ -30,6 +30,8 @@ pub(crate) struct Level {
     pub(crate) writes: u64,
     list_number: u64,
     list_length: u64,
+    /// Whether an ingestion has begun, and has not succeeded.
+    is_ingesting: bool,
 }
 
 impl Level {
@@ -46,9 +48,9 @@ impl Level {
         }
     }
 
-    /// Where the watermark lies in the list with this number, if it could be read. That is 0 for a later list.
-    pub(crate) fn end_in_list(self, number: u64) -> Option<u64> {
-        let is_known = self.list_length > 0 && self.list_number <= number;
+    /// If the last ingestion did not succeed, how long the list with this number was before it. That is 0 for a later list.
+    pub(crate) fn before_failed_ingestion(self, number: u64) -> Option<u64> {
+        let is_known = self.is_ingesting && self.list_length > 0 && self.list_number <= number;
         is_known.then(|| self.length_of_list(number))
     }
 
@@ -64,6 +66,7 @@ impl Level {
             writes: reader.u64()?,
             list_number: reader.u64()?,
             list_length: reader.u64()?,
+            is_ingesting: reader.array()? == [1],
         };
         (crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum)).then_some(level)
     }
@@ -72,6 +75,7 @@ impl Level {
         let mut bytes = [self.writes, self.list_number, self.list_length]
             .map(u64::to_be_bytes)
             .concat();
+        bytes.push(self.is_ingesting.into());
         bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
         bytes
     }
@@ -104,10 +108,25 @@ impl Watermark {
         self.files = self.record().ok();
     }
 
+    /// Files are about to be ingested.
+    pub(crate) fn begin_ingestion(&mut self) {
+        // Otherwise the list may end with the edit of one that failed.
+        if !std::mem::replace(&mut self.level.is_ingesting, true) {
+            self.raise(0);
+        }
+    }
+
     /// Files have been ingested. Their record may be the first in a new list.
+    ///
+    /// Nothing in the log tells of such a commit, so these two files are its only other witnesses, and must outlast a power cut.
     pub(crate) fn note_ingestion(&mut self) {
+        self.level.is_ingesting = false;
         self.files = None;
         self.raise(0);
+        if let Some(files) = &self.files {
+            _ = files.spare_list.sync_data();
+            _ = files.own.sync_data();
+        }
     }
 
     fn record(&mut self) -> io::Result<Files> {
