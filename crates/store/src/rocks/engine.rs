@@ -19,7 +19,9 @@ use crate::packs::repack::{Backlog, LooseWrites};
 use crate::packs::{MARKER, Window};
 use crate::repair::salvage::LIMPING;
 use crate::rocks::data_directory::Folder;
-use crate::rocks::health::{Health, check_room, check_room_to_flush, check_scratch_room, room_for};
+use crate::rocks::health::{
+    Health, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
+};
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
@@ -296,7 +298,7 @@ impl Engine {
                 database_mb = room.used >> 20,
                 free_mb = room.free >> 20,
                 hint = "give the disk room for four times the folder",
-                "the disk is short of room, so compaction may be slow or stop, and a damaged file may not be mended"
+                "the disk is short of room, so compaction may be slow or stop, and a new copy may not fit if one is ever needed"
             );
         }
         if self.is_levelled || self.health.is_damaged() {
@@ -324,7 +326,19 @@ impl Engine {
                 .property_int_value("rocksdb.num-running-compactions");
             running.ok().flatten() > Some(0)
         };
-        if (room.calls_for_levels() && !is_compacting()) || (room.is_tight() && is_stuck()) {
+        // A restart frees the scratch files, and would cut short the very change that has made the disk look tight.
+        let is_lasting = || {
+            let scratch = scratch_bytes(&self.scratch());
+            // Some may have gone before they were counted.
+            let free = room
+                .free
+                .max(room_for(self.db.path()).free)
+                .saturating_add(scratch);
+            Room { free, ..room }.calls_for_levels()
+        };
+        if (room.calls_for_levels() && !is_compacting() && is_lasting())
+            || (room.is_tight() && is_stuck())
+        {
             self.health.note_outgrown_disk();
         }
     }

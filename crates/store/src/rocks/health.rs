@@ -4,9 +4,11 @@
 //! of room again, and over anything else only by being opened anew. So a write that would not fit is refused before RocksDB
 //! sees it. If one fails all the same, reads go on, and [`Store::try_writing`] tells when opening the store again would help.
 
+use std::collections::HashMap;
 use std::fs;
 use std::io::Write;
 use std::ops::Bound;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -274,6 +276,22 @@ pub(crate) fn room_for(rows: &Path) -> Room {
         used: bytes_in(files.map(|file| file.path())),
         free: rows.parent().and_then(free_bytes).unwrap_or(u64::MAX),
     }
+}
+
+/// The size of the files in `scratch`, and of those on its disk that this process has open and that have no name.
+pub(crate) fn scratch_bytes(scratch: &Path) -> u64 {
+    let files_in = |folder: &Path| {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.map(|entry| entry.path())
+    };
+    let disk = fs::metadata(scratch).map(|folder| folder.dev()).ok();
+    let mut unnamed = HashMap::new();
+    for file in files_in(Path::new("/proc/self/fd")).flat_map(fs::metadata) {
+        if file.is_file() && file.nlink() == 0 && Some(file.dev()) == disk {
+            unnamed.insert(file.ino(), file.len());
+        }
+    }
+    bytes_in(files_in(scratch)) + unnamed.values().sum::<u64>()
 }
 
 /// How many more files can be made, and how many in all. `None` if there is no such limit.
