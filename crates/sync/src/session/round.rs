@@ -591,6 +591,7 @@ impl Round {
 
     /// Has the replica hide the scopes that this node has lost and cannot give to this peer, if it
     /// holds a batch back. The batch may need rows of those scopes, and no peer sends them any more.
+    /// So it does after a salvage, which brings them back older than the rest. Logins wait until they are out of sight.
     pub(crate) fn hide_lost_scopes(&self) {
         let RoundSetting {
             replica,
@@ -601,7 +602,11 @@ impl Round {
             return;
         };
         let snapshot = replica.store.snapshot();
-        if is_within(snapshot.holdings(), &permissions.reads) || !self.receiver.is_holding_back() {
+        let is_salvaged =
+            || snapshot.replacement().is_ok_and(|it| it != 0) && !replica.store.needs_salvage();
+        if is_within(snapshot.holdings(), &permissions.reads)
+            || !(self.receiver.is_holding_back() || is_salvaged())
+        {
             return;
         }
         let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {
