@@ -1,0 +1,314 @@
+"""Damage crossed with other troubles: power cuts, changes of scope, and peers that call while a node mends."""
+import os
+import shutil
+import time
+
+from cases_store import READINGS, comes_back, flip, folder_mb, insert, log, manifest, preloaded, records, salvage, small_disk, tables
+from cases_sync import comes_to, listening
+from rig import LAN, Profile, answer, case, connect, expected_failure, listed, until
+
+
+def spoil_list(node):
+    flip(manifest(node), records(manifest(node))[1][0] + 9)
+
+
+def collect(f, depot, rows):
+    depot.rows(f"DELETE FROM readings WHERE {rows}")
+    f.sync()
+    is_collected = lambda: not any(node.rows("SELECT * FROM siding.collection") for node in f.nodes)  # noqa: E731
+    f.require(until(is_collected, 60), "set-up: nothing was collected")
+
+
+def mend_without_end(f, depot, other):
+    """The depot finds a bad block and sets its database aside. Its link to the other depot then goes."""
+    other.cut()
+    depot.stop()
+    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 5)
+    depot.start()
+    f.require(until(lambda: "is damaged" in log(depot), 30), "set-up: the damage was not found")
+    other.heal(Profile(1, 200, 0))
+    f.require(until(lambda: (depot.dir / "damaged").exists(), 60), "set-up: the database was not set aside")
+    other.cut()
+
+
+def goes_back(f, depot):
+    f.require(until(lambda: "goes back" in log(depot), 120) and comes_back(depot, 60), "usable: the depot did not go back")
+
+
+def is_mended(f, depot):
+    f.require(until(lambda: "salvaged the rows" in log(depot), 120) and comes_back(depot, 60), "mended: the depot never was")
+
+
+@case("loss", "STORE-16")
+def scope_handed_to_a_depot_that_goes_back(f):
+    """A tablet has a scope to hand over, and reaches a depot that is mending. The depot then goes back to its old database."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 100000).replace("i, 1,", "i, 3,")])
+    other, hub = f.add("other", [depot]), listening(f, "hub", [depot], (1,))
+    tablet = f.add("tablet", [depot, hub], (1, 2))
+    f.settle()
+    tablet.links["depot"].cut()
+    tablet.stop()
+    tablet.start().rows("INSERT INTO readings VALUES (0, 2, 0, 'only here')")
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1'])")
+    f.sync(other, hub)
+    mend_without_end(f, depot, other)
+    tablet.heal()
+    tablet.rows("SELECT siding.sync_now()")
+    goes_back(f, depot)
+    other.heal(LAN)
+    comes_to(f, "durable", other, "SELECT note FROM readings WHERE id = 0", [("only here",)], 90)
+    is_mended(f, depot)
+
+
+@case("loss", "STORE-16")
+def reached_a_depot_that_goes_back(f):
+    """A tablet delivers to a depot that is mending, and is wiped as soon as it says that it may be."""
+    depot = f.add("depot")
+    depot.run(READINGS + [insert(1, 100000).replace("i, 1,", "i, 3,")])
+    other, tablet = f.add("other", [depot]), f.add("tablet", [depot], (1,))
+    f.settle()
+    tablet.cut()
+    tablet.rows("INSERT INTO readings VALUES (0, 1, 0, 'only here')")
+    mend_without_end(f, depot, other)
+    tablet.heal()
+    tablet.rows("SELECT siding.sync_now()")
+    has_reached = lambda: tablet.one("SELECT siding.reached_depot()")  # noqa: E731
+    until(lambda: has_reached() or "goes back" in log(depot), 120)
+    if has_reached():
+        tablet.kill()
+    goes_back(f, depot)
+    other.heal(LAN)
+    comes_to(f, "durable", other, "SELECT note FROM readings WHERE id = 0", [("only here",)], 90)
+    is_mended(f, depot)
+    if tablet.proc.poll() is None:
+        comes_to(f, "reached", tablet, "SELECT siding.reached_depot()", [("t",)])
+
+
+@case("loss", "STORE-17")
+def stale_watermark_hides_a_deleted_file(f):
+    """A power cut takes back the last writes to the watermark, and the newest file is lost."""
+    depot, tablet = f.pair(*READINGS)
+    tablet.cut()
+    watermark = (tablet.dir / "rows" / "WATERMARK").read_bytes()
+    tablet.run([insert(1, 5000), insert(5001, 5010)])
+    tablet.kill()
+    (tablet.dir / "rows" / "WATERMARK").write_bytes(watermark)
+    tables(tablet)[-1].unlink()
+    tablet.heal()
+    tablet.start()
+    f.sync()
+    rows = depot.one("SELECT count(*) FROM readings")
+    f.expect(rows == 5010 or listed(depot), f"durable: {rows} of 5010 acknowledged rows are left, and nothing is listed")
+
+
+# Keeps a copy of the watermark as it was when it was last synced.
+SYNCED_WATERMARK = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int sync_and_copy(long call, int fd) {
+    char name[64], path[4096] = "", bytes[4096];
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    if (readlink(name, path, sizeof path - 1) > 0 && strstr(path, "WATERMARK")) {
+        int from = open(path, O_RDONLY), to = open(getenv("SYNCED"), O_WRONLY | O_TRUNC);
+        if (write(to, bytes, read(from, bytes, sizeof bytes)) < 0) abort();
+        close(from), close(to);
+    }
+    return syscall(call, fd);
+}
+int fsync(int fd) { return sync_and_copy(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_and_copy(SYS_fdatasync, fd); }
+"""
+
+
+def power_cut_spoils_last_record(f, rows, file_of):
+    depot, tablet = f.pair(*READINGS)
+    tablet.stop()
+    watermark, synced = tablet.dir / "rows" / "WATERMARK", f.dir / "synced"
+    shutil.copy(watermark, synced)
+    tablet.env = {"LD_PRELOAD": preloaded(f, SYNCED_WATERMARK), "SYNCED": str(synced)}
+    tablet.cut()
+    tablet.start()
+    file = file_of(tablet)
+    tablet.rows(insert(1, rows))
+    tablet.kill()
+    shutil.copy(synced, watermark)
+    # The commit's record is the largest of the last few. Whatever the node wrote by itself afterwards is lost too.
+    start, end = max(records(file)[-3:], key=lambda record: record[1] - record[0])
+    os.truncate(file, end - 1)
+    tablet.heal()
+    tablet.start()
+    f.sync()
+    found = depot.one("SELECT count(*) FROM readings")
+    f.expect(found == rows or listed(depot), f"durable: {found} of {rows} acknowledged rows are left, and nothing is listed")
+
+
+@case("loss", "STORE-17")
+def power_cut_hides_damage_to_the_list_of_files(f):
+    """The power goes just after a commit of 5,000 rows, and the record that names its files is damaged too."""
+    power_cut_spoils_last_record(f, 5000, manifest)
+
+
+@expected_failure
+@case("loss", "STORE-21")
+def power_cut_hides_damage_to_the_end_of_the_log(f):
+    """The same with a commit of 50 rows, and its record in the log. The loss must be listed."""
+    power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")))
+
+
+@case("loss", "STORE-20")
+def mending_from_a_salvaged_peer_copies_its_holes(f):
+    """Both depots have one bad block, in different rows, and one cannot start. That one mends from the other's salvage."""
+    flags = ["--collect-every-ms", "100"]
+    depot = f.add("depot", flags=flags)
+    depot.run(READINGS + [insert(1, 20001)])
+    other = f.add("other", [depot], flags=flags)
+    f.settle()
+    collect(f, depot, "id = 20001")
+    for node in other, depot:
+        node.stop()
+    for node, percent in (depot, 10), (other, 30):
+        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+    spoil_list(other)
+    f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
+    depot.start()
+    other.start(wait=False)
+    is_mended(f, other)
+    for node in other, depot:
+        comes_to(f, "durable", node, "SELECT count(*), sum(length(note)) FROM readings", [("20000", "640000")], 40)
+
+
+@expected_failure
+@case("wrong", "STORE-22")
+def lost_file_revives_collected_rows(f):
+    """The only depot loses the file with a delete that has been collected, and is salvaged. The rows must stay deleted."""
+    depot, tablet = f.pair(*READINGS, flags=["--collect-every-ms", "100"])
+    depot.rows(insert(1, 500))
+    depot.stop()
+    depot.start()
+    collect(f, depot, "id <= 100")
+    before = set(tables(depot))
+    depot.rows(insert(501, 5500))  # Such a commit first turns the log into a file.
+    file = min(set(tables(depot)) - before)
+    depot.rows(insert(5501, 5501))
+    f.sync()
+    depot.stop()
+    file.unlink()
+    salvage(f, depot)
+    depot.start()
+    f.sync()
+    for node in depot, tablet:
+        comes_to(f, "deleted", node, "SELECT count(*) FILTER (WHERE id <= 100), count(*) FROM readings", [("0", "5401")], 20)
+
+
+@case("stuck", "STORE-18")
+def large_transaction_restarts_node_on_the_documented_disk(f):
+    """The disk has four times the folder. An open transaction fills half of that with scratch files, beside small commits."""
+    depot = f.add("depot", flags=["--cache-mb", "16"])
+    depot.run(READINGS + ["CREATE TABLE other (n int, photo bytea)"] + [insert(i, i + 99999) for i in range(1, 400000, 100000)])
+    time.sleep(5)
+    depot.stop()
+    folder = int(folder_mb(depot) * 2**20)
+    with small_disk(f, depot, 4 * folder // 2**20 + 1) as disk:
+        conn = connect(depot.start().port)
+        time.sleep(3)
+        conn.execute("BEGIN")
+        for _ in range(int(shutil.disk_usage(disk).free - 1.2 * folder) >> 20):
+            conn.execute("INSERT INTO other VALUES (0, %b)", [os.urandom(1 << 20)])
+        f.require(shutil.disk_usage(disk).free < 1.4 * folder, "set-up: the transaction takes no room")
+        states = {depot.state("INSERT INTO other VALUES (1)") for _ in range(130)}
+        time.sleep(3)
+        conn.close()
+        f.expect(states == {None} and "restarting" not in log(depot), f"stays: the node restarted, and small commits got {states}")
+
+
+def hidden_scope(f):
+    depot = f.add("depot")
+    depot.run(READINGS + ["INSERT INTO readings VALUES (1, 1, 0, 'a'), (2, 2, 0, 'a')"])
+    hub = listening(f, "hub", [depot], (1,))
+    tablet = f.add("tablet", [depot, hub], (1, 2))
+    f.settle()
+    tablet.links["depot"].cut()
+    tablet.stop()
+    tablet.start().run(["INSERT INTO readings VALUES (0, 2, 0, 'only here')", "UPDATE readings SET mm = 5"])
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1'])")
+    depot.rows("UPDATE readings SET note = 'b'")
+    comes_to(f, "set-up", tablet, "SELECT id, note FROM readings", [("1", "b")])
+    tablet.stop()
+    spoil_list(tablet)
+    return depot, hub, tablet
+
+
+def hidden_delivered(f, depot, tablet):
+    tablet.heal()
+    comes_to(f, "durable", depot, "SELECT id, mm, note FROM readings ORDER BY 1", [("0", "5", "only here"), ("1", "5", "b"), ("2", "5", "b")])
+    comes_to(f, "shown", tablet, "SELECT id, mm, note FROM readings ORDER BY 1", [("1", "5", "b")])
+    comes_to(f, "reached", tablet, "SELECT siding.reached_depot()", [("t",)])
+    f.expect(not listed(depot), f"listed: {listed(depot)}")
+
+
+@case("held")
+def hidden_scope_is_salvaged_alone(f):
+    """A tablet with unsynced work in a hidden scope loses its list of files while it is offline."""
+    depot, hub, tablet = hidden_scope(f)
+    tablet.cut()
+    tablet.start(wait=False)
+    comes_to(f, "shown", tablet, "SELECT id, note FROM readings", [("1", "b")])
+    comes_to(f, "reached", tablet, "SELECT siding.reached_depot()", [("f",)], 1)
+    hidden_delivered(f, depot, tablet)
+
+
+@case("stuck", "STORE-19")
+def hidden_scope_is_salvaged_beside_a_hub(f):
+    """The same, in reach of a regional depot that cannot take that scope."""
+    depot, hub, tablet = hidden_scope(f)
+    tablet.start(wait=False)
+    comes_to(f, "shown", tablet, "SELECT id, note FROM readings", [("1", "b")])
+    comes_to(f, "reached", tablet, "SELECT siding.reached_depot()", [("f",)], 1)
+    hidden_delivered(f, depot, tablet)
+
+
+@case("held")
+def hidden_scope_is_salvaged_with_a_copy(f):
+    """The same, in reach of the depot."""
+    depot, hub, tablet = hidden_scope(f)
+    tablet.heal()
+    tablet.start(wait=False)
+    hidden_delivered(f, depot, tablet)
+
+
+@case("held")
+def only_depot_salvages_among_its_tablets(f):
+    """The only depot loses its list of files. Its tablets call meanwhile, one with old rows and one that keeps writing."""
+    flags = ["--collect-every-ms", "100"]
+    depot = f.add("depot", flags=flags)
+    depot.run(READINGS + [insert(1, 500), "INSERT INTO readings SELECT i, i % 3 + 1, 0, 'x' FROM generate_series(501, 800) i"])
+    one, two = f.add("one", [depot], (1,), flags=flags), f.add("two", [depot], (2,), flags=flags)
+    f.settle()
+    depot.rows("DELETE FROM readings WHERE id <= 100")
+    f.sync()
+    time.sleep(6)
+    one.cut()
+    depot.run(["UPDATE readings SET mm = 1", "DELETE FROM readings WHERE id <= 200", "UPDATE readings SET region = 2 WHERE id <= 250"])
+    one.rows("UPDATE readings SET note = 'one' WHERE id > 400")
+    f.sync(two)
+    depot.stop()
+    spoil_list(depot)
+    one.heal()
+    depot.start(wait=False)
+    for n in range(300):
+        two.rows(f"INSERT INTO readings VALUES ({1000 + n}, 2, 1, 'two')")
+        if not isinstance(answer(depot, "SELECT 1"), str):
+            break
+        time.sleep(0.2)
+    f.require(comes_back(depot, 60), f"recovers: {answer(depot, 'SELECT 1')}")
+    f.sync()
+    for node, where in (one, "region = 1"), (two, "region = 2"):
+        f.agree([depot, node], [f"SELECT * FROM readings WHERE {where} ORDER BY 1"])
+    found = answer(depot, "SELECT min(id), max(mm), min(mm), count(*) FILTER (WHERE note = 'one') FROM readings")
+    f.expect(found == [("201", "1", "1", "200")] and not listed(depot), f"durable: the depot has {found}, and lists {listed(depot)}")
