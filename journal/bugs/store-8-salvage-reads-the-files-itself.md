@@ -15,5 +15,4 @@ it that the watermark keeps. If both are gone it comes from the files' numbers. 
 
 **Cost.** We now depend on RocksDB's file formats, so an upgrade of it must pass that sweep. `rows/` has one more file, `SPARE-LIST`.
 
-**What is left.** With no peer's copy, if a whole file is gone that had the deletion of a collected row and of its items too, an older file's form of that row is kept.
-Nothing readable says that it was deleted. The salvage lists a loss then.
+**What is left.** See STORE-22 for a file that is gone with all trace of a delete.

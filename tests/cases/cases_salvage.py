@@ -5,7 +5,7 @@ import time
 
 from cases_store import READINGS, comes_back, flip, folder_mb, insert, log, manifest, preloaded, records, salvage, small_disk, tables
 from cases_sync import comes_to, listening
-from rig import LAN, Profile, answer, case, connect, expected_failure, listed, until
+from rig import LAN, Profile, Skip, answer, case, connect, expected_failure, listed, until
 
 
 def spoil_list(node):
@@ -183,27 +183,47 @@ def mending_from_a_salvaged_peer_copies_its_holes(f):
         comes_to(f, "durable", node, "SELECT count(*), sum(length(note)) FROM readings", [("20000", "640000")], 40)
 
 
-@expected_failure
-@case("wrong", "STORE-22")
-def lost_file_revives_collected_rows(f):
-    """The only depot loses the file with a delete that has been collected, and is salvaged. The rows must stay deleted."""
-    depot, tablet = f.pair(*READINGS, flags=["--collect-every-ms", "100"])
+def lose_file_with_a_delete(f, depot):
     depot.rows(insert(1, 500))
     depot.stop()
     depot.start()
     collect(f, depot, "id <= 100")
-    before = set(tables(depot))
+    before = set(depot.dir.glob("rows/*.sst"))
     depot.rows(insert(501, 5500))  # Such a commit first turns the log into a file.
-    file = min(set(tables(depot)) - before)
-    depot.rows(insert(5501, 5501))
-    f.sync()
+    file = min(set(depot.dir.glob("rows/*.sst")) - before)
+    depot.run([insert(5501, 5510), insert(5511, 5520), "UPDATE readings SET mm = 1 WHERE id % 10 = 0"])
+    collect(f, depot, "id BETWEEN 5491 AND 5500 OR id > 5515")
+    for node in f.nodes:
+        node.cut()
+    depot.rows(insert(6001, 6005))
     depot.stop()
+    if not file.exists():
+        raise Skip("compaction has replaced the file")
     file.unlink()
     salvage(f, depot)
     depot.start()
+    for node in f.nodes:
+        node.heal()
     f.sync()
-    for node in depot, tablet:
-        comes_to(f, "deleted", node, "SELECT count(*) FILTER (WHERE id <= 100), count(*) FROM readings", [("0", "5401")], 20)
+    query = "SELECT count(*) FILTER (WHERE id <= 100), count(*), sum(mm) FROM readings"
+    for node in f.nodes:
+        comes_to(f, "deleted", node, query, [("0", "5410", "540")], 20 if len(f.nodes) > 1 else 1)
+
+
+@case("wrong", "STORE-22")
+def lost_file_revives_collected_rows(f):
+    """The only depot loses the file with a delete that has been collected, and is salvaged. Its tablet knows better."""
+    depot, _ = f.pair(*READINGS, flags=["--collect-every-ms", "100"])
+    lose_file_with_a_delete(f, depot)
+
+
+@expected_failure
+@case("wrong", "STORE-23")
+def lost_file_revives_rows_that_no_other_node_had(f):
+    """The same in a fleet of one."""
+    depot = f.add("depot", flags=["--collect-every-ms", "100"])
+    depot.run(READINGS)
+    lose_file_with_a_delete(f, depot)
 
 
 @case("stuck", "STORE-18")

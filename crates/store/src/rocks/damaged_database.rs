@@ -34,6 +34,8 @@ pub(crate) struct DamagedDatabase {
     gaps: Vec<(Gap, u64)>,
     /// Whether the list of files, or its copy, could say which tables there should be.
     knows_its_tables: bool,
+    /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
+    pub(crate) traceless_from: Option<u64>,
 }
 
 impl DamagedDatabase {
@@ -44,6 +46,7 @@ impl DamagedDatabase {
             logged: Vec::new(),
             gaps: Vec::new(),
             knows_its_tables: false,
+            traceless_from: None,
         };
         database.read_tables(rows)?;
         database.read_logs(rows)?;
@@ -77,6 +80,9 @@ impl DamagedDatabase {
             let newest = listed.map_or(u64::MAX, |file| file.last_sequence);
             self.gaps
                 .extend(table.gaps.iter().map(|gap| (gap.clone(), newest)));
+            if let Some(file) = listed {
+                self.note_lost_traces(file, &table.gaps);
+            }
             self.tables.push((table, sequence));
         }
         // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
@@ -85,10 +91,25 @@ impl DamagedDatabase {
                 .files
                 .values()
                 .filter(|file| !present.contains(&file.number));
-            self.gaps
-                .extend(missing.map(|file| (file.bounds.clone(), file.last_sequence)));
+            for file in missing {
+                self.gaps.push((file.bounds.clone(), file.last_sequence));
+                self.note_lost_traces(file, std::slice::from_ref(&file.bounds));
+            }
         }
         Ok(())
+    }
+
+    fn note_lost_traces(&mut self, file: &ListedFile, gaps: &[Gap]) {
+        let has_lost = |space: u8| {
+            let reaches_it =
+                |gap: &Gap| gap.first.first() <= Some(&space) && Some(&space) <= gap.last.first();
+            gaps.iter().any(reaches_it)
+        };
+        // Nothing is older than a file whose numbers start at 0, so its loss uncovers nothing.
+        if file.first_sequence > 0 && has_lost(keys::DOCUMENT) && has_lost(keys::ITEM) {
+            let earlier = self.traceless_from.unwrap_or(u64::MAX);
+            self.traceless_from = Some(earlier.min(file.first_sequence));
+        }
     }
 
     /// Every write to the log is counted and numbered (see `count_logged_writes`), which shows whether any is gone.
@@ -155,15 +176,25 @@ impl DamagedDatabase {
     pub(crate) fn scan(
         &self,
         space: u8,
+        visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        self.scan_before(space, u64::MAX, visit)
+    }
+
+    /// The same with the values as they were before the change numbered `sequence`, as far as those are still there.
+    pub(crate) fn scan_before(
+        &self,
+        space: u8,
+        sequence: u64,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
-        self.scan_changes(space, |changes| match &changes[0] {
+        self.scan_changes_before(space, sequence, |changes| match &changes[0] {
             newest if newest.kind == Kind::Put => visit(&newest.key, &newest.value),
             _ => Ok(()),
         })
     }
 
-    /// The same for a packed space. An entry that is known to have been removed is visited with no value.
+    /// [`Self::scan`] for a packed space. An entry that is known to have been removed is visited with no value.
     pub(crate) fn scan_buckets(
         &self,
         space: u8,
@@ -239,9 +270,14 @@ impl DamagedDatabase {
 
     /// Calls `visit` for each key in `space`, in order, with the changes that make up its value: the newest first, and
     /// back to the last that was no merge.
-    fn scan_changes(
+    fn scan_changes(&self, space: u8, visit: impl FnMut(&[Change]) -> Result<()>) -> Result<()> {
+        self.scan_changes_before(space, u64::MAX, visit)
+    }
+
+    fn scan_changes_before(
         &self,
         space: u8,
+        sequence: u64,
         mut visit: impl FnMut(&[Change]) -> Result<()>,
     ) -> Result<()> {
         let mut sources = Vec::<Box<dyn Iterator<Item = Result<Change>> + '_>>::new();
@@ -274,6 +310,10 @@ impl DamagedDatabase {
                 .peek()
                 .is_some_and(|Reverse((next, _))| *next == key)
             {
+                continue;
+            }
+            changes.retain(|change| change.sequence < sequence);
+            if changes.is_empty() {
                 continue;
             }
             // The sort is stable, so of two with one number the later file's wins.
