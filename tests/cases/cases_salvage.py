@@ -3,7 +3,8 @@ import os
 import shutil
 import time
 
-from cases_store import READINGS, comes_back, flip, folder_mb, insert, log, manifest, preloaded, records, salvage, small_disk, tables
+from cases_store import (READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage,
+                         small_disk, tables)
 from cases_sync import comes_to, listening
 from rig import LAN, Profile, Skip, answer, case, connect, expected_failure, listed, until
 
@@ -36,7 +37,7 @@ def goes_back(f, depot):
 
 
 def is_mended(f, depot):
-    f.require(until(lambda: "salvaged the rows" in log(depot), 120) and comes_back(depot, 60), "mended: the depot never was")
+    f.require(until(lambda: "salvaged the rows" in log(depot), 120) and comes_back(depot, 60), "mended: it never was")
 
 
 @case("loss", "STORE-16")
@@ -245,6 +246,21 @@ def large_transaction_restarts_node_on_the_documented_disk(f):
         time.sleep(3)
         conn.close()
         f.expect(states == {None} and "restarting" not in log(depot), f"stays: the node restarted, and small commits got {states}")
+
+
+@case("stuck", "STORE-24")
+def long_limping_tablet_is_never_mended(f):
+    """The disk had the documented room when the damage was found. The tablet works on with compaction off, and its folder grows."""
+    tablet = limping_tablet(f)
+    folder = folder_mb(tablet)
+    with small_disk(f, tablet, int(folder * 6)):
+        tablet.start().rows(insert(500001, 520000))
+        for _ in range(200):
+            if sum(path.stat().st_size for path in tables(tablet)) > 1.8 * folder * 2**20:
+                break
+            tablet.rows("UPDATE readings SET note = md5(note) WHERE id > 500000")
+        tablet.heal()
+        is_mended(f, tablet)
 
 
 def hidden_scope(f):

@@ -126,12 +126,12 @@ impl Store {
         })
     }
 
-    /// Whether a new copy is likely to fit beside the database. It is there three times over before it is merged: as it
-    /// came, as sorted runs and as tables.
+    /// Whether a new copy may fit beside the database. It is there three times over before it is merged: as it came, as
+    /// sorted runs and as tables. But a database that limps fills with old values, so only an attempt can tell.
     pub fn has_room_for_a_copy(&self) -> bool {
         let folder = &self.shared.engine.folder;
         let room = room_for(&folder.rows());
         let too_little = attempt(folder, GAVE_UP_FOR_ROOM).map_or(0, |last| last.free_bytes);
-        room.free / 5 > room.used / 2 && room.free / 5 > too_little / 4
+        room.free > room.used && room.free / 5 > too_little / 4
     }
 }
