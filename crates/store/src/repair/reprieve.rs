@@ -2,7 +2,7 @@
 //!
 //! A node that limps still serves its crew, and one that has set its database aside serves nobody until a peer's copy is in.
 //! So if the link goes, or the copy does not fit, the node puts the damaged database back and limps on. No client has been let in
-//! meanwhile, so the new database has nothing that a peer cannot supply again.
+//! meanwhile, and peers are told not to count on it, so the new database has nothing that a peer cannot supply again.
 //!
 //! One file holds the [`Attempt`], and its name says how that stands. Giving up renames it, which takes no room.
 //!
@@ -92,6 +92,13 @@ impl Store {
         self.needs_salvage() && self.shared.engine.folder.has(MENDING)
     }
 
+    /// Whether it could be or is about to be, so that whatever this database takes in may be forgotten.
+    pub fn may_go_back(&self) -> bool {
+        // In this order, since giving up renames the one file to the other.
+        self.can_give_up_mending()
+            || (self.needs_salvage() && failed_attempt(&self.shared.engine.folder).is_some())
+    }
+
     /// Has the next start put the damaged database back, and tells whether it will. It is too late while the salvage runs.
     pub fn give_up_mending(&self, lacks_room: bool) -> Result<bool> {
         let Some(_turn) = self
@@ -119,12 +126,12 @@ impl Store {
         })
     }
 
-    /// Whether a new copy is likely to fit beside the database. It is there three times over before it is merged: as it
-    /// came, as sorted runs and as tables.
+    /// Whether a new copy may fit beside the database. It is there three times over before it is merged: as it came, as
+    /// sorted runs and as tables. But a database that limps fills with old values, so only an attempt can tell.
     pub fn has_room_for_a_copy(&self) -> bool {
         let folder = &self.shared.engine.folder;
         let room = room_for(&folder.rows());
         let too_little = attempt(folder, GAVE_UP_FOR_ROOM).map_or(0, |last| last.free_bytes);
-        room.free / 5 > room.used / 2 && room.free / 5 > too_little / 4
+        room.free > room.used && room.free / 5 > too_little / 4
     }
 }

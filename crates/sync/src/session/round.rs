@@ -45,6 +45,8 @@ pub(crate) struct Permissions {
     pub peer_reads: ScopeSet,
     /// Whether this node holds more than it is to, and may give it to this peer.
     may_hand_over: bool,
+    /// When this ends, a new round finds out what the peer has for good.
+    peer_may_go_back: bool,
 }
 
 impl Permissions {
@@ -68,12 +70,15 @@ impl Permissions {
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
-        let may_hand_over = !is_within(&involved, &ours.read) && authority.may_take_over(peer);
+        let peer_may_go_back = authority.may_go_back(peer);
+        let may_hand_over =
+            !is_within(&involved, &ours.read) && authority.may_take_over(peer) && !peer_may_go_back;
         Ok(Self {
             scopes,
             reads: ours.read,
             peer_reads: theirs.read,
             may_hand_over,
+            peer_may_go_back,
         })
     }
 }
@@ -598,6 +603,7 @@ impl Round {
 
     /// Has the replica hide the scopes that this node has lost and cannot give to this peer, if it
     /// holds a batch back. The batch may need rows of those scopes, and no peer sends them any more.
+    /// So it does after a salvage, which brings them back older than the rest. Logins wait until they are out of sight.
     pub(crate) fn hide_lost_scopes(&self) {
         let RoundSetting {
             replica,
@@ -608,7 +614,11 @@ impl Round {
             return;
         };
         let snapshot = replica.store.snapshot();
-        if is_within(snapshot.holdings(), &permissions.reads) || !self.receiver.is_holding_back() {
+        let is_salvaged =
+            || snapshot.replacement().is_ok_and(|it| it != 0) && !replica.store.needs_salvage();
+        if is_within(snapshot.holdings(), &permissions.reads)
+            || !(self.receiver.is_holding_back() || is_salvaged())
+        {
             return;
         }
         let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {
