@@ -196,6 +196,8 @@ class Txn:
     def commit(self):
         if not self.scopes:
             raise Nothing
+        if self.rng.random() < 0.02 and self.event["kind"] not in ("load", "pulse", "bulk"):
+            self.run.is_over.wait(self.rng.uniform(0.3, 3))  # Merges, migrations and collections pass under some writers.
         is_spared = "lost_deletes" in self.run.opts.without and any(w["op"] == "delete" for w in self.event["writes"])
         if len(self.scopes) > 1 or self.event["kind"] in ("schema", "codes") or any("to" in w for w in self.event["writes"]) or is_spared:
             self.is_bare = False
