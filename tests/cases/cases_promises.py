@@ -6,7 +6,7 @@ import threading
 import time
 
 import psycopg
-from rig import Profile, answer, case, connect, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, answer, case, connect, errors, expected_failure, fleet, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
 LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, speed int, unit text)", "INSERT INTO limits VALUES (1, 100, 'mph'), (2, 60, 'mph')"]
@@ -365,3 +365,76 @@ def open_update_of_collected_row_unlists_an_earlier_one(f):
 def control_committed_updates_of_collected_row(f):
     """The same if the second update has committed before."""
     late_updates_of_a_collected_row(f, False)
+
+
+@expected_failure
+@case("stuck", "PROM-11")
+def resumed_batch_behind_a_large_value_spins(f):
+    """B11, D20: a mate's batch follows one of the depot's, which then turns out to have a large value. The tablet must not open rounds without end."""
+    depot = f.add("depot")
+    depot.rows("CREATE TABLE readings (id int, raw bytea)")
+    mate = add_mate(f, "mate", [depot], (1,))
+    tablet = f.add("tablet", [depot, mate], (1,), flags=["--log", "info,siding_sync=debug"])
+    f.settle()
+    tablet.stop()
+    fill = "INSERT INTO readings SELECT i, sha512(random()::text::bytea) FROM generate_series(1, {}) i"
+    depot.rows(fill.format(40_000))
+    depot.rows("INSERT INTO readings VALUES (0, %s)", [os.urandom(6_000_000)])
+    f.sync(mate)
+    mate.cut()
+    mate.rows(fill.format(40_000))
+    tablet.links["depot"].heal(Profile(5, 20, 0)), tablet.links["mate"].cut()
+    tablet.start()
+    time.sleep(1)
+    tablet.links["mate"].heal(Profile(0.3, 20, 0))
+    time.sleep(18)
+    tablet.heal(LAN), mate.heal()
+    f.agree([depot, tablet], ["SELECT count(*), max(length(raw)) FROM readings"])
+    rounds = open(f"{tablet.dir}.log").read().count("a round begins")
+    f.expect(rounds < 200, f"rounds: the tablet opened {rounds}")
+
+
+@expected_failure
+@case("wrong", "PROM-12")
+def late_child_leaves_a_parent_that_has_come_back(f):
+    """B2, D24: a parent leaves a region and comes back. A depot that knows only of the first move must not take a tablet's new child from beside it."""
+    depot = f.add("depot")
+    depot.run([*DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int NOT NULL REFERENCES defects)", "SELECT siding.set_scope_parent('notes', 'defect')",
+               "INSERT INTO defects VALUES (1, 1, 'open')"])
+    regional = add_mate(f, "regional", [depot], (1, 2))
+    mate = add_mate(f, "mate", [depot], (1,))
+    tablet = f.add("tablet", [depot, regional, mate], (1,))
+    f.settle()
+    tablet.cut(), mate.cut(), tablet.links["mate"].heal()
+    tablet.rows("INSERT INTO notes VALUES (1, 1)")
+    f.require(until(lambda: mate.rows("TABLE notes"), 30), "set-up: the note did not reach the mate")
+    tablet.cut()
+    regional.rows("UPDATE defects SET region = 2")
+    f.sync(regional)
+    regional.cut(), mate.heal()
+    f.sync(mate)
+    regional.rows("UPDATE defects SET region = 1")
+    tablet.links["regional"].heal()
+    f.require(until(lambda: regional.rows("TABLE notes"), 30), "set-up: the note did not reach the regional depot")
+    time.sleep(2)
+    tablet.links["regional"].cut(), tablet.links["depot"].heal()
+    query = "SELECT (SELECT count(*) FROM defects), (SELECT count(*) FROM notes)"
+    f.expect(not until(lambda: tablet.rows(query) == [(1, 0)], 10), "follows: the tablet shows the defect without its own note")
+    regional.heal(), tablet.heal()
+    f.agree([depot, tablet], [query])
+
+
+@expected_failure
+@case("promise", "PROM-13")
+def parameter_keeps_its_type_from_before_a_lock(f):
+    """B1, D12: an INSERT with an untyped parameter waits for ALTER TYPE. PostgreSQL takes the lock first, and so finds the new type."""
+    node = f.add("alone")
+    node.rows("CREATE TABLE assets (size text)")
+    with connect(node.port) as migration:
+        migration.execute("BEGIN; ALTER TABLE assets ALTER size TYPE numeric USING size::numeric")
+        (commit := threading.Timer(1, migration.execute, ["COMMIT"])).start()
+        try:
+            node.rows("INSERT INTO assets VALUES (%s)", ["488"])
+        except psycopg.Error as e:
+            f.expect(False, f"insert: {e.sqlstate} {e}")
+        commit.join()
