@@ -7,6 +7,6 @@ that this one had left out, whatever they lacked. So it ended as it began, and t
 
 **Fix.** One test, `Transfers::may_be_counted_on`, says what a round may count on, what a resumed transfer may follow, and when the round ends.
 
-**Test.** `a_transfer_that_follows_an_absent_mates_large_value_opens_no_rounds_without_end`.
+**Tests.** `a_transfer_that_follows_an_absent_mates_large_value_opens_no_rounds_without_end`, and the case `resumed_batch_behind_a_large_value_spins`.
 
 **Cost.** Such a transfer goes on from its last whole frame, and not from its last byte.

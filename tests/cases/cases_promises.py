@@ -363,7 +363,6 @@ def control_committed_updates_of_collected_row(f):
     late_updates_of_a_collected_row(f, False)
 
 
-@expected_failure
 @case("stuck", "PROM-11")
 def resumed_batch_behind_a_large_value_spins(f):
     """B11, D20: a mate's batch follows one of the depot's, which then turns out to have a large value. The tablet must not open rounds without end."""

@@ -193,7 +193,6 @@ impl<'p> Grouping<'p> {
                     if self.scratch.iter().any(Value::is_lazy)
                         && (!only_counts(call) || self.scratch.iter().any(Value::hides_null))
                     {
-
                         load_row(&mut self.scratch, run)?;
                     }
                     state.add(call, &self.scratch, &mut self.reservation, run)?;
