@@ -3,6 +3,8 @@
 Why Siding is built as it is. Each page takes one subject: the problem, the options that were tried or only reasoned about, and what went
 wrong. Its figures are those of the day; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones. Start with the first page.
 
+[bugs/](bugs) has a page for each bug that was found at `737ac3f` or since: how it showed, its cause, its fix and its test. Where it differs from a page below, it is the newer.
+
 ## The goal
 
 - [The main job, and the number to watch](main-job.md)
