@@ -8,7 +8,7 @@ until the row is deleted.
 **Fix.** None yet. Erasing the old cell, as a delete does, was considered and not done: if a concurrent move brings the row back, a tablet that lacks
 the other scope would show NULL, or fail to read the value, until a depot has forwarded the new one. That is a wrong answer in exchange for disk
 space. A sound fix has a node keep the bytes only of rows that are here, and has a batch that brings a row back wait for the values of cells that it
-does not carry.
+does not carry. Erasing would also be sound once every holder of both scopes has seen the move and the overwrite, which only the collector could tell.
 
 **Tests.** `removed_photograph_of_a_moved_row_is_never_freed`, which is expected to fail.
 
