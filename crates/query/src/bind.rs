@@ -78,6 +78,8 @@ pub struct Uses {
     /// Whether it may read tables that `locks` does not name: in a user's function, or through a
     /// system relation such as `siding.conflicts`.
     pub reads_indirectly: bool,
+    /// Whether it reads a relation that is computed, such as `pg_class`.
+    pub reads_catalogs: bool,
     /// Whether the node held every scope, if the plan depends on that.
     pub held_everything: Option<bool>,
 }
@@ -108,6 +110,10 @@ pub struct Binder<'a> {
     copies_left: Cell<usize>,
     /// Whether a named window's definition is being bound, which happens anew for each call over it.
     in_named_window: bool,
+    /// The views that have been bound at least once.
+    known_views: BTreeSet<Oid>,
+    /// Whether a view is being bound that was bound before.
+    in_repeated_view: bool,
 }
 
 impl Context for Binder<'_> {
@@ -153,6 +159,8 @@ impl<'a> Binder<'a> {
             uses: Uses::default(),
             copies_left: Cell::new(COPY_ALLOWANCE),
             in_named_window: false,
+            known_views: BTreeSet::new(),
+            in_repeated_view: false,
         }
     }
 
@@ -293,12 +301,13 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Counts expressions or slots that are being made. Those of the statement's own text are limited by its length.
+    /// Counts expressions or slots that are being made. Those of the statement's own text, and of each view's first
+    /// use, are limited by the length of that text.
     fn count_parts(&self, count: usize) -> Result<()> {
         if self.in_named_window {
             return self.count_copies(count * NAMED_WINDOW_WEIGHT);
         }
-        if !self.views.is_empty() {
+        if self.in_repeated_view {
             return self.count_copies(count);
         }
         self.copies_left

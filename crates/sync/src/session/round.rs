@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Store};
@@ -45,6 +45,8 @@ pub(crate) struct Permissions {
     pub peer_reads: ScopeSet,
     /// Whether this node holds more than it is to, and may give it to this peer.
     may_hand_over: bool,
+    /// When this ends, a new round finds out what the peer has for good.
+    peer_may_go_back: bool,
 }
 
 impl Permissions {
@@ -68,12 +70,15 @@ impl Permissions {
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
-        let may_hand_over = !is_within(&involved, &ours.read) && authority.may_take_over(peer);
+        let peer_may_go_back = authority.may_go_back(peer);
+        let may_hand_over =
+            !is_within(&involved, &ours.read) && authority.may_take_over(peer) && !peer_may_go_back;
         Ok(Self {
             scopes,
             reads: ours.read,
             peer_reads: theirs.read,
             may_hand_over,
+            peer_may_go_back,
         })
     }
 }
@@ -166,19 +171,16 @@ impl Round {
         receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            if transfer.manifest.is_passed_on() {
+            if !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
-            let may_count =
-                transfer.peer == *peer || !inbox_view.transfers.waits_for_blobs(transfer);
             if resumed
                 .as_ref()
                 .is_some_and(|it| resume::stands_for(it, transfer))
             {
                 counted_on.extend(transfer.is_on_disk.then(|| transfer.handle()));
-            } else if may_count
-                && (!will_trim || transfer.peer == *peer || is_stuck)
+            } else if (!will_trim || transfer.peer == *peer || is_stuck)
                 && let Some(description) = inbox_view.describe(transfer, &reads)?
             {
                 counted_on.push(transfer.handle());
@@ -444,6 +446,11 @@ impl Round {
         wanted.intersection(&allowed)
     }
 
+    /// The scopes that the peer sends in this round, if it has them.
+    pub(crate) fn scopes_to_receive(&self) -> ScopeSet {
+        self.scopes.intersection(&self.setting.permissions.reads)
+    }
+
     /// The scopes that both nodes are to hold.
     fn mutual_scopes(&self) -> ScopeSet {
         self.scopes
@@ -454,8 +461,10 @@ impl Round {
     /// Besides the regular ones there is an audit when the round first settles, since then the
     /// heads are sure to agree.
     pub(crate) fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
-        let snapshot = self.setting.replica.store.snapshot();
-        self.audit.notice_changes(snapshot.sequence());
+        let replica = &self.setting.replica;
+        let node_repairs = replica.repairs.load(Ordering::Relaxed);
+        let snapshot = replica.store.snapshot();
+        self.audit.notice_changes(snapshot.sequence(), node_repairs);
         if self.audit.take_review(now) && self.may_examine_audit() {
             return self.audit.examine(snapshot, &self.mutual_scopes());
         }
@@ -549,6 +558,8 @@ impl Round {
             .is_some()
         {
             self.audit.repairs_applied += 1;
+            self.setting.replica.repairs.fetch_add(1, Ordering::Relaxed);
+            (self.setting.replica.wake)();
             return Some(Body::Repaired);
         }
         let (mut batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
@@ -592,6 +603,7 @@ impl Round {
 
     /// Has the replica hide the scopes that this node has lost and cannot give to this peer, if it
     /// holds a batch back. The batch may need rows of those scopes, and no peer sends them any more.
+    /// So it does after a salvage, which brings them back older than the rest. Logins wait until they are out of sight.
     pub(crate) fn hide_lost_scopes(&self) {
         let RoundSetting {
             replica,
@@ -602,7 +614,11 @@ impl Round {
             return;
         };
         let snapshot = replica.store.snapshot();
-        if is_within(snapshot.holdings(), &permissions.reads) || !self.receiver.is_holding_back() {
+        let is_salvaged =
+            || snapshot.replacement().is_ok_and(|it| it != 0) && !replica.store.needs_salvage();
+        if is_within(snapshot.holdings(), &permissions.reads)
+            || !(self.receiver.is_holding_back() || is_salvaged())
+        {
             return;
         }
         let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {
@@ -613,11 +629,7 @@ impl Round {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
             !permissions.reads.contains(*scope) && !will_go
         });
-        let to_hide = &mut replica.schedule.lock().to_hide;
-        if !lost.is_subset(to_hide) {
-            to_hide.append(&mut lost);
-            (replica.wake)();
-        }
+        replica.hide_scopes(lost);
     }
 
     /// It stays so until dropping the scopes ends the round.

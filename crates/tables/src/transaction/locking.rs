@@ -37,7 +37,7 @@ pub struct LockedRow {
     pub id: RowId,
     /// Every column. Large values may be [lazy](Value::is_lazy).
     pub values: Vec<Value>,
-    table: Arc<Table>,
+    pub(super) table: Arc<Table>,
     pub(super) version: RowVersion,
     /// The transaction's own write that `version` is from.
     pub(super) tick: Option<Tick>,
@@ -168,6 +168,7 @@ impl Transaction {
                 "could not obtain lock on relation \"{name}\""
             );
         }
+        self.catch_up_with_table(relation);
         if mode >= TableLock::Exclusive && self.locks_held() > place {
             self.state.lock().exclusive.push((relation, place));
         }
@@ -187,6 +188,7 @@ impl Transaction {
             // A constraint that is merged from now on may be one that the statement does not know.
             self.latest();
         }
+        self.choose_schema(Some(relation), mode);
         self.require_same_definition(relation, mode)
     }
 
