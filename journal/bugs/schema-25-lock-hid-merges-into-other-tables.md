@@ -6,10 +6,10 @@ migration's new constraint, again at every try.
 
 **Cause.** The fix of SCHEMA-1 held one snapshot for all tables, and relied on that alone to keep late rows from a new constraint.
 
-**Fix.** The snapshot is held only against merges into a locked table, and is given up for a statement on another table that has had one. A new constraint
+**Fix.** The snapshot is held only against merges into a locked table, and is given up for a statement, or a foreign key, that uses another table which has had one. A new constraint
 passes over what got past the lock after the transaction had read the table. Those rows are listed if they break it.
 
-**Tests.** The two cases of SCHEMA-25.
+**Tests.** The three cases of SCHEMA-25.
 
 **Cost.** Checking a new constraint takes two more look-ups for each row, if such a merge has been seen.
 

@@ -1005,3 +1005,16 @@ def label_in_composite_literal_ignores_rename(f):
     differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE finding AS (sev sev, mm int)", "CREATE TABLE jobs (finding finding DEFAULT '(high,1)')",
                                 "ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
                             "INSERT INTO jobs DEFAULT VALUES RETURNING *", [("(urgent,1)",)])
+
+
+@case("wrong", "SCHEMA-25")
+def lock_on_a_child_hides_its_merged_parents(f):
+    """A transaction has locked a table that a tablet writes to. Its foreign key must still find the parents that have come, and miss those that have gone."""
+    depot, tablet = f.pair("CREATE TABLE bridges (id int PRIMARY KEY)", "CREATE TABLE surveys (bridge int REFERENCES bridges)")
+    for change, wanted in ("INSERT INTO bridges VALUES (1)", "INSERT 0 1"), ("DELETE FROM bridges", "ERROR 23503"):
+        with connect(depot.port) as conn:
+            conn.execute("BEGIN; LOCK TABLE surveys")
+            tablet.run([change, "INSERT INTO surveys VALUES (NULL)"])
+            f.sync()
+            f.expect((got := ask(conn, "INSERT INTO surveys VALUES (1)")) == wanted, f"read-committed: {got} after {change}")
+            conn.execute("ROLLBACK")

@@ -39,6 +39,7 @@ impl Transaction {
         {
             return Ok(None);
         }
+        self.catch_up_with_table(link.parent.oid);
         let mut held = None;
         loop {
             let latest = self.latest();
