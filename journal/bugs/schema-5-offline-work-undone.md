@@ -19,4 +19,5 @@ column, and a child that it had moved was taken back by a cascade.
 **Cost.** One more cell for each dropped row and for each such UPDATE. What is in a fingerprint has changed, so the formats on disk and between peers have.
 A late delete or NULL is listed also where nothing was copied.
 
-**What is left.** A delete by a restored or revoked node, for which collection has not waited, is not listed.
+**What is left.** A delete by a restored or revoked node, for which collection has not waited, is not listed:
+`restored_tablets_delete_is_undone_by_a_collected_rebuild` is expected to fail.

@@ -2,6 +2,7 @@
 
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
+import shutil
 import subprocess
 import threading
 import time
@@ -1018,3 +1019,19 @@ def lock_on_a_child_hides_its_merged_parents(f):
             f.sync()
             f.expect((got := ask(conn, "INSERT INTO surveys VALUES (1)")) == wanted, f"read-committed: {got} after {change}")
             conn.execute("ROLLBACK")
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
+    """A table is rebuilt and its old rows are collected. A tablet is then restored to before that, and deletes a row. It must go, or be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1)", flags=("--collect-every-ms", "200"))
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    tablet.rows("DELETE FROM readings")
+    tablet.heal()
+    f.sync()
+    f.expect(not depot.rows("TABLE readings") or listed(depot), "kept-or-listed: the row is back, and nothing is listed")
