@@ -454,6 +454,68 @@ def losing_all_files_holds_up_no_row(f):
     forget_damage(f)
 
 
+def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), region=1):
+    """The depot has a row from the author's mate, whose copy of its value was damaged. The author is off, and has the only sound one."""
+    depot = f.add("depot", flags=PROMPT)
+    depot.run(schema)
+    mate = f.add("mate", [depot], (1,), PROMPT, start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    author = f.add("author", [depot, mate] if calls_depot else [mate], (1,), PROMPT, start=False)
+    author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    author.start()
+    f.settle()
+    depot.stop()
+    take(author, [1], MB, region)
+    f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
+    author.stop()
+    flip_a_bit(files(mate)[0])
+    depot.start()
+    f.require(until(lambda: count(depot), 60), f"converges: {errors(mate)}")
+    return depot, mate, author
+
+
+def wipe_once_delivered(f, depot, author):
+    f.require(until(lambda: delivered(author), 90, 0.01), f"converges: {errors(author)}")
+    for node in f.nodes[1:]:
+        if node.proc.poll() is None:
+            node.kill()
+    f.expect((found := read(depot, 1)) == digest(1, MB), f"reached_depot: it was true, and the depot gives {found}")
+
+
+@case("loss", "PHOTO-29")
+def author_drops_a_scope_whose_value_the_depot_lacks(f):
+    """A mate delivers a row without its value. The author loses the scope, and must first send the only sound copy."""
+    depot, mate, author = mate_delivers_without_the_value(f)
+    mate.stop()
+    depot.rows("SELECT siding.set_scopes('author', ARRAY['2'])")
+    depot.kill()
+    depot.start()
+    author.heal(Profile(1, 100, 0))
+    author.start()
+    wipe_once_delivered(f, depot, author)
+
+
+@case("loss", "PHOTO-29")
+def scoping_a_table_spares_a_value_that_the_depot_lacks(f):
+    """The same for a row that a new scope rule takes from its author."""
+    depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    mate.stop()
+    depot.rows(SCOPE)
+    author.heal(Profile(1, 100, 0))
+    author.start()
+    wipe_once_delivered(f, depot, author)
+
+
+@case("loss", "PHOTO-29")
+def author_behind_a_mate_waits_for_a_value_that_the_depot_lacks(f):
+    """The same for an author that hears of the depot only through that mate."""
+    depot, mate, author = mate_delivers_without_the_value(f, calls_depot=False)
+    author.heal(Profile(1, 100, 0))
+    author.start()
+    wipe_once_delivered(f, depot, author)
+
+
 def overwrite_damaged(f, key, *statements):
     depot, tablet = damaged_before_delivery(f, *statements)
     until(lambda: listed(tablet), 30)
@@ -529,6 +591,50 @@ def row_with_a_damaged_key_can_be_used_and_repaired(f):
         found = answer(depot, sql)
         f.expect(found == expected or (isinstance(found, str) and found.startswith(f"ERROR {expected}")), f"usable: {sql} gives {found}")
     forget_damage(f)
+
+
+def expect_answers(f, node, statements):
+    """Each statement gives these rows, or an error with this code."""
+    for sql, expected in statements:
+        found = answer(node, sql)
+        f.expect(found == expected or (isinstance(found, str) and found.startswith(f"ERROR {expected}")), f"rows-or-error: {sql} gives {found}")
+
+
+@case("wrong", "PHOTO-31")
+def generated_null_of_a_damaged_value_counts_as_a_value(f):
+    """A generated column is NULL, and its input is damaged. IS NULL and count() must not answer as if it had a value."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE reports (body text, fault text GENERATED ALWAYS AS (substring(body FROM 'crack')) STORED)",
+               "INSERT INTO reports VALUES (repeat('sound ', 9000))"])
+    flip_a_bit(files(depot)[0])
+    unknown = ["fault IS NULL", "count(fault)", "fault IS DISTINCT FROM nullif(_row_id, _row_id)::text", "fault = fault", "ROW(fault) IS NULL"]
+    expect_answers(f, depot, [(f"SELECT {it} FROM reports", "XX001") for it in unknown] + [("SELECT count(body) FROM reports", [("1",)])])
+    forget_damage(f)
+
+
+@case("wrong", "PHOTO-32")
+def parent_with_a_damaged_key_leaves_orphans(f):
+    """Children point to the hash of a damaged value. Its row can be updated and repaired, and deleted once no child can be its own."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE reports (id int PRIMARY KEY, note text, body text, digest text GENERATED ALWAYS AS (md5(body)) STORED UNIQUE)",
+               "CREATE TABLE signatures (id int, digest text REFERENCES reports (digest))",
+               "CREATE TABLE readings (id int, digest text REFERENCES reports (digest) ON DELETE CASCADE ON UPDATE CASCADE)",
+               "INSERT INTO reports SELECT n, '', repeat(n::text, 50000) FROM generate_series(1, 2) n", "INSERT INTO reports VALUES (3, '', 'short')",
+               "INSERT INTO signatures SELECT id, digest FROM reports", "INSERT INTO readings SELECT id, digest FROM reports"])
+    for path in files(depot):
+        flip_a_bit(path)
+    expect_answers(f, depot, [
+        ("UPDATE reports SET note = 'seen' RETURNING note", [("seen",)] * 3),
+        ("DELETE FROM reports WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET body = 'other' WHERE id = 1 RETURNING id", "XX001"),
+        ("UPDATE reports SET body = repeat('1', 50000) WHERE id = 1 RETURNING id", [("1",)]),
+        ("DELETE FROM signatures WHERE id = 2 RETURNING id", [("2",)]),
+        ("DELETE FROM reports WHERE id = 2 RETURNING id", "XX001"),
+        ("DELETE FROM readings WHERE id = 2 RETURNING id", [("2",)]),
+        ("DELETE FROM reports WHERE id = 2 RETURNING id", [("2",)]),
+        ("SELECT count(*) FROM reports JOIN signatures USING (digest) JOIN readings USING (digest)", [("2",)]),
+    ])
+    until(lambda: not answer(depot, "SELECT * FROM siding.check()"), 60, 0.5)  # The indexes are mended in the background.
 
 
 @case("stuck", "PHOTO-9")
@@ -833,6 +939,18 @@ def overlapping_backups_leave_none_that_restores(f):
     f.expect(codes[1] != 0 or read(depot, 0) == digest(1000), f"whole: {read(depot, 0)}")
 
 
+@case("hole", "PHOTO-33")
+def lock_file_of_a_backup_follows_a_link(f):
+    """Somebody who may write beside the backups makes the lock file a link, and its target is emptied. And the lock must fit a long name."""
+    depot = f.add("depot")
+    (target := f.dir / "passwd").write_text("root")
+    (f.dir / ".siding-lock-nightly.backup").symlink_to(target)
+    back_up(f, depot)
+    f.expect(target.read_text() == "root", "untouched: the link's target was emptied")
+    done = siding(f, "backup", "--data", depot.dir, f.dir / ("n" * 245))
+    f.expect(done.returncode == 0, f"backs-up: {done.stderr[-100:]}")
+
+
 def back_up_damaged_value(f, *options):
     depot = f.add("depot")
     depot.run([TABLE, SCOPE, ATTACH])
@@ -1012,6 +1130,19 @@ def import_accepts_generated_values_that_are_the_same(f):
             ALTER DATABASE postgres SET timezone = 'Asia/Tokyo'; ALTER DATABASE postgres SET bytea_output = escape""")
         done = run_import(f, url, depot)
     f.expect(done.returncode == 0, f"imports: {done.stderr[-300:]}")
+
+
+@case("stuck", "PHOTO-34")
+def import_fails_for_the_last_digit_of_a_power(f):
+    """A generated distance differs in its last digit. The import says so and succeeds, but still fails if a number is really another."""
+    with postgres() as (url, source):
+        source.execute("CREATE TABLE points (x float8, name text, far float8 GENERATED ALWAYS AS (sqrt(x ^ 2 + ln(x))) STORED)")
+        source.execute("INSERT INTO points SELECT nullif(n, 7) * 1.37, 'ŷ' FROM generate_series(1, 3000) n")
+        done = run_import(f, url, f.add("first"))
+        f.expect(done.returncode == 0 and "public.points.far" in done.stdout, f"imports: {done.stderr}")
+        source.execute("ALTER TABLE points ADD code float8 GENERATED ALWAYS AS (x + ascii(upper(name))) STORED")
+        done = run_import(f, url, f.add("second"))
+        f.expect(done.returncode == 1 and "public.points.code" in done.stderr, f"named: {done.stderr}")
 
 
 @case("wrong", "PHOTO-27")

@@ -5,7 +5,7 @@ import threading
 
 import psycopg
 from fleet import PASSWORD
-from rig import answer, case, connect, until
+from rig import answer, case, connect, expected_failure, until
 
 SMALL = ("--cache-mb", "64", "--memory-mb", "1024")
 
@@ -429,3 +429,116 @@ def empty_query_and_finished_portal(f):
         f.expect((got := node.one("SELECT count(*) FROM t")) == 1, f"committed: {got} rows")
         f.expect((got := exchange(*insert, execute, (b"S", b""))) == "12CEZ", f"the second Execute gave {got}")
         replies.close()
+
+
+@case("wrong", "SQL-14")
+def large_view_can_be_read(f):
+    """A view's own text does not count as a copy, so a view that could be created can be read."""
+    rows = ",".join(f"({i},1,2,3,4,5,6,7)" for i in range(40_000))
+    session(f, f"CREATE VIEW listed AS VALUES {rows}", ("SELECT count(*) FROM listed", "40000"))
+
+
+@expected_failure
+@case("wrong", "SQL-14")
+def long_list_for_a_large_row_is_refused(f):
+    """A row of some hundred parts can be looked for in a list of thousands."""
+    branches = " ".join(f"WHEN b = {i} THEN {i}" for i in range(50))
+    pairs = ",".join(f"({i},1)" for i in range(3000))
+    session(f, "CREATE TABLE t AS SELECT 1 AS a, 2 AS b", (f"SELECT count(*) FROM t WHERE (CASE {branches} END, a) IN ({pairs})", "1"))
+
+
+@expected_failure
+@case("wrong", "ENGINE-6")
+def large_view_column_is_computed_early(f):
+    """A view's column of over 200 parts does not fail on a row for which nothing reads it."""
+    branches = " ".join(f"WHEN kind = {i} THEN value::int" for i in range(100))
+    session(f, "CREATE TABLE answers AS SELECT 1 AS kind, 'fine'::text AS value",
+            f"CREATE VIEW numbers AS SELECT kind, CASE {branches} END AS number FROM answers",
+            ("SELECT CASE WHEN kind = 0 THEN number END FROM numbers", "NULL"))
+
+
+@expected_failure
+@case("wrong", "SQL-13")
+def unlike_anonymous_rows_are_told_apart(f):
+    """DISTINCT and ORDER BY fail when they compare anonymous rows whose fields have different types."""
+    rows = "(VALUES (ROW(1, 2.0)), (ROW(1, 2))) v"
+    session(f, (f"SELECT DISTINCT * FROM {rows}", "ERROR 42804"), (f"SELECT * FROM {rows} ORDER BY 1", "ERROR 42804"))
+
+
+@expected_failure
+@case("wrong", "SQL-13")
+def unlike_anonymous_rows_are_refused(f):
+    """Anonymous rows whose fields have different types can be mixed for as long as those fields are not compared or read."""
+    session(f, ("SELECT ROW(1, 2) UNION SELECT ROW(2, 2.5) ORDER BY 1", "(1,2);(2,2.5)"),
+            ("SELECT (r).f1 FROM (SELECT ROW(1, 2) AS r UNION ALL SELECT ROW(2, 2.5)) s", "1;2"),
+            ("WITH RECURSIVE r (n, p) AS (SELECT 1, ROW(2) UNION ALL SELECT 2, ROW(2.5) FROM r WHERE n = 1) SELECT p FROM r", "(2);(2.5)"))
+
+
+@expected_failure
+@case("wrong", "SQL-24")
+def tables_in_use_differ_at_the_edges(f):
+    """A running query uses the tables under its views, and not those of a branch that a constant rules out."""
+    session(f, "CREATE TABLE t AS SELECT 1 AS id", "CREATE VIEW v AS SELECT * FROM t",
+            "CREATE FUNCTION empty() RETURNS int LANGUAGE plpgsql AS $$ BEGIN TRUNCATE t; RETURN 1; END $$",
+            ("SELECT empty() FROM v", "ERROR 55006"),
+            ("SELECT empty() WHERE true OR EXISTS (SELECT FROM t)", "1"))
+
+
+@expected_failure
+@case("wrong", "SQL-27")
+def msk_in_the_hour_that_moscow_skipped(f):
+    """MSK has PostgreSQL's offset in the hour that Moscow skipped in 2011."""
+    session(f, "SET TIME ZONE 'UTC'", ("SELECT timestamptz '2011-03-27 02:30 MSK'", "2011-03-26 22:30:00+00"))
+
+
+@expected_failure
+@case("wrong", "SQL-33")
+def back_reference_to_an_empty_group_matches(f):
+    """A back reference to a group that matched no text behaves as in PostgreSQL."""
+    session(f, (r"SELECT 'a' ~ '($)*\1'", "f"), (r"SELECT 'a' ~ '$()|^\1'", "f"))
+
+
+# 320 MB of text, of which a statement may keep 160.
+DOCUMENTS = "CREATE VIEW documents AS SELECT id, body FROM generate_series(1, 100000) id, unnest(ARRAY[repeat(md5(id::text), 100)]) body"
+
+
+@case("wrong", "SQL-34")
+def report_over_a_view_of_documents_runs_out_of_memory(f):
+    """A hash table, a window and an IN keep the number that a view reads from a document, and not the document."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, DOCUMENTS, "CREATE VIEW sizes AS SELECT id, length(body) AS size FROM documents",
+               ("SELECT sum(a.size + b.size) FROM sizes a FULL JOIN sizes b USING (id)", "640000000"),
+               ("SELECT max(total) FROM (SELECT sum(size) OVER () AS total FROM sizes) s", "320000000"),
+               ("SELECT count(*) FROM generate_series(3199, 3201) i WHERE i NOT IN (SELECT size FROM sizes)", "2"))
+
+
+@case("wrong", "SQL-34")
+def view_that_passes_large_values_on_loads_none(f):
+    """A column that only passes a large value on does not load it below a window."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, "CREATE TABLE scans (id int, body text)",
+               *[f"INSERT INTO scans SELECT i, repeat(md5(i::text), 32768) FROM generate_series({i}, {i + 24}) i" for i in range(0, 200, 25)],
+               "CREATE VIEW bodies AS SELECT id, coalesce(body, '') AS body FROM scans",
+               ("SELECT count(*) FROM (SELECT body, count(*) OVER () AS n FROM bodies) s WHERE octet_length(body) > n", "200"))
+
+
+@expected_failure
+@case("wrong", "SQL-34")
+def own_function_in_a_view_of_documents_runs_out_of_memory(f):
+    """The same where the view reads the document with a function of the user's."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, DOCUMENTS, "CREATE FUNCTION size(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1); END'",
+               "CREATE VIEW sizes AS SELECT id, size(body) FROM documents",
+               ("SELECT max(total) FROM (SELECT sum(size) OVER () AS total FROM sizes) s", "320000000"))
+
+
+@case("wrong", "SQL-35")
+def ntile_that_starts_with_null(f):
+    """ntile takes its number of buckets from the first row that has one."""
+    session(f, ("SELECT ntile(nullif(i, 1)) OVER (ORDER BY i) FROM generate_series(1, 5) i", "NULL;1;1;1;2"))
+
+
+@case("wrong", "SQL-36")
+def volatile_argument_and_order_of_an_aggregate_differ(f):
+    """An aggregate that is ordered by its own volatile argument evaluates that once for each row."""
+    session(f, "CREATE SEQUENCE s", ("SELECT array_agg(nextval('s') ORDER BY nextval('s')) FROM generate_series(1, 3)", "{1,2,3}"))

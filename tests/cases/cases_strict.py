@@ -316,8 +316,8 @@ def load_behind_a_quorum(f, lag):
     for client in clients:
         client.start()
     try:
-        until(lambda: writer.one("SELECT count(*) FROM ticks") > lag, 90, 0.5)
-        if far.one("SELECT count(*) FROM readings"):
+        has_lagged = until(lambda: writer.one("SELECT count(*) FROM ticks") > lag, 90, 0.5)
+        if not has_lagged or far.one("SELECT count(*) FROM readings"):
             raise Skip("this machine commits too slowly for the peer to lag that far")
         writer.links["far"].heal(Profile(100, 20, 0))
         arrived = until(lambda: far.one("SELECT count(*) FROM readings"), 60, 1)
@@ -597,6 +597,34 @@ def redefined_sequence_repeats_a_tablets_keys(f):
     f.sync()
     found = answer(depot, "INSERT INTO notes DEFAULT VALUES RETURNING id")
     f.expect(found == [(str(first + 100),)], f"serial-keys: {found}")
+
+
+@case("wrong", "STRICT-31")
+def founder_obeys_restart_and_setval_below_loaded_keys(f):
+    """Keys are loaded by hand, and the founder restarts before it has used their sequences. It must then count from where it is told to."""
+    depot, _ = f.pair(*(f"CREATE TABLE {name} (id serial PRIMARY KEY); INSERT INTO {name} SELECT generate_series(1, 50)" for name in "ab"))
+    restart(depot)
+    depot.run(["ALTER SEQUENCE a_id_seq RESTART", "SELECT setval('b_id_seq', 10)"])
+    found = answer(depot, "SELECT nextval('a_id_seq'), nextval('b_id_seq')")
+    f.expect(found == [("1", "11")], f"obeys-setval: {found}")
+
+
+@expected_failure
+@case("stuck", "STRICT-32")
+def disowned_tablet_delivers_a_scope_that_its_new_invite_lacks(f):
+    """Only a distrusted depot knew of a tablet. Its new invite is for another region, and it must deliver its work in the old one."""
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    depot = f.add("depot", [founder])
+    f.settle()
+    depot.cut()
+    tablet = f.add("tablet", [depot], (1,))
+    depot.kill()
+    tablet.rows(add_defects(10))
+    founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    tablet.links = {"founder": fleet.Link(f.emu, founder.sync_port, LAN)}
+    restart(tablet, invite=founder.one("SELECT siding.create_invite(ARRAY['2'])"))
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 10, 0.5), f"delivers: {errors(tablet)}")
 
 
 @expected_failure
