@@ -2,6 +2,7 @@
 
 Where a case has the argument `trigger`, `trigger=False` runs the same steps without the cause, and passes."""
 import itertools
+import shutil
 import subprocess
 import threading
 import time
@@ -1005,3 +1006,32 @@ def label_in_composite_literal_ignores_rename(f):
     differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE finding AS (sev sev, mm int)", "CREATE TABLE jobs (finding finding DEFAULT '(high,1)')",
                                 "ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
                             "INSERT INTO jobs DEFAULT VALUES RETURNING *", [("(urgent,1)",)])
+
+
+@case("wrong", "SCHEMA-25")
+def lock_on_a_child_hides_its_merged_parents(f):
+    """A transaction has locked a table that a tablet writes to. Its foreign key must still find the parents that have come, and miss those that have gone."""
+    depot, tablet = f.pair("CREATE TABLE bridges (id int PRIMARY KEY)", "CREATE TABLE surveys (bridge int REFERENCES bridges)")
+    for change, wanted in ("INSERT INTO bridges VALUES (1)", "INSERT 0 1"), ("DELETE FROM bridges", "ERROR 23503"):
+        with connect(depot.port) as conn:
+            conn.execute("BEGIN; LOCK TABLE surveys")
+            tablet.run([change, "INSERT INTO surveys VALUES (NULL)"])
+            f.sync()
+            f.expect((got := ask(conn, "INSERT INTO surveys VALUES (1)")) == wanted, f"read-committed: {got} after {change}")
+            conn.execute("ROLLBACK")
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
+    """A table is rebuilt and its old rows are collected. A tablet is then restored to before that, and deletes a row. It must go, or be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1)", flags=("--collect-every-ms", "200"))
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    tablet.rows("DELETE FROM readings")
+    tablet.heal()
+    f.sync()
+    f.expect(not depot.rows("TABLE readings") or listed(depot), "kept-or-listed: the row is back, and nothing is listed")
