@@ -92,6 +92,11 @@ fn upper_bound(key: &[u8]) -> Box<[u8]> {
     key.into()
 }
 
+/// The first `N` bytes of `key`, or all if it has fewer.
+fn front<const N: usize>(key: &[u8]) -> &[u8] {
+    &key[..key.len().min(N)]
+}
+
 struct Block {
     /// The front of its first key, so none of its keys is less.
     first_key: Box<[u8]>,
@@ -181,8 +186,8 @@ impl Run {
         while let Some(wanted) = prefixes.get(next) {
             blocks = &blocks[blocks.partition_point(|block| block.last_key[..] < wanted[..])..];
             let Some(block) = blocks.first() else { break };
-            let passed =
-                prefixes[next..].partition_point(|prefix| prefix[..] < block.first_key[..N]);
+            let passed = prefixes[next..]
+                .partition_point(|prefix| prefix[..] < *front::<N>(&block.first_key));
             next += passed;
             if passed > 0 {
                 continue;
@@ -192,7 +197,7 @@ impl Run {
             while let Some(entry) = read_entry(&mut reader) {
                 next += prefixes[next..]
                     .iter()
-                    .take_while(|prefix| prefix[..] < entry.0[..N])
+                    .take_while(|prefix| prefix[..] < *front::<N>(entry.0))
                     .count();
                 match prefixes.get(next) {
                     Some(prefix) if entry.0.starts_with(prefix) => found(next, entry),

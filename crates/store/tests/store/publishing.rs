@@ -636,6 +636,23 @@ fn a_row_in_anothers_new_place_hides_neither_in_merges_of_any_size() {
     }
 }
 
+/// The large merge then looks up a place that it lacks, among keys of all lengths.
+#[test]
+fn a_small_merge_with_an_overwritten_item_passes_a_large_one() {
+    let (author, depot) = (Node::depot(), Node::depot());
+    author.create_index(LEFT);
+    depot.pull(&author);
+    let first = author.insert(Location::GLOBAL, 2);
+    author.set(&first, LEFT, 1);
+    let small = depot.fetch(&author);
+    author.set(&first, LEFT, 2);
+    let last = author.insert(Location::GLOBAL, ROWS)[ROWS - 1];
+    let large = depot.fetch(&author);
+    in_the_middle_of(&depot, large, last, || depot.store.publish(small).unwrap());
+    assert_eq!(depot.rows(), author.rows());
+    depot.assert_sound();
+}
+
 #[test]
 fn two_batches_do_not_overfill_a_new_place_together() {
     fn swell<const COLUMN: u32, const BYTES: usize>(item: &mut Item) {
