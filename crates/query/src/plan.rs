@@ -257,7 +257,7 @@ pub struct Join {
     pub is_merge: bool,
     /// The slots of each input that are read later: those to keep, or to fill with NULL.
     pub carried: [Vec<Slot>; 2],
-    /// The slots from outside that the right input reads. What is kept of it is good for one value of these.
+    /// The slots from outside that the right input and its keys read. What is kept of it is good for one value of these.
     pub outer: Vec<Slot>,
     /// Whether the right input has no effects, and always gives the same rows for the same outer values.
     pub is_repeatable: bool,
@@ -414,5 +414,18 @@ impl Node {
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
         visit(self);
         self.inputs.iter().for_each(|input| input.walk(visit));
+    }
+
+    /// The positions of the columns that anything reads from the table below whose slots start at `first`.
+    pub fn columns_read(&self, first: Slot) -> Vec<usize> {
+        let mut positions = Vec::new();
+        self.walk(&mut |node| {
+            if let Step::Scan(scan) | Step::Fetch(scan) = &node.step
+                && scan.slots.first == first
+            {
+                positions.extend(&scan.wanted);
+            }
+        });
+        positions
     }
 }

@@ -15,6 +15,8 @@ pub(crate) struct Authority {
     store: Arc<Store>,
     /// Of the peers that were admitted in this run. The roster may not have heard of them yet.
     credentials: Mutex<HashMap<NodeId, Credential>>,
+    /// The peers that were mending at their last hello, and have not said since that they are done.
+    mending: Mutex<HashSet<NodeId>>,
     /// Who is known to answer at the configured addresses.
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
@@ -38,6 +40,7 @@ impl Authority {
         Self {
             store,
             credentials: Mutex::default(),
+            mending: Mutex::default(),
             dialled: Mutex::default(),
             foreseen: Mutex::default(),
             foreseen_grants: Mutex::default(),
@@ -48,6 +51,15 @@ impl Authority {
     pub fn introduce(&self, node: NodeId, credential: Credential) {
         self.credentials.lock().insert(node, credential);
         self.forget(node);
+    }
+
+    /// Tells whether that is news.
+    pub fn set_may_go_back(&self, peer: NodeId, may_go_back: bool) -> bool {
+        if may_go_back {
+            self.mending.lock().insert(peer)
+        } else {
+            self.mending.lock().remove(&peer)
+        }
     }
 
     /// Tells whether that is news.
@@ -169,6 +181,10 @@ impl siding_sync::Authority for Authority {
         is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
     }
 
+    fn may_go_back(&self, peer: &NodeId) -> bool {
+        self.mending.lock().contains(peer)
+    }
+
     fn has_lapsed(&self, peer: &NodeId, scopes: &ScopeSet) -> bool {
         self.member(*peer).is_some_and(|member| {
             let keeps_them =
@@ -281,10 +297,15 @@ impl siding_sync::Authority for Authority {
         // An old key never hears of the one that replaced it. That orders the two whatever the
         // depots' clocks said when they joined, so the times only settle what it leaves open.
         let by_key = HashMap::<NodeId, &Member>::from_iter(members.iter().map(|it| (it.node, it)));
+        // But a tablet that joins under a name which is known to be shared states nothing of others.
+        let shared_names = roster.shared_names(&members).unwrap_or_default();
         let mut replaced = HashSet::new();
         for member in &members {
             for other in member.namesakes.iter().filter_map(|node| by_key.get(node)) {
-                if other.name == member.name && !other.namesakes.contains(&member.node) {
+                let may_be_silent =
+                    other.joined_at > member.joined_at && shared_names.contains_key(&member.name);
+                let is_unaware = !may_be_silent && !other.namesakes.contains(&member.node);
+                if other.name == member.name && is_unaware {
                     replaced.insert(other.node);
                 }
             }

@@ -116,6 +116,8 @@ struct OwnEnquiry {
 pub(crate) struct Deliveries {
     /// Taken before a connection's [`Lane`].
     state: Mutex<State>,
+    /// The peers that had commits of this node's, and have been found in this run to have left.
+    departed: Mutex<BTreeSet<NodeId>>,
 }
 
 #[derive(Default)]
@@ -171,8 +173,20 @@ impl Node {
     /// The clients' commits that no node of that kind, and in good standing, was last seen to have.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
         self.store.unsynced(&|peer| {
-            (reached == Reached::Peer || self.is_depot(peer)) && !self.authority.has_left(&peer)
+            if self.authority.has_left(&peer) {
+                self.note_departure(peer);
+                return false;
+            }
+            reached == Reached::Peer || self.is_depot(peer)
         })
+    }
+
+    /// A keeper that has left is doubted once, as if it had been restored to nothing.
+    fn note_departure(&self, peer: NodeId) {
+        let is_news = self.deliveries.departed.lock().insert(peer);
+        if is_news {
+            self.note_restored_run(peer, 0);
+        }
     }
 
     /// Nothing marks a node as a depot. A regional one differs from a crew mate's tablet only in that it may invite.
@@ -333,7 +347,9 @@ impl Node {
             standing.insert(own.id, (MAX_HOPS + 1, self.id));
         }
         state.open.retain(|id, _| standing.contains_key(id));
-        if !state.open.is_empty() && self.is_depot(self.id) && self.shut_out().is_none() {
+        let may_vouch =
+            || self.is_depot(self.id) && self.shut_out().is_none() && !self.store.may_go_back();
+        if !state.open.is_empty() && may_vouch() {
             self.make_statements(state)?;
         }
 
@@ -414,7 +430,11 @@ impl Node {
             if open.enquiry.asker == self.id {
                 continue;
             }
-            let positions = open.enquiry.positions_in(&snapshot)?;
+            let mut positions = open.enquiry.positions_in(&snapshot)?;
+            // The asker would take its ordinary values to be here too.
+            if self.replica.blobs().awaits_values_of(open.enquiry.asker) {
+                positions.fill(0);
+            }
             let known = open.statements.get(&(self.id, run));
             if known.is_some_and(|known| {
                 (known.is_restored, &known.positions) == (is_restored, &positions)
