@@ -6,10 +6,10 @@
 
 **Fix.** A database that could still be used is put back if no peer has been heard for 15 s, if none has got any further for 90 s, or if the copy or the salvage does not fit
 (`repair/reprieve.rs`). The next attempt waits for a connection that has lasted, for twice as long each time and ten minutes at most. After a lack of room it also needs a quarter more room.
-The first needs two and a half times the database free. The salvage no longer copies any file (STORE-8).
+The first needs as much free as the database takes (STORE-24). The salvage no longer copies any file (STORE-8).
 
 **Tests.** `mending_locks_node_out_for_lack_of_room`, `copy_that_turns_out_not_to_fit_is_given_up`, `brief_contact_locks_damaged_tablet_out`, `tablet_that_went_back_is_mended_later`.
 
-**Cost.** A node with between one and two and a half times its database free no longer tries to be mended.
+**Cost.** A node with between one and about two and a half times its database free makes one vain attempt.
 
 **What is left.** Logins are still refused for as long as the copy keeps coming, which on a slow and steady link is long. Curing that means fetching the copy beside the database in use.
