@@ -6,7 +6,7 @@ import threading
 import time
 
 import psycopg
-from rig import Profile, answer, case, connect, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, answer, case, connect, errors, expected_failure, fleet, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
 LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, speed int, unit text)", "INSERT INTO limits VALUES (1, 100, 'mph'), (2, 60, 'mph')"]
@@ -292,7 +292,6 @@ def write_under_the_losing_cast(f, loser):
     f.expect((got := answer(depot, "SELECT size FROM assets")) == [("488",)], f"converted: 488 now reads {got}; listed: {listed(depot)}")
 
 
-@expected_failure
 @case("promise", "PROM-7")
 def value_under_losing_cast_to_text_reads_null(f):
     """D26: one depot casts a column to text and writes '488'. Another's later cast to bigint wins. Both are plain casts, so the value must be cast."""
@@ -305,7 +304,6 @@ def control_value_under_losing_cast_to_numeric(f):
     write_under_the_losing_cast(f, "numeric")
 
 
-@expected_failure
 @case("promise", "PROM-8")
 def snapshot_is_refused_after_unrelated_columns_change(f):
     """B1, D12: another session drops one column and adds another, with a constant default. A snapshot's first read of the table must work."""
@@ -321,7 +319,6 @@ def snapshot_is_refused_after_unrelated_columns_change(f):
     f.expect(got == [(1, 100, 5), (2, 60, 5)], f"snapshot: it read {got}")
 
 
-@expected_failure
 @case("wrong", "PROM-9")
 def update_is_listed_although_the_locking_delete_saw_it(f):
     """D16: a peer's update arrives after FOR UPDATE. The transaction locks the row again, sees the update, and deletes the row. Nothing is lost."""
@@ -333,3 +330,106 @@ def update_is_listed_although_the_locking_delete_saw_it(f):
         seen = conn.execute("SELECT note FROM defects FOR UPDATE").fetchall() + conn.execute("DELETE FROM defects RETURNING note").fetchall()
         conn.execute("COMMIT")
     f.expect(seen != [("mended",)] * 2 or not listed(depot), f"listed: the delete saw {seen}, and the depot lists {listed(depot)}")
+
+
+def late_updates_of_a_collected_row(f, is_open):
+    depot, tablet = f.pair(*DEFECTS, "ALTER TABLE defects ADD crew text", "INSERT INTO defects VALUES (1, 1, 'open')", flags=QUICK_COLLECTION)
+    siding(f, "backup", "--data", tablet.dir, f.dir / "backup")
+    depot.rows("DELETE FROM defects")
+    f.sync()
+    f.require(until(lambda: not depot.rows("SELECT * FROM siding.collection"), 30), "set-up: nothing was collected")
+    tablet.kill(), tablet.cut(), shutil.rmtree(tablet.dir)
+    siding(f, "restore", "--data", tablet.dir, f.dir / "backup")
+    tablet.start().rows("UPDATE defects SET note = 'broken rail'")
+    with connect(tablet.port) as conn:
+        conn.execute("BEGIN; UPDATE defects SET crew = 'north'" + "; COMMIT" * (not is_open))
+        tablet.heal()
+        f.sync()
+        f.require("broken rail" in str(listed(depot)), f"set-up: the first update is not listed: {listed(depot)}")
+        conn.execute("COMMIT")
+    f.sync()
+    f.expect("broken rail" in str(listed(depot)), f"listed: nobody dismissed the first update, and the depot lists {listed(depot)}")
+
+
+@case("loss", "PROM-10")
+def open_update_of_collected_row_unlists_an_earlier_one(f):
+    """D16, D23: a restored tablet has updated a row that was deleted and collected. It catches up while another update of that row is open. Both must be listed."""
+    late_updates_of_a_collected_row(f, True)
+
+
+@case("held")
+def control_committed_updates_of_collected_row(f):
+    """The same if the second update has committed before."""
+    late_updates_of_a_collected_row(f, False)
+
+
+@case("stuck", "PROM-11")
+def resumed_batch_behind_a_large_value_spins(f):
+    """B11, D20: a mate's batch follows one of the depot's, which then turns out to have a large value. The tablet must not open rounds without end."""
+    depot = f.add("depot")
+    depot.rows("CREATE TABLE readings (id int, raw bytea)")
+    mate = add_mate(f, "mate", [depot], (1,))
+    tablet = f.add("tablet", [depot, mate], (1,), flags=["--log", "info,siding_sync=debug"])
+    f.settle()
+    tablet.stop()
+    fill = "INSERT INTO readings SELECT i, sha512(random()::text::bytea) FROM generate_series(1, {}) i"
+    depot.rows(fill.format(40_000))
+    depot.rows("INSERT INTO readings VALUES (0, %s)", [os.urandom(6_000_000)])
+    f.sync(mate)
+    mate.cut()
+    mate.rows(fill.format(40_000))
+    tablet.links["depot"].heal(Profile(5, 20, 0)), tablet.links["mate"].cut()
+    tablet.start()
+    time.sleep(1)
+    tablet.links["mate"].heal(Profile(0.3, 20, 0))
+    time.sleep(18)
+    tablet.heal(LAN), mate.heal()
+    f.agree([depot, tablet], ["SELECT count(*), max(length(raw)) FROM readings"])
+    rounds = open(f"{tablet.dir}.log").read().count("a round begins")
+    f.expect(rounds < 200, f"rounds: the tablet opened {rounds}")
+
+
+@expected_failure
+@case("wrong", "PROM-12")
+def late_child_leaves_a_parent_that_has_come_back(f):
+    """B2, D24: a parent leaves a region and comes back. A depot that knows only of the first move must not take a tablet's new child from beside it."""
+    depot = f.add("depot")
+    depot.run([*DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int NOT NULL REFERENCES defects)", "SELECT siding.set_scope_parent('notes', 'defect')",
+               "INSERT INTO defects VALUES (1, 1, 'open')"])
+    regional = add_mate(f, "regional", [depot], (1, 2))
+    mate = add_mate(f, "mate", [depot], (1,))
+    tablet = f.add("tablet", [depot, regional, mate], (1,))
+    f.settle()
+    tablet.cut(), mate.cut(), tablet.links["mate"].heal()
+    tablet.rows("INSERT INTO notes VALUES (1, 1)")
+    f.require(until(lambda: mate.rows("TABLE notes"), 30), "set-up: the note did not reach the mate")
+    tablet.cut()
+    regional.rows("UPDATE defects SET region = 2")
+    f.sync(regional)
+    regional.cut(), mate.heal()
+    f.sync(mate)
+    regional.rows("UPDATE defects SET region = 1")
+    tablet.links["regional"].heal()
+    f.require(until(lambda: regional.rows("TABLE notes"), 30), "set-up: the note did not reach the regional depot")
+    time.sleep(2)
+    tablet.links["regional"].cut(), tablet.links["depot"].heal()
+    query = "SELECT (SELECT count(*) FROM defects), (SELECT count(*) FROM notes)"
+    f.expect(not until(lambda: tablet.rows(query) == [(1, 0)], 10), "follows: the tablet shows the defect without its own note")
+    regional.heal(), tablet.heal()
+    f.agree([depot, tablet], [query])
+
+
+@expected_failure
+@case("promise", "PROM-13")
+def parameter_keeps_its_type_from_before_a_lock(f):
+    """B1, D12: an INSERT with an untyped parameter waits for ALTER TYPE. PostgreSQL takes the lock first, and so finds the new type."""
+    node = f.add("alone")
+    node.rows("CREATE TABLE assets (size text)")
+    with connect(node.port) as migration:
+        migration.execute("BEGIN; ALTER TABLE assets ALTER size TYPE numeric USING size::numeric")
+        (commit := threading.Timer(1, migration.execute, ["COMMIT"])).start()
+        try:
+            node.rows("INSERT INTO assets VALUES (%s)", ["488"])
+        except psycopg.Error as e:
+            f.expect(False, f"insert: {e.sqlstate} {e}")
+        commit.join()

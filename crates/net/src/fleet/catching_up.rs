@@ -340,8 +340,13 @@ impl Node {
                 continue;
             }
             let peer = self.authority.member(connection.peer);
+            // The peer may itself lack a scope that it was granted. Only a first copy waits until it has it.
+            let settled = match &status.fetched_scopes {
+                Some(fetched) if state.has_first_copy => held.union(fetched),
+                _ => held.clone(),
+            };
             let has_scope_to_send =
-                peer.is_some_and(|it| held.union(&due.intersection(&it.holdings)) != held);
+                peer.is_some_and(|it| settled.union(&due.intersection(&it.holdings)) != settled);
             let is_done = if status.holding_back {
                 !is_handing_over
             } else {
@@ -432,10 +437,15 @@ impl Node {
             .dials
             .iter()
             .filter_map(|dial| Some(format!("{}: {}", dial.address, dial.explanation()?)));
-        let progress = peers
+        let mut progress = peers
             .connections()
             .next()
             .map(|connection| connection.describe_progress());
+        if let Some(progress) = progress.as_mut().filter(|_| peers.dials.is_empty()) {
+            progress.push_str(
+                "; it waits for a call from a node with all of its scopes. If none is left, name any member in --peer",
+            );
+        }
         progress
             .or(troubles.reduce(|all, next| format!("{all}; {next}")))
             .unwrap_or_else(|| "calling".to_owned())

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Store};
@@ -171,19 +171,16 @@ impl Round {
         receiver.resumed.clone_from(&resumed);
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            if transfer.manifest.is_passed_on() {
+            if !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
-            let may_count =
-                transfer.peer == *peer || !inbox_view.transfers.waits_for_blobs(transfer);
             if resumed
                 .as_ref()
                 .is_some_and(|it| resume::stands_for(it, transfer))
             {
                 counted_on.extend(transfer.is_on_disk.then(|| transfer.handle()));
-            } else if may_count
-                && (!will_trim || transfer.peer == *peer || is_stuck)
+            } else if (!will_trim || transfer.peer == *peer || is_stuck)
                 && let Some(description) = inbox_view.describe(transfer, &reads)?
             {
                 counted_on.push(transfer.handle());
@@ -449,6 +446,11 @@ impl Round {
         wanted.intersection(&allowed)
     }
 
+    /// The scopes that the peer sends in this round, if it has them.
+    pub(crate) fn scopes_to_receive(&self) -> ScopeSet {
+        self.scopes.intersection(&self.setting.permissions.reads)
+    }
+
     /// The scopes that both nodes are to hold.
     fn mutual_scopes(&self) -> ScopeSet {
         self.scopes
@@ -459,8 +461,10 @@ impl Round {
     /// Besides the regular ones there is an audit when the round first settles, since then the
     /// heads are sure to agree.
     pub(crate) fn next_audit(&mut self, now: Instant) -> Result<Option<Body>> {
-        let snapshot = self.setting.replica.store.snapshot();
-        self.audit.notice_changes(snapshot.sequence());
+        let replica = &self.setting.replica;
+        let node_repairs = replica.repairs.load(Ordering::Relaxed);
+        let snapshot = replica.store.snapshot();
+        self.audit.notice_changes(snapshot.sequence(), node_repairs);
         if self.audit.take_review(now) && self.may_examine_audit() {
             return self.audit.examine(snapshot, &self.mutual_scopes());
         }
@@ -554,9 +558,17 @@ impl Round {
             .is_some()
         {
             self.audit.repairs_applied += 1;
+            self.setting.replica.repairs.fetch_add(1, Ordering::Relaxed);
+            (self.setting.replica.wake)();
             return Some(Body::Repaired);
         }
-        let now @ (batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
+        let (mut batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
+        // The peer would take its ordinary values to be here too.
+        let RoundSetting { replica, peer, .. } = &self.setting;
+        if batches != self.acknowledged.0 && replica.blobs.awaits_values_of(*peer) {
+            batches = self.acknowledged.0;
+        }
+        let now = (batches, holds_back);
         (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Applied {
             batches,
             holds_back,
@@ -617,11 +629,7 @@ impl Round {
             let will_go = is_handing_over && sender.scopes.contains(*scope);
             !permissions.reads.contains(*scope) && !will_go
         });
-        let to_hide = &mut replica.schedule.lock().to_hide;
-        if !lost.is_subset(to_hide) {
-            to_hide.append(&mut lost);
-            (replica.wake)();
-        }
+        replica.hide_scopes(lost);
     }
 
     /// It stays so until dropping the scopes ends the round.
