@@ -438,3 +438,52 @@ def parameter_keeps_its_type_from_before_a_lock(f):
         except psycopg.Error as e:
             f.expect(False, f"insert: {e.sqlstate} {e}")
         commit.join()
+
+
+def depot_restored_after_late_row(f, region):
+    depot, tablet = f.pair(DEFECTS[0])
+    tablet.cut()
+    tablet.rows(f"INSERT INTO defects VALUES (1, {region}, 'open')")
+    depot.rows(DEFECTS[1])
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    tablet.heal()
+    f.sync()
+    f.require(until(lambda: len(tablet.rows("TABLE defects")) == (region == 1), 30), "set-up: the row was not moved")
+    time.sleep(2)
+    f.sync()
+    depot.kill(), shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    depot.start()
+    tablet.rows("INSERT INTO defects VALUES (2, 1, 'open')")
+    f.sync(seconds=30)
+
+
+@expected_failure
+@case("stuck", "PROM-14")
+def lost_scoping_of_a_late_row_holds_tablet(f):
+    """B11, D20: a depot puts a late row of a newly scoped table into region 3, and is restored. No client wrote across scopes, so sync must go on."""
+    depot_restored_after_late_row(f, 3)
+
+
+@case("held")
+def control_lost_scoping_into_the_tablets_region(f):
+    """The same if the row is of the tablet's own region."""
+    depot_restored_after_late_row(f, 1)
+
+
+@expected_failure
+@case("wrong", "PROM-15")
+def snapshot_shows_half_of_its_own_nodes_migration(f):
+    """B9: another session converts speeds and rewrites their unit, after a snapshot was taken and before its first read. It must not read 161 mph."""
+    node = f.add("alone")
+    node.run(LIMITS)
+    query = "SELECT * FROM limits ORDER BY id"
+    with connect(node.port) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        before = node.rows(query)
+        node.run(["BEGIN", *TO_KMH, "COMMIT"])
+        try:
+            after = reader.execute(query).fetchall()
+        except psycopg.errors.SerializationFailure:
+            return
+    f.expect(after == before, f"snapshot: {before} was read as {after}")

@@ -1,0 +1,11 @@
+# PROM-15: a snapshot shows half of its own node's migration (open)
+
+**How it showed.** A REPEATABLE READ transaction had its snapshot, and had not read a table yet. Another session converted the table's speeds with `USING` and rewrote their unit, in one
+transaction. The reader got 161 mph, which never was. PostgreSQL shows such a table as empty. Seeds 1019 and 1021 of `record.py`. 737ac3f has it too.
+
+**Cause.** The reader sees its own node's DDL, and `was_rewritten` (`tables/src/transaction/merges.rs`) looks only for values that were written to new cells. A conversion that is
+replayed on reading writes none.
+
+**To try.** Fail with 40001 also if the column has a conversion with a `USING` that the snapshot's schema lacks.
+
+**Test.** The case `snapshot_shows_half_of_its_own_nodes_migration`.
