@@ -292,7 +292,6 @@ def write_under_the_losing_cast(f, loser):
     f.expect((got := answer(depot, "SELECT size FROM assets")) == [("488",)], f"converted: 488 now reads {got}; listed: {listed(depot)}")
 
 
-@expected_failure
 @case("promise", "PROM-7")
 def value_under_losing_cast_to_text_reads_null(f):
     """D26: one depot casts a column to text and writes '488'. Another's later cast to bigint wins. Both are plain casts, so the value must be cast."""
@@ -305,7 +304,6 @@ def control_value_under_losing_cast_to_numeric(f):
     write_under_the_losing_cast(f, "numeric")
 
 
-@expected_failure
 @case("promise", "PROM-8")
 def snapshot_is_refused_after_unrelated_columns_change(f):
     """B1, D12: another session drops one column and adds another, with a constant default. A snapshot's first read of the table must work."""
@@ -321,7 +319,6 @@ def snapshot_is_refused_after_unrelated_columns_change(f):
     f.expect(got == [(1, 100, 5), (2, 60, 5)], f"snapshot: it read {got}")
 
 
-@expected_failure
 @case("wrong", "PROM-9")
 def update_is_listed_although_the_locking_delete_saw_it(f):
     """D16: a peer's update arrives after FOR UPDATE. The transaction locks the row again, sees the update, and deletes the row. Nothing is lost."""
@@ -354,7 +351,6 @@ def late_updates_of_a_collected_row(f, is_open):
     f.expect("broken rail" in str(listed(depot)), f"listed: nobody dismissed the first update, and the depot lists {listed(depot)}")
 
 
-@expected_failure
 @case("loss", "PROM-10")
 def open_update_of_collected_row_unlists_an_earlier_one(f):
     """D16, D23: a restored tablet has updated a row that was deleted and collected. It catches up while another update of that row is open. Both must be listed."""

@@ -77,6 +77,7 @@ impl Binder<'_> {
             Relation::View(view) => self.read_view(view, name)?,
             Relation::Virtual(relation) => {
                 self.uses.reads_indirectly = true;
+                self.uses.reads_catalogs = true;
                 let scan = VirtualScan {
                     relation: relation.clone(),
                     alias: name.into(),
@@ -220,7 +221,10 @@ impl Binder<'_> {
         };
         let levels = std::mem::take(&mut self.levels);
         self.views.push(view.clone());
+        let was_in_repeated_view = self.in_repeated_view;
+        self.in_repeated_view |= !self.known_views.insert(view.oid);
         let bound = bind(self, &query).map_err(Error::without_position)?;
+        self.in_repeated_view = was_in_repeated_view;
         self.views.pop();
         self.levels = levels;
         Ok(bound)
