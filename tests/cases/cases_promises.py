@@ -363,7 +363,6 @@ def control_committed_updates_of_collected_row(f):
     late_updates_of_a_collected_row(f, False)
 
 
-@expected_failure
 @case("stuck", "PROM-11")
 def resumed_batch_behind_a_large_value_spins(f):
     """B11, D20: a mate's batch follows one of the depot's, which then turns out to have a large value. The tablet must not open rounds without end."""
@@ -483,3 +482,20 @@ def snapshot_shows_half_of_its_own_nodes_migration(f):
         except psycopg.errors.SerializationFailure:
             return
     f.expect(after == before, f"snapshot: {before} was read as {after}")
+
+
+@expected_failure
+@case("promise", "PROM-16")
+def no_label_fits_between_two_concurrent_ones(f):
+    """D27, D41: two depots each add a label at one place of an enum. A third label must fit between those two."""
+    depot = f.add("depot")
+    depot.rows("CREATE TYPE urgency AS ENUM ('low', 'high')")
+    other = f.add("other", [depot])
+    f.settle()
+    other.cut()
+    depot.rows("ALTER TYPE urgency ADD VALUE 'soon' BEFORE 'high'")
+    other.rows("ALTER TYPE urgency ADD VALUE 'medium' BEFORE 'high'")
+    other.heal()
+    f.sync()
+    third = depot.one("SELECT enum_range(NULL::urgency)::text[]")[2]
+    f.expect(not (state := depot.state(f"ALTER TYPE urgency ADD VALUE 'today' BEFORE '{third}'")), f"label: {state}")
