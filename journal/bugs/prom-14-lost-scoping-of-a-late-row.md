@@ -6,6 +6,7 @@ of `record.py`, where 464 transactions were held. 737ac3f has it too.
 
 **Cause.** The depot's upkeep (`tables/src/conflicts/upkeep.rs`) moves such a row by an ordinary commit, whose two scopes are parts that need each other (`store/src/write/placer.rs`).
 
-**To try.** Place it as a merge's forwarding is placed, since any depot can do it again. SYNC-18 is the same for a client's move.
+**To try.** The global half erases the row's values, so it must not simply stop needing the other: the row would be lost unlisted. Erase them only once another
+node has the new half. SYNC-18 is the like for a client's move.
 
 **Test.** The case `lost_scoping_of_a_late_row_holds_tablet`.
