@@ -83,8 +83,7 @@ impl Expr {
         match &self.kind {
             ExprKind::Relabel(operand) => operand.eval_lazily(row, context),
             ExprKind::Attempt(operand) => match operand.eval_lazily(row, context) {
-                // Those classes are data exceptions and broken constraints of domains.
-                Err(error) if matches!(&error.state.as_str()[..2], "22" | "23") => Ok(Value::Null),
+                Err(error) if !ends_the_statement(&error) => Ok(Value::Null),
                 outcome => outcome,
             },
             ExprKind::Field { record, index } => {
@@ -496,6 +495,13 @@ fn eval_all(items: &[Expr], row: &[Value], context: &dyn Context) -> Result<Vec<
 #[inline]
 fn compare(left: &Value, right: &Value) -> Option<Ordering> {
     (!left.is_null() && !right.is_null()).then(|| left.cmp(right))
+}
+
+/// Whether an error is about the node or the transaction, and not about the values of one row.
+fn ends_the_statement(error: &Error) -> bool {
+    // A lost connection, a rollback, a lack of resources, a cancel, a failure of the system, and damage or a bug.
+    let class = &error.state.as_str()[..2];
+    matches!(class, "08" | "40" | "53" | "57" | "58" | "XX")
 }
 
 #[cold]

@@ -23,3 +23,18 @@ SELECT DISTINCT sum(mm) FILTER (WHERE id <> 7) OVER () FROM numbers;
 > 1260
 SELECT DISTINCT sum(mm) OVER () FROM numbers;
 > ERROR 22P02
+-- So does one whose error is no data exception.
+CREATE TABLE settings (place int, kind text, value text);
+> CREATE TABLE
+INSERT INTO settings VALUES (1, 'table', 'answers'), (98, 'word', 'missing'), (99, 'word', 'two words');
+> INSERT 0 3
+CREATE VIEW targets AS SELECT place, kind, value::regclass::text AS target FROM settings;
+> CREATE VIEW
+SELECT target FROM answers JOIN targets USING (place);
+> target text
+> answers
+SELECT max(CASE WHEN kind = 'table' THEN target END) OVER () FROM targets LIMIT 1;
+> max text
+> answers
+SELECT max(CASE WHEN place = 98 THEN target END) OVER () FROM targets;
+> ERROR 42P01
