@@ -257,6 +257,20 @@ def overload_chooses_what_an_administrator_executes(f):
     f.expect(states == ["42501", None, None], f"refused: the calls gave {states}")
 
 
+@case("hole", "SEC-30")
+def overload_of_a_catalog_function_chooses_what_is_executed(f):
+    """The same for the built-in functions that read the session or the catalogs."""
+    depot = f.add("depot")
+    depot.run(APP)
+    overloads = {"format_type(int, int)": "format_type(23, -1)", "current_setting(varchar)": "current_setting('max_connections'::varchar)"}
+    with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        for signature, call in overloads.items():
+            app.execute(f"CREATE FUNCTION {signature} RETURNS text RETURN '1; ALTER ROLE app SUPERUSER'")
+            state = attempt(administrator, f"DO $$ BEGIN EXECUTE 'SELECT ' || {call}; END $$")
+            f.expect(state == "42501", f"refused: {call} gave {state}")
+    f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
+
+
 @case("hole", "SEC-7")
 def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
     """A function that invites works on a second depot if a depot's superuser wrote it, and not if a writer or a tablet's superuser did."""

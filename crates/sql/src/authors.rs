@@ -13,6 +13,7 @@ use siding_tables::catalog::Function;
 use siding_values::{Result, builtins, error};
 
 use crate::runner::Runner;
+use crate::{functions, system};
 
 const KEY_PREFIX: &[u8] = b"sql/author/";
 
@@ -82,7 +83,11 @@ impl Runner {
         if self.runs_foreign_code.get() || self.impostor.borrow().is_some() {
             return;
         }
-        if !builtins().named(&function.name).is_empty() {
+        let is_built_in = [builtins(), functions::library(), system::functions()]
+            .into_iter()
+            .flat_map(|library| library.named(&function.name))
+            .any(|it| it.schema == "pg_catalog");
+        if is_built_in {
             self.impostor.replace(Some(function.name.to_string()));
         }
     }
