@@ -836,6 +836,18 @@ def lock_on_one_table_hides_merges_into_another(f):
             f.expect(got == [[(f"{key}1",)], "ERROR 23505"], f"read-committed: {got}")
 
 
+@case("wrong", "SCHEMA-33")
+def lock_hides_merges_from_a_stable_function(f):
+    """The same where the other table is read only by a stable function."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE counts (n int)",
+                           "CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM counts); END'")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; LOCK TABLE notes; TABLE notes")
+        tablet.run(["INSERT INTO notes VALUES ('late'); INSERT INTO counts VALUES (1)"])
+        f.sync()
+        f.expect((got := ask(conn, "SELECT total()")) == [("1",)], f"read-committed: {got}")
+
+
 @case("stuck", "SCHEMA-25")
 def merged_row_fails_a_migration_on_a_busy_depot(f):
     """Rows arrive between a migration's UPDATE and its new constraints, and another session commits. It must finish, and they must be listed."""
@@ -881,6 +893,19 @@ def catalogs_show_a_snapshots_tables_after_a_rebuild(f):
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT 1")
         node.run([REBUILD])
         f.expect((got := [ask(reader, sql) for sql in steps]) == before, f"one-snapshot: {before} was read as {got}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-34")
+def reading_the_catalogs_takes_a_snapshots_new_column_away(f):
+    """One table is rewritten after a snapshot, and another gets a column. A read of the catalogs must not make that column unknown."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)", "INSERT INTO notes VALUES ('a')"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()", "ALTER TABLE notes ADD pages int DEFAULT 3"])
+        got = [ask(conn, sql) for sql in ("SELECT pages FROM notes", "SELECT count(*) > 0 FROM pg_class", "SELECT pages FROM notes")]
+    f.expect(got == [[("3",)], [("t",)], [("3",)]], f"as-postgresql: {got}")
 
 
 @case("promise", "SCHEMA-26")

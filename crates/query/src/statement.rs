@@ -213,6 +213,9 @@ impl Prepared {
                 }
             }
         }
+        if self.bound.uses.reads_indirectly {
+            transaction.catch_up_with_unlocked_tables();
+        }
         if self.bound.uses.reads_catalogs {
             transaction.choose_schema(None, siding_tables::TableLock::AccessShare);
         }
