@@ -102,10 +102,9 @@ impl Simulation {
 
     pub(super) fn collect_at_once(&mut self, node: usize) {
         let store = self.fleet.store(node);
-        let count = store
-            .collect(&store.snapshot().cutoffs().unwrap())
-            .unwrap()
-            .collected;
+        let before = store.snapshot();
+        let count = store.collect(&before.cutoffs().unwrap()).unwrap().collected;
+        self.ledger.note_collection(&before, &store.snapshot());
         self.trace(|| format!("node {node} collected {count}"));
         self.undertaker.as_mut().unwrap().note_haste();
         self.check_whole(node);
