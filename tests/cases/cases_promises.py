@@ -499,3 +499,17 @@ def no_label_fits_between_two_concurrent_ones(f):
     f.sync()
     third = depot.one("SELECT enum_range(NULL::urgency)::text[]")[2]
     f.expect(not (state := depot.state(f"ALTER TYPE urgency ADD VALUE 'today' BEFORE '{third}'")), f"label: {state}")
+
+
+@expected_failure
+@case("promise", "PROM-17")
+def cascade_fails_on_a_child_that_arrives_meanwhile(f):
+    """D18, D41: a peer's new child arrives while ON DELETE CASCADE runs. The DELETE must take it, or leave it listed, or get 40001, and not 23503."""
+    depot, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY)", "CREATE TABLE parts (id int PRIMARY KEY, asset int REFERENCES assets ON DELETE CASCADE)",
+                           "INSERT INTO assets VALUES (1)", "INSERT INTO parts VALUES (1, 1)",
+                           "CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(4); RETURN OLD; END $$",
+                           "CREATE TRIGGER linger BEFORE DELETE ON parts FOR EACH ROW EXECUTE FUNCTION linger()")
+    (insert := threading.Timer(1, tablet.rows, ["INSERT INTO parts VALUES (2, 1)"])).start()
+    state = depot.state("DELETE FROM assets")
+    insert.join()
+    f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
