@@ -466,7 +466,6 @@ def control_lost_scoping_into_the_tablets_region(f):
     depot_restored_after_late_row(f, 1)
 
 
-@expected_failure
 @case("wrong", "PROM-15")
 def snapshot_shows_half_of_its_own_nodes_migration(f):
     """B9: another session converts speeds and rewrites their unit, after a snapshot was taken and before its first read. It must not read 161 mph."""
@@ -477,10 +476,7 @@ def snapshot_shows_half_of_its_own_nodes_migration(f):
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         before = node.rows(query)
         node.run(["BEGIN", *TO_KMH, "COMMIT"])
-        try:
-            after = reader.execute(query).fetchall()
-        except psycopg.errors.SerializationFailure:
-            return
+        after = reader.execute(query).fetchall()
     f.expect(after == before, f"snapshot: {before} was read as {after}")
 
 
