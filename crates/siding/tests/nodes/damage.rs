@@ -7,6 +7,7 @@ use std::process::Command;
 
 use rand::prelude::*;
 use siding_fleet::Node;
+use siding_lab::faults::hardware::{Hardware, build_library};
 
 use crate::support::*;
 
@@ -84,6 +85,39 @@ fn a_damaged_tablet_delivers_its_commits_in_a_scope_that_it_has_lost_meanwhile()
     tablet.eventually("SELECT siding.reached_depot()", &["t"]);
     assert_sound(&depot);
     assert_sound(&tablet);
+}
+
+#[test]
+fn a_power_cut_while_a_damaged_node_waits_for_its_copy_lists_no_loss_of_delivered_rows() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE notes (id int)");
+    let library = build_library(fleet.folder()).unwrap();
+    let hardware = Hardware::new(&library, &fleet.folder().join("disk")).unwrap();
+    let link = link_to(&depot);
+    let tablet = hardware
+        .install(fleet.node("tablet"))
+        .join(depot.invite(&[]).unwrap())
+        .peer(link.address());
+    let mut tablet = tablet.start().unwrap();
+    tablet.run("INSERT INTO notes VALUES (1)");
+    tablet.wait_for_sync().unwrap();
+    tablet.stop().unwrap();
+    link.cut();
+    tablet.restart().unwrap();
+    tablet.kill();
+    for table in files_of_kind(&tablet, ".sst") {
+        fs::remove_file(table).unwrap();
+    }
+    tablet.respawn().unwrap();
+    wait_until(|| tablet.data().join("damaged").exists());
+    tablet.kill();
+    let mut random = StdRng::seed_from_u64(1);
+    hardware.cut_power(tablet.data(), &mut random).unwrap();
+
+    link.heal();
+    tablet.restart().unwrap();
+    tablet.expect("TABLE notes", &["1"]);
+    tablet.expect("SELECT count(*) FROM siding.conflicts", &["0"]);
 }
 
 #[test]

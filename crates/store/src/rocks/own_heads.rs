@@ -17,7 +17,7 @@ use std::path::Path;
 use crate::bytes::Reader;
 use crate::{ScopeId, Seq, WriterId};
 
-const OWN_HEADS: &str = "OWN-HEADS";
+pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
 const RECORD_BYTES: usize = 28;
 
 type Lane = (ScopeId, WriterId);
