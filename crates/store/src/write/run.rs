@@ -112,6 +112,8 @@ pub(crate) struct Run {
     blocks: Vec<Block>,
     /// Before compression.
     pub(crate) bytes: usize,
+    /// The most of it that a [`Merge`] holds in memory at once.
+    pub(crate) largest_block_bytes: usize,
 }
 
 impl Run {
@@ -123,6 +125,7 @@ impl Run {
         let mut run = Self {
             blocks: Vec::new(),
             bytes: 0,
+            largest_block_bytes: 0,
         };
         let (mut block, mut last_key) = (Vec::new(), &[][..]);
         let mut count = 0;
@@ -166,6 +169,7 @@ impl Run {
             }
         };
         self.bytes += block.len();
+        self.largest_block_bytes = self.largest_block_bytes.max(block.len());
         self.blocks.push(Block {
             first_key: first_key[..first_key.len().min(BOUND_BYTES)].into(),
             last_key: upper_bound(last_key),
