@@ -298,6 +298,25 @@ def value_under_losing_cast_to_text_reads_null(f):
     write_under_the_losing_cast(f, "text")
 
 
+@case("loss", "PROM-18")
+def text_under_losing_cast_is_cut_short(f):
+    """The text is too long for the type that won. It must be listed whole, and text that fits must be cast."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE assets (id int PRIMARY KEY, tags text[], flags bit(2))"])
+    other = f.add("other", [depot])
+    f.settle()
+    other.cut()
+    depot.run(["ALTER TABLE assets ALTER tags TYPE text, ALTER flags TYPE text",
+               "INSERT INTO assets VALUES (1, '{abc}', '101'), (2, '{abcdef}', NULL), (3, NULL, '10101')"])
+    time.sleep(0.1)
+    other.rows("ALTER TABLE assets ALTER tags TYPE varchar(3)[], ALTER flags TYPE varbit(3)")
+    other.heal()
+    f.sync()
+    got = answer(depot, "SELECT tags, flags FROM assets ORDER BY id")
+    f.expect(got == [("{abc}", "101"), (None, None), (None, None)], f"converted: {got}")
+    f.expect(until(lambda: all(it in str(listed(depot)) for it in ("abcdef", "10101")), 30), f"listed: {listed(depot)}")
+
+
 @case("held")
 def control_value_under_losing_cast_to_numeric(f):
     """The same if the loser was a cast to numeric."""

@@ -473,12 +473,15 @@ impl TypeHistory {
             return Err(unknown_conversion());
         };
         let value = cell::decode(written, written_type)?;
-        // Text is read as another type only on request. Between strings, that would cut a value short.
+        // Text is read as another type only on request.
         let coercion = match [written_type, &step.to].map(|it| it.base().category()) {
             [Category::String, to] if to != Category::String => Coercion::Explicit,
             _ => Coercion::Assignment,
         };
-        let value = value.cast(written_type, step.to.base(), coercion, environment)?;
+        // Such a cast would cut a value short to fit `varchar(3)[]` or `bit(3)`, where an assignment fails.
+        let (to, unbounded) = (step.to.base(), step.to.base().without_typmod());
+        let value = value.cast(written_type, &unbounded, coercion, environment)?;
+        let value = value.cast(&unbounded, to, Coercion::Assignment, environment)?;
         Ok(Some(cell::to_vec(&value)))
     }
 }
