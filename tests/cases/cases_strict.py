@@ -317,11 +317,12 @@ def load_behind_a_quorum(f, lag):
         client.start()
     try:
         has_lagged = until(lambda: writer.one("SELECT count(*) FROM ticks") > lag, 90, 0.5)
-        if not has_lagged or far.one("SELECT count(*) FROM readings"):
-            raise Skip("this machine commits too slowly for the peer to lag that far")
+        has_lagged = has_lagged and not far.one("SELECT count(*) FROM readings")
         writer.links["far"].heal(Profile(100, 20, 0))
         arrived = until(lambda: far.one("SELECT count(*) FROM readings"), 60, 1)
-        f.expect(arrived, f"catches-up: {far.one('SELECT count(*) FROM siding.in_doubt')} copies in doubt; {errors(writer)}")
+        f.require(arrived, f"catches-up: {far.one('SELECT count(*) FROM siding.in_doubt')} copies in doubt; {errors(writer)}")
+        if not has_lagged:
+            raise Skip("the peer has caught up, but this machine commits too slowly for it to have lagged that far")
     finally:
         done.set()
         for client in clients:
