@@ -358,9 +358,10 @@ impl Simulation {
             };
             let exchange = self.fleet.nodes[&node].replica.blobs();
             let owed = exchange.undelivered(self.fleet.now).unwrap();
-            let destroyed = listed.iter().filter(is_destroyed).count() as u64;
+            let destroyed = Vec::from_iter(listed.iter().filter(is_destroyed));
+            let bytes: u64 = destroyed.iter().map(|id| u64::from(id.length)).sum();
             assert!(
-                owed.is_none_or(|owed| owed.count <= destroyed),
+                owed.is_none_or(|owed| owed.count <= destroyed.len() as u64 && owed.bytes <= bytes),
                 "node {node} still owes"
             );
         }
