@@ -298,7 +298,7 @@ def value_under_losing_cast_to_text_reads_null(f):
     write_under_the_losing_cast(f, "text")
 
 
-@case("loss", "PROM-18")
+@case("loss", "SCHEMA-35")
 def text_under_losing_cast_is_cut_short(f):
     """The text is too long for the type that won. It must be listed whole, and text that fits must be cast."""
     depot = f.add("depot")

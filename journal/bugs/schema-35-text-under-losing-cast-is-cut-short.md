@@ -1,4 +1,4 @@
-# PROM-18: text that was written under a losing cast was cut short
+# SCHEMA-35: text that was written under a losing cast was cut short
 
 **How it showed.** One depot cast a column to `text` and wrote `{abcdef}`. Another's cast to `varchar(3)[]` won. The value read `{abc}`, and nothing was listed.
 The same went for `varbit(3)`.
