@@ -9,6 +9,7 @@ import threading
 import time
 
 import fleet
+from cases_store import flip, manifest, records
 from rig import LAN, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)",
@@ -274,6 +275,32 @@ def hidden_scope_survives_a_backup_and_is_delivered(f):
     restore(f, tablet)
     f.expect((got := answer(tablet, "SELECT id, note FROM defects")) == [("1", "b")], f"whole: after a restore the tablet shows {got}")
     f.expect(answer(tablet, "SELECT siding.reached_depot()") == [("f",)], "reached_depot: true, but no depot has the row")
+    tablet.stop()
+    tablet.links = {"depot": fleet.Link(f.emu, depot.sync_port, LAN)}
+    tablet.start()
+    comes_to(f, "delivers", depot, "SELECT note FROM defects WHERE id = 4", [("unsent",)])
+
+
+@case("stuck", "SYNC-20")
+def salvaged_scope_that_nobody_takes_stops_logins(f):
+    """A tablet has work in a region that it has lost and that its regional depot cannot take. Its database is damaged. It must answer again, and lose nothing."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1, 2))
+    f.settle()
+    leave(tablet, hub)
+    tablet.rows("INSERT INTO defects VALUES (4, 2, 'unsent')")
+    for name in "tablet", "hub":
+        depot.rows(f"SELECT siding.set_scopes('{name}', ARRAY['1'])")
+        f.sync(hub)
+    depot.rows("UPDATE defects SET note = 'b'")
+    f.sync(hub)
+    tablet.stop()
+    flip(manifest(tablet), records(manifest(tablet))[1][0] + 9)
+    tablet.heal()
+    tablet.start(wait=False)
+    f.require(until(tablet.usable, 60), "answers: the tablet takes no login")
+    f.expect((got := answer(tablet, "SELECT id, note FROM defects")) == [("1", "b")], f"whole: the tablet shows {got}")
     tablet.stop()
     tablet.links = {"depot": fleet.Link(f.emu, depot.sync_port, LAN)}
     tablet.start()
