@@ -45,6 +45,8 @@ pub(crate) struct Permissions {
     pub peer_reads: ScopeSet,
     /// Whether this node holds more than it is to, and may give it to this peer.
     may_hand_over: bool,
+    /// When this ends, a new round finds out what the peer has for good.
+    peer_may_go_back: bool,
 }
 
 impl Permissions {
@@ -68,12 +70,15 @@ impl Permissions {
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
-        let may_hand_over = !is_within(&involved, &ours.read) && authority.may_take_over(peer);
+        let peer_may_go_back = authority.may_go_back(peer);
+        let may_hand_over =
+            !is_within(&involved, &ours.read) && authority.may_take_over(peer) && !peer_may_go_back;
         Ok(Self {
             scopes,
             reads: ours.read,
             peer_reads: theirs.read,
             may_hand_over,
+            peer_may_go_back,
         })
     }
 }
@@ -441,6 +446,11 @@ impl Round {
         wanted.intersection(&allowed)
     }
 
+    /// The scopes that the peer sends in this round, if it has them.
+    pub(crate) fn scopes_to_receive(&self) -> ScopeSet {
+        self.scopes.intersection(&self.setting.permissions.reads)
+    }
+
     /// The scopes that both nodes are to hold.
     fn mutual_scopes(&self) -> ScopeSet {
         self.scopes
@@ -552,7 +562,13 @@ impl Round {
             (self.setting.replica.wake)();
             return Some(Body::Repaired);
         }
-        let now @ (batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
+        let (mut batches, holds_back) = (self.receiver.applied, self.receiver.is_holding_back());
+        // The peer would take its ordinary values to be here too.
+        let RoundSetting { replica, peer, .. } = &self.setting;
+        if batches != self.acknowledged.0 && replica.blobs.awaits_values_of(*peer) {
+            batches = self.acknowledged.0;
+        }
+        let now = (batches, holds_back);
         (std::mem::replace(&mut self.acknowledged, now) != now).then_some(Body::Applied {
             batches,
             holds_back,
@@ -587,6 +603,7 @@ impl Round {
 
     /// Has the replica hide the scopes that this node has lost and cannot give to this peer, if it
     /// holds a batch back. The batch may need rows of those scopes, and no peer sends them any more.
+    /// So it does after a salvage, which brings them back older than the rest. Logins wait until they are out of sight.
     pub(crate) fn hide_lost_scopes(&self) {
         let RoundSetting {
             replica,
@@ -597,7 +614,11 @@ impl Round {
             return;
         };
         let snapshot = replica.store.snapshot();
-        if is_within(snapshot.holdings(), &permissions.reads) || !self.receiver.is_holding_back() {
+        let is_salvaged =
+            || snapshot.replacement().is_ok_and(|it| it != 0) && !replica.store.needs_salvage();
+        if is_within(snapshot.holdings(), &permissions.reads)
+            || !(self.receiver.is_holding_back() || is_salvaged())
+        {
             return;
         }
         let ScopeSet::Only(mut lost) = snapshot.shown_scopes() else {

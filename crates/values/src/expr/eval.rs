@@ -70,7 +70,9 @@ impl Expr {
         match &self.kind {
             Column(column) if *column < row.len() => Ok(row[*column].clone()),
             Parameter(index) => context.parameter(*index),
-            Relabel(_) | Field { .. } | Case { .. } | Coalesce(_) => self.choose(row, context),
+            Relabel(_) | Field { .. } | Case { .. } | Coalesce(_) | Attempt(_) => {
+                self.choose(row, context)
+            }
             _ => self.eval(row, context),
         }
     }
@@ -80,6 +82,11 @@ impl Expr {
     fn choose(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
         match &self.kind {
             ExprKind::Relabel(operand) => operand.eval_lazily(row, context),
+            ExprKind::Attempt(operand) => match operand.eval_lazily(row, context) {
+                // Those classes are data exceptions and broken constraints of domains.
+                Err(error) if matches!(&error.state.as_str()[..2], "22" | "23") => Ok(Value::Null),
+                outcome => outcome,
+            },
             ExprKind::Field { record, index } => {
                 let mut record = record.borrow_lazily(row, context)?;
                 if let Value::Large(large) = &*record {
@@ -307,7 +314,8 @@ impl Expr {
             ExprKind::Is { operand, test } => {
                 let mut value = operand.borrow_lazily(row, context)?;
                 // Whether a composite value is NULL depends on its fields.
-                if matches!(*value, Value::Large(_)) && operand.ty.is_record() {
+                let is_large_record = matches!(*value, Value::Large(_)) && operand.ty.is_record();
+                if is_large_record || value.hides_null() {
                     value = Cow::Owned(value.load(context)?);
                 }
                 Some(test.holds(&value))
@@ -414,9 +422,10 @@ impl Expr {
             )
         };
         match &self.kind {
-            ExprKind::Case { .. } | ExprKind::Coalesce(_) | ExprKind::Field { .. } => {
-                self.choose(row, context)?.loaded(context)
-            }
+            ExprKind::Case { .. }
+            | ExprKind::Coalesce(_)
+            | ExprKind::Field { .. }
+            | ExprKind::Attempt(_) => self.choose(row, context)?.loaded(context),
             ExprKind::Switch {
                 operand,
                 branches,
@@ -499,9 +508,10 @@ fn compare_lazy(
     if left.is_null() || right.is_null() {
         return Ok(None);
     }
+    let is_known = !left.hides_null() && !right.hides_null();
     Ok(match comparison {
-        Comparison::Equal => Some(left.equals(right, context)?),
-        Comparison::NotEqual => Some(!left.equals(right, context)?),
+        Comparison::Equal if is_known => Some(left.equals(right, context)?),
+        Comparison::NotEqual if is_known => Some(!left.equals(right, context)?),
         _ => compare(&left.load(context)?, &right.load(context)?).map(|it| comparison.holds(it)),
     })
 }
