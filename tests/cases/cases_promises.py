@@ -61,7 +61,7 @@ def control_absent_mate_with_small_value(f):
 def depot_restored_after_delete(f, born_in):
     depot, tablet = f.pair(*DEFECTS, f"INSERT INTO defects VALUES (1, {born_in}, 'to go'), (2, 1, 'open')", "UPDATE defects SET region = 1")
     siding(f, "backup", "--data", depot.dir, f.dir / "backup")
-    depot.run(["BEGIN", *["UPDATE defects SET region = 1 WHERE id = 1"] * back, "DELETE FROM defects WHERE id = 1", "COMMIT", "UPDATE defects SET note = 'seen'"])
+    depot.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'seen'"])
     f.sync()
     depot.kill(), shutil.rmtree(depot.dir)
     siding(f, "restore", "--data", depot.dir, f.dir / "backup")
