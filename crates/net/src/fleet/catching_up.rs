@@ -281,9 +281,7 @@ impl Node {
             self.wakers.sessions.notify_one();
             self.wakers.deliveries.notify_one();
         }
-        if has_copy && self.has_salvaged_scopes_to_hand_over()? {
-            self.hide_scopes_that_nobody_takes(&connections);
-        } else if has_copy {
+        if has_copy && !self.has_salvaged_scopes_to_hand_over()? {
             // Before any client is let in, so that the first wait for sync covers it.
             self.membership.note_namesakes()?;
             local::write(&self.store, local::JOINING, &false)?;
@@ -412,19 +410,6 @@ impl Node {
         let holds_more = own.holdings.union(&snapshot.shown_scopes()) != own.holdings;
         // Nobody takes a stranded scope, so that wait would never end.
         Ok(holds_more && snapshot.replacement()? != 0 && !self.has_stranded_scopes())
-    }
-
-    /// A lost scope that no connected peer holds may not be handed over for weeks. Logins do not wait for that.
-    fn hide_scopes_that_nobody_takes(&self, connections: &[Arc<Connection>]) {
-        let ScopeSet::Only(mut scopes) = self.store.snapshot().shown_scopes() else {
-            return;
-        };
-        for node in connections.iter().map(|it| it.peer).chain([self.id]) {
-            if let Some(member) = self.authority.member(node) {
-                scopes.retain(|scope| !member.holdings.contains(*scope));
-            }
-        }
-        self.replica.hide_scopes(scopes);
     }
 
     /// What only the damaged database has is salvaged with its holes. Another peer may have those rows whole.
