@@ -1556,6 +1556,9 @@ class View:
             is_new_folder, self.scopes, self.owed[self.node, self.life] = True, s["scopes"] or [-1], []
         self.receipts = self.receipts - set(s["no_receipts"]) | set(s["receipts"])
         self.conflicts = self.conflicts - set(map(tuple, s["no_conflicts"])) | set(map(tuple, s["conflicts"]))
+        for table, row in [entry for entry in s["rows"] if entry[1][0] not in c.table]:
+            self.broke("B2 B10", f"{table} has the row {row}, which nobody inserted")
+        s = {**s, "rows": [entry for entry in s["rows"] if entry[1][0] in c.table], "no_rows": [uid for uid in s["no_rows"] if uid in c.table]}
         changed = {row[0]: cells(table, row) for table, row in s["rows"]}
         self.rows = {**{u: r for u, r in old_rows.items() if u not in s["no_rows"]}, **changed}
         if is_new_folder:
@@ -1845,7 +1848,12 @@ def main():
                 run.log({"e": "rig", "error": traceback.format_exc()})
             finally:
                 run.close()
-            if (failed := judge(path, opts.corrupt)) and not opts.keep:
+            try:
+                failed = judge(path, opts.corrupt)
+            except Exception:  # A record that the checker cannot follow is worth keeping too.
+                traceback.print_exc()
+                failed = ["RIG"]
+            if failed and not opts.keep:
                 (kept := nodes.dir.with_name(f"siding-record-{opts.seed}-{os.getpid()}")).mkdir()
                 for file in [path, *nodes.dir.glob("*.log")]:
                     shutil.move(file, kept)
