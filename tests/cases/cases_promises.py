@@ -513,3 +513,28 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     state = depot.state("DELETE FROM assets")
     insert.join()
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
+
+
+@expected_failure
+@case("wrong", "PROM-18")
+def late_row_that_two_nodes_move_reads_null(f):
+    """B2, B10: a depot puts a late row of a newly scoped table into region 3, while a tablet moves it to region 1. The tablet must not show it with a NULL key."""
+    depot = f.add("depot")
+    depot.rows(DEFECTS[0])
+    mate = add_mate(f, "mate", [depot], (1,))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    mate.cut(), tablet.links["mate"].cut()
+    mate.rows("INSERT INTO defects VALUES (1, 3, 'open')")
+    depot.rows(DEFECTS[1])
+    f.require(until(lambda: tablet.rows("TABLE siding.scope_rules"), 30), "set-up: the rule did not reach the tablet")
+    tablet.cut(), tablet.links["mate"].heal()
+    f.require(until(lambda: tablet.rows("TABLE defects"), 30), "set-up: the row did not reach the tablet")
+    tablet.cut(), mate.heal()
+    f.require(until(lambda: not mate.rows("TABLE defects"), 30), "set-up: the depot did not move the row")
+    mate.cut()
+    tablet.rows("UPDATE defects SET region = 1")
+    tablet.links["mate"].heal()
+    f.expect(not until(lambda: [row for row in tablet.rows("TABLE defects") if None in row], 8), f"whole: the tablet shows {tablet.rows('TABLE defects')}")
+    mate.heal(), tablet.heal()
+    f.agree([depot, tablet], ["TABLE defects"])
