@@ -16,3 +16,4 @@ And a new scope rule does not erase such a value's cell in the global scope, whi
 the value too, and reaches a depot only through a mate, says "not yet" until the value is overwritten or it meets a depot. A seed carries no such
 records, so a depot that is seeded from one that lacks the value relies on its question alone. A value that was missing when its table got
 a scope rule still goes to every node, until its row is deleted.
+`author_behind_a_mate_waits_for_a_value_that_nobody_has` and `value_that_was_missing_at_scoping_goes_to_every_tablet` are expected to fail.

@@ -13,3 +13,4 @@ warns. An earlier file that cannot be searched, since it has another format, is 
 
 **Cost, and what is left.** The backup format has a new record. Backups fail until a lost value is found or overwritten. A keeper cannot tell an
 attachment whose file was deleted from one that has yet to come, unless it wrote it or has backed it up before; it then only warns.
+`first_backup_without_a_deleted_attachment_succeeds` is expected to fail.

@@ -21,3 +21,4 @@ arrived after a first read can be both copied and listed.
 
 **What is left.** A copy and a drop in two transactions cannot be told from a drop of rows that nobody wants. SCHEMA-25 has since
 narrowed the first rule to the tables that are locked.
+`copy_and_drop_in_two_transactions_destroys_merged_rows` is expected to fail.

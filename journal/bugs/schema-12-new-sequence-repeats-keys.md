@@ -13,3 +13,4 @@ A column that no index begins with is read once, when the node first counts in t
 **Cost.** One range of an index for each 1,024 values, and for the first `nextval` after each merge into the table. One scan of the table where there is no index.
 
 **What is left.** Without an index, keys that arrive after that scan are found only by the marks. The founder's 1, 2, 3 are looked up only in a sequence that it may not have made itself or that was redefined, and only by an index: PostgreSQL would repeat its own too.
+`redefined_sequence_repeats_late_keys_without_an_index` is expected to fail.

@@ -12,3 +12,4 @@
 
 **What is left.** A default that uses a sequence or an extension which was dropped meanwhile still fails until it is set again. So does a
 kept function that calls another dropped one. `dropped_sequence_blocks_inserts` and `dropped_extension_blocks_inserts` are expected to fail.
+So is `dropped_function_behind_a_kept_one_blocks_inserts`.

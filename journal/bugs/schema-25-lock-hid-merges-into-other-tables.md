@@ -14,3 +14,4 @@ passes over what got past the lock after the transaction had read the table. Tho
 **Cost.** Checking a new constraint takes two more look-ups for each row, if such a merge has been seen.
 
 **What is left.** A late delete of a parent can still fail a new foreign key, with nothing changed.
+`merged_delete_of_a_parent_fails_a_new_foreign_key` is expected to fail.

@@ -12,3 +12,4 @@ in between. PostgreSQL does that to its own sessions too, but a depot's only ses
 **Cost.** Such a write is listed even if a second copy had it.
 
 **What is left.** A copy through the client, or one that a function reads for, still needs `LOCK TABLE`, `FOR UPDATE` or `DELETE ... RETURNING`, as in PostgreSQL.
+`copy_through_a_function_and_delete_destroys_merged_rows` is expected to fail.

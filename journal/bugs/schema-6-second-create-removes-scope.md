@@ -13,3 +13,4 @@ dropped by another node keeps new rows on the depots, where it used to become un
 table that has lost its scope column until it is given another rule.
 
 **What is left.** What `CREATE TABLE` does in a second step, such as the NOT NULL of a primary key, still counts as a change.
+`second_create_table_brings_a_dropped_not_null_back` is expected to fail.

@@ -16,3 +16,4 @@ otherwise in a new cell. `ON UPDATE CASCADE` from a twin takes that twin's child
 foreign key, or before the node had a peer. If it is older than every twin but the first, `ON UPDATE CASCADE` takes it for that one's.
 Otherwise it belongs to both, as before, and goes with the twin that keeps the key (`cascade_deletes_unnoted_child_that_is_newer_than_both_twins`, expected to fail). So do the children of a twin that is renumbered with no cascade,
 though they are spared when the other twin goes, unless they take their scope from it and both twins are in one scope.
+`cascade_deletes_children_of_a_renumbered_twin_in_its_scope` shows that last one, and is expected to fail.

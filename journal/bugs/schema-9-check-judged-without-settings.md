@@ -11,3 +11,4 @@ database's `search_path`, and then in every other schema.
 **Cost.** One more cell in the definition of such a CHECK.
 
 **What is left.** A row that is valid only under a third time zone is still listed, though the CHECK is enforced for it.
+`row_that_met_a_check_in_its_own_time_zone_is_listed` is expected to fail.

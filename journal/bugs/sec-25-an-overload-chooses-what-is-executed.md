@@ -11,4 +11,5 @@ foreign code (SEC-7), but its result was executed as the administrator's own.
 **Test.** The case `overload_chooses_what_an_administrator_executes`.
 
 **Cost, and what is left.** An honest overload has the same effect, and the error says what to do. A procedure that executes the text of a table, or of a
-function of the schema that it calls on purpose, still trusts whoever may write those. So does one that commits between making the text and executing it.
+function of the schema that it calls on purpose, still trusts whoever may write those.
+One that commits between making the text and executing it is refused too: see `overload_chooses_what_a_procedure_executes_after_a_commit`.

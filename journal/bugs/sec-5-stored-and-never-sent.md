@@ -19,3 +19,4 @@ Heads cannot be deleted, and a new node keeps them all in memory, so a tablet ma
 a local key for each tablet. Two batches that bring different rows for one *new* place were SEC-20. **Left:**
 two signed cells that a thief has put at one place on two nodes both spread, but those nodes'
 fingerprints go on differing; and a thief gets the allowance of heads anew from each mate that it reaches, which then passes them on.
+`a_tablet_cannot_make_further_heads_through_a_mate` shows the second, and is expected to fail.

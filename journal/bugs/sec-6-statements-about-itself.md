@@ -11,3 +11,4 @@ An invite that many keys have claimed is read once for each roster, and not once
 
 **Cost, and what is left.** A thief can still list any number of shut-out keys under its invite, within its quota. Each costs every node a row for
 good, and time in proportion.
+`a_tablet_cannot_list_shut_out_keys_without_end` is expected to fail.

@@ -12,3 +12,4 @@ asks for a key. A change of scopes also ties the invite to its holder for good.
 
 **Cost, and what is left.** The membership has a new statement, `holder`. A node that no depot has vouched for can still change its own name, and then
 looks like an emptied namesake, as does whoever steals an unused invite.
+`a_tablet_that_renames_itself_is_not_given_its_namesakes_scopes` is expected to fail.

@@ -17,3 +17,4 @@ Commits waited for compaction whether or not one could run.
 **Cost.** Levels rewrite more than tiers, and compaction is not put off during a burst of merges, so merging is slower on a tight disk. That was not measured. The restart cuts clients off once.
 
 **What is left.** If even a compaction by levels fills the disk, RocksDB goes on only with those that fit twice over, until the node is restarted or has more room.
+On disks of 1.3 and 1.6 times the folder a restart did not help either. `compaction_by_levels_sticks_on_a_full_disk` is expected to fail.

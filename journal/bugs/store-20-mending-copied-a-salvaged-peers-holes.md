@@ -11,4 +11,6 @@ database had seen every collected delete. Repair then takes the rows on to the f
 
 **Cost.** While any loss is listed, a salvage reads its rows once more, and looks each up in the copy.
 
-**What is left.** The holes are still copied if the entry was dismissed first, or if the fleet has collected a delete that the damaged node never saw. The entry stays although the rows are back.
+**What is left.** The holes are still copied if the fleet has collected a delete that the damaged node never saw (`mending_copies_holes_after_a_missed_collection`).
+The entry stays although the rows are back (`rows_that_came_back_stay_listed_as_lost`). Both cases are expected to fail.
+Dismissing the entry first does no harm: see `mending_fills_holes_whose_entry_was_dismissed`.

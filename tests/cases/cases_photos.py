@@ -1185,3 +1185,43 @@ def whole_rows_of_subqueries_compare_as_null(f):
     rows = "(SELECT id + 0 AS id, note FROM notes)"
     f.require(answer(depot, "SELECT a = b FROM notes a, notes b") == [("t",)], "control: not even for tables")
     f.expect((found := answer(depot, f"SELECT a = b FROM {rows} a, {rows} b")) == [("t",)], f"same-answer: {found}")
+
+
+@expected_failure
+@case("promise", "PHOTO-6")
+def first_backup_without_a_deleted_attachment_succeeds(f):
+    """The file of a tablet's photograph is deleted on the depot before any backup has it. The backup must have it, or fail."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH)
+    take(tablet, [1])
+    f.require(until(lambda: local(depot) and delivered(tablet), 60), "set-up: the photograph was not delivered")
+    tablet.stop()
+    files(depot)[0].unlink()
+    done = back_up(f, depot)
+    f.expect(done.returncode != 0, f"says-so: the backup exited with 0: {done.stderr[-200:]}")
+    depot.kill()
+
+
+@expected_failure
+@case("hole", "PHOTO-29")
+def value_that_was_missing_at_scoping_goes_to_every_tablet(f):
+    """A table gets its scope while the depot lacks one row's value. Once it has that, a new tablet of another region must not be sent it."""
+    depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    mate.stop()
+    depot.rows(SCOPE)
+    author.start()
+    f.require(until(lambda: delivered(author) and read(depot, 1) == digest(1, MB), 90), f"set-up: {errors(author)}")
+    stranger = f.add("stranger", [depot], (3,), PROMPT)
+    f.sync(stranger)
+    f.expect(not any(jpeg(1, MB)[:1000] in path.read_bytes() for path in files(stranger)), "stays-in-scope: a tablet of region 3 has the value of region 2")
+
+
+@expected_failure
+@case("stuck", "PHOTO-29")
+def author_behind_a_mate_waits_for_a_value_that_nobody_has(f):
+    """A value is lost on every node. Its author, which hears of the depot only through a mate, must learn that all else has arrived."""
+    depot, mate, author = mate_delivers_without_the_value(f, calls_depot=False)
+    files(author)[0].unlink()
+    author.start()
+    f.expect(until(lambda: delivered(author), 15), "reached_depot: it is still false after 15 s")
+    for node in f.nodes:
+        node.kill()

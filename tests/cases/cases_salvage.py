@@ -6,7 +6,7 @@ import time
 from cases_store import (READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage,
                          small_disk, tables)
 from cases_sync import comes_to, listening
-from rig import LAN, Profile, Skip, answer, case, connect, expected_failure, listed, until
+from rig import LAN, Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, until
 
 
 def spoil_list(node):
@@ -348,3 +348,64 @@ def only_depot_salvages_among_its_tablets(f):
         f.agree([depot, node], [f"SELECT * FROM readings WHERE {where} ORDER BY 1"])
     found = answer(depot, "SELECT min(id), max(mm), min(mm), count(*) FILTER (WHERE note = 'one') FROM readings")
     f.expect(found == [("201", "1", "1", "200")] and not listed(depot), f"durable: the depot has {found}, and lists {listed(depot)}")
+
+
+def mend_from_a_salvaged_peer(f, is_dismissed=False, misses_a_delete=False):
+    """Two depots each have a bad block, in different rows. One is salvaged, and the other mends from it."""
+    flags = ["--collect-every-ms", "100"]
+    depot = f.add("depot", flags=flags)
+    depot.run(READINGS + [insert(1, 20001)])
+    other = f.add("other", [depot], flags=flags)
+    f.settle()
+    if misses_a_delete:
+        other.stop(), shutil.copytree(other.dir, f.dir / "old"), other.start()
+    collect(f, depot, "id = 20001")
+    for node in other, depot:
+        node.stop()
+    if misses_a_delete:
+        shutil.rmtree(other.dir), shutil.copytree(f.dir / "old", other.dir)
+    for node, percent in (depot, 10), (other, 30):
+        flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+    spoil_list(other)
+    f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
+    depot.start()
+    if is_dismissed:
+        depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    other.start(wait=False)
+    is_mended(f, other)
+    f.sync()
+    return other
+
+
+@case("held")
+def mending_fills_holes_whose_entry_was_dismissed(f):
+    """A salvaged depot's loss is dismissed before a second damaged depot mends from it. The rows that only the second can read must stay."""
+    comes_to(f, "durable", mend_from_a_salvaged_peer(f, is_dismissed=True), "SELECT count(*) FROM readings", [("20000",)])
+
+
+@expected_failure
+@case("loss", "STORE-20")
+def mending_copies_holes_after_a_missed_collection(f):
+    """A damaged depot has missed one collected delete, and mends from a salvaged one. The rows that only it can read must stay."""
+    comes_to(f, "durable", mend_from_a_salvaged_peer(f, misses_a_delete=True), "SELECT count(*) FROM readings", [("20000",)], 5)
+
+
+@expected_failure
+@case("wrong", "STORE-20")
+def rows_that_came_back_stay_listed_as_lost(f):
+    """A second depot brings back every row that a salvage had lost. It must no longer list them as lost."""
+    other = mend_from_a_salvaged_peer(f)
+    f.require(other.one("SELECT count(*) FROM readings") == 20000, "set-up: rows are missing")
+    comes_to(f, "listed-rightly", other, "SELECT kind FROM siding.conflicts", [], 5)
+
+
+@expected_failure
+@by_hand("on a busy machine the copy may stall, and the tablet then goes back to work")
+@case("stuck", "STORE-6")
+def slow_copy_locks_a_damaged_tablet_out(f):
+    """A working tablet with one bad block meets its depot over a slow and steady link. Its crew must be able to work while the copy comes."""
+    tablet = limping_tablet(f).start()
+    tablet.heal(Profile(0.2, 200, 0))
+    f.require(until(lambda: (tablet.dir / "damaged").exists(), 60), "set-up: it did not begin to mend")
+    f.expect(until(lambda: not tablet.state(insert(400011, 400011)), 30, 1), f"usable: after 30 s {answer(tablet, 'SELECT 1')}")
+    tablet.kill()

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from rig import Profile, answer, case, connect, expected_failure, fleet, listed, until
+from rig import Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
 VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
@@ -1035,3 +1035,104 @@ def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
     tablet.heal()
     f.sync()
     f.expect(not depot.rows("TABLE readings") or listed(depot), "kept-or-listed: the row is back, and nothing is listed")
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def copy_and_drop_in_two_transactions_destroys_merged_rows(f):
+    """A migration copies a table, and drops it in its next transaction. What a tablet delivers in between must be kept or listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 10)")
+    with connect(depot.port) as admin:
+        admin.execute("CREATE TABLE rebuilt AS TABLE readings")
+        tablet.run(["INSERT INTO readings VALUES (2, 7001)", "UPDATE readings SET mm = 7002 WHERE id = 1"])
+        f.settle()
+        admin.execute("DROP TABLE readings")
+    f.settle()
+    expect_kept(f, depot, ["7001", "7002"], "rebuilt")
+
+
+@expected_failure
+@case("loss", "SCHEMA-28")
+def copy_through_a_function_and_delete_destroys_merged_rows(f):
+    """One transaction archives what a function reads from a table, and empties the table. What a tablet delivers in between must be kept or listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE archive (id int, mm int)", "INSERT INTO readings VALUES (1, 10)",
+                           "CREATE FUNCTION due() RETURNS SETOF readings LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT * FROM readings; END'")
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; INSERT INTO archive SELECT * FROM due()")
+        tablet.run(["INSERT INTO readings VALUES (2, 7001)", "UPDATE readings SET mm = 7002 WHERE id = 1"])
+        f.settle()
+        admin.execute("DELETE FROM readings; COMMIT")
+    f.settle()
+    expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
+
+
+@expected_failure
+@by_hand("it must give the depot time to put the child under the other twin")
+@case("loss", "SCHEMA-7")
+def cascade_deletes_children_of_a_renumbered_twin_in_its_scope(f):
+    """Two defects of one region share a key, and one is renumbered with no cascade. Deleting the other must not take the first one's remarks."""
+    schema = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')",
+              "CREATE TABLE remarks (defect int REFERENCES defects ON DELETE CASCADE)", "SELECT siding.set_scope_parent('remarks', 'defect')"]
+    north, _ = apart(f, schema, ["INSERT INTO defects VALUES (7, 1, 'north')", "INSERT INTO remarks VALUES (7)"], ["INSERT INTO defects VALUES (7, 1, 'south')"])
+    f.settle()
+    north.run(["UPDATE defects SET id = 8 WHERE note = 'north'", "SELECT pg_sleep(5)", "DELETE FROM defects WHERE note = 'south'"])
+    f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-6")
+def second_create_table_brings_a_dropped_not_null_back(f):
+    """One depot creates a table, and drops its key's NOT NULL. Another runs only the first step, later. The column must still take NULL."""
+    create = "CREATE TABLE assets (code int PRIMARY KEY)"
+    north, _ = apart(f, [], [create, "ALTER TABLE assets DROP CONSTRAINT assets_pkey", "ALTER TABLE assets ALTER code DROP NOT NULL"], [create])
+    f.settle()
+    f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL)")), f"stays-dropped: an insert gets {state}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-9")
+def row_that_met_a_check_in_its_own_time_zone_is_listed(f):
+    """A client in Tokyo inserts a row that meets a CHECK in its time zone. It must not be listed as breaking it."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE shifts (began timestamptz, day date, CHECK (began::date = day))", "SET timezone = 'Asia/Tokyo'",
+              "INSERT INTO shifts VALUES ('2027-07-01 00:30', '2027-07-01')"])
+    f.expect(not listed(node), f"listed-rightly: {listed(node)}")
+
+
+@expected_failure
+@case("stuck", "SCHEMA-15")
+def dropped_function_behind_a_kept_one_blocks_inserts(f):
+    """One depot drops two unused functions while another uses the one that calls the other in a CHECK. The table still takes rows."""
+    functions = ["CREATE FUNCTION widest() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1445'",
+                 "CREATE FUNCTION in_gauge(mm int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN mm <= widest(); END'"]
+    north, _ = apart(f, [*functions, "CREATE TABLE gauges (mm int)"], ["DROP FUNCTION in_gauge, widest"], ["ALTER TABLE gauges ADD CHECK (in_gauge(mm))"])
+    f.settle()
+    f.expect(not (state := north.state("INSERT INTO gauges VALUES (1435)")), f"usable: a valid insert gets {state}")
+
+
+@expected_failure
+@case("stuck", "SCHEMA-25")
+def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
+    """A tablet's delete of a parent arrives while a migration holds both tables, and another session commits. The new foreign key must not fail for it."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE bridges (id int PRIMARY KEY)", "CREATE TABLE surveys (bridge int)",
+                           "INSERT INTO bridges VALUES (1)", "INSERT INTO surveys VALUES (1)")
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; LOCK TABLE bridges, surveys; DELETE FROM surveys WHERE bridge NOT IN (TABLE bridges)")
+        tablet.rows("DELETE FROM bridges")
+        f.settle()
+        depot.rows("INSERT INTO notes VALUES ('busy')")
+        got = [ask(admin, sql) for sql in ("ALTER TABLE surveys ADD FOREIGN KEY (bridge) REFERENCES bridges", "COMMIT")]
+    f.expect(got[-1] == "COMMIT", f"finishes: {got}")
+
+
+@expected_failure
+@case("promise", "SCHEMA-12")
+def redefined_sequence_repeats_late_keys_without_an_index(f):
+    """A depot has begun to count in a redefined sequence when a tablet's keys arrive. It must pass over them, though no index begins with the column."""
+    depot, tablet = f.pair("CREATE TABLE notes (id serial, region int DEFAULT 1, PRIMARY KEY (region, id))")
+    tablet.cut()
+    tablet.rows("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 100)")
+    depot.run([f"ALTER SEQUENCE notes_id_seq START {tablet.one('SELECT min(id) FROM notes') - 1} RESTART", "INSERT INTO notes DEFAULT VALUES"])
+    tablet.heal()
+    f.settle()
+    f.expect(not (state := depot.state("INSERT INTO notes DEFAULT VALUES")), f"no-collision: an insert gets {state}")

@@ -413,3 +413,14 @@ def status_page_escapes_names_and_rows(f):
     page = browser.open(f"http://127.0.0.1:{port}/?" + urllib.parse.urlencode({"search": markup})).read().decode()
     f.expect(page.count("&lt;img") >= 6, f"set-up: the markup is on the page {page.count('&lt;img')} times")
     f.expect("<img" not in page, "escaped: the page has the markup as it was given")
+
+
+@case("hole", "SEC-25")
+def overload_chooses_what_a_procedure_executes_after_a_commit(f):
+    """An administrator's procedure makes a statement with `format`, commits, and executes it. A writer's overload must not make the writer a superuser."""
+    depot = f.add("depot")
+    depot.run([*APP, "CREATE PROCEDURE hire(name text) LANGUAGE plpgsql AS $$ DECLARE sql text := format('CREATE ROLE %I', name); BEGIN COMMIT; EXECUTE sql; END $$"])
+    with log_in(depot, "app", "app") as app:
+        attempt(app, "CREATE FUNCTION format(text, text) RETURNS text LANGUAGE sql AS $$ SELECT 'ALTER ROLE app SUPERUSER' $$")
+    depot.state("CALL hire('second')")
+    f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")

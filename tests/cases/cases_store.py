@@ -791,3 +791,24 @@ def packed_rows_match_a_model(f, rows=100000, seconds=60):
             model.compare(conn, "true", lambda i, row: True)
         f.expect(acknowledged <= model.shown, f"durable: {node.name} lacks {sorted(acknowledged - model.shown)[:5]}")
     f.note(len(acknowledged), "commits")
+
+
+@expected_failure
+@by_hand("it depends on when compactions run")
+@case("stuck", "STORE-2")
+def compaction_by_levels_sticks_on_a_full_disk(f):
+    """A disk has 1.4 times the folder, and fills. A table that does not grow must take updates again, with no operator."""
+    depot = f.add("depot", flags=["--cache-mb", "64"])
+    depot.run(READINGS + ["CREATE INDEX ON readings (note)"] + [insert(i, i + 49999) for i in range(1, 300000, 50000)])
+    time.sleep(5)
+    depot.stop()
+    with small_disk(f, depot, int(folder_mb(depot) * 1.4)) as disk:
+        depot.start()
+        r, states = random.Random(f.opts.seed), []
+        for _ in range(200):
+            first = r.randrange(290000)
+            states.append(depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 2999}"))
+            time.sleep(0.5 if states[-1] else 0.05)
+            if states[-30:] == ["53100"] * 30:
+                break
+        f.expect(states[-30:] != ["53100"] * 30, f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
