@@ -17,3 +17,4 @@ the value too, and reaches a depot only through a mate, says "not yet" until the
 records, so a depot that is seeded from one that lacks the value relies on its question alone. A value that was missing when its table got
 a scope rule still goes to every node, until its row is deleted.
 `author_behind_a_mate_waits_for_a_value_that_nobody_has` and `value_that_was_missing_at_scoping_goes_to_every_tablet` are expected to fail.
+So is `author_drops_a_scope_whose_value_a_seeded_depot_lacks`: that question does not hold back an author that has lost the scope, whose `reached_depot()` is true too early.

@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
-from rig import Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
+from rig import Link, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
 
 TABLE = "CREATE TABLE photos (id int PRIMARY KEY, region int NOT NULL, note text, jpeg bytea)"
 SCOPE = "SELECT siding.set_scope_column('photos', 'region')"
@@ -1212,7 +1212,7 @@ def value_that_was_missing_at_scoping_goes_to_every_tablet(f):
     f.require(until(lambda: delivered(author) and read(depot, 1) == digest(1, MB), 90), f"set-up: {errors(author)}")
     stranger = f.add("stranger", [depot], (3,), PROMPT)
     f.sync(stranger)
-    f.expect(not any(jpeg(1, MB)[:1000] in path.read_bytes() for path in files(stranger)), "stays-in-scope: a tablet of region 3 has the value of region 2")
+    f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
 
 
 @expected_failure
@@ -1225,3 +1225,25 @@ def author_behind_a_mate_waits_for_a_value_that_nobody_has(f):
     f.expect(until(lambda: delivered(author), 15), "reached_depot: it is still false after 15 s")
     for node in f.nodes:
         node.kill()
+
+
+@expected_failure
+@by_hand("the depot's question for the value races with its acknowledgement")
+@case("loss", "PHOTO-29")
+def author_drops_a_scope_whose_value_a_seeded_depot_lacks(f):
+    """A depot is seeded from one that lacks a value, whose author has lost the scope. reached_depot() must wait for the only sound copy."""
+    depot, mate, author = mate_delivers_without_the_value(f)
+    mate.stop()
+    depot.rows("SELECT siding.set_scopes('author', ARRAY['2'])")
+    siding(f, "seed", "--data", depot.dir, f.dir / "seed")  # It is written, and fails for the value that it lacks.
+    second = f.add("second", [depot], flags=PROMPT, start=False)
+    f.require(siding(f, "restore", "--data", second.dir, f.dir / "seed").returncode == 0, "set-up: the restore failed")
+    second.invite = depot.one("SELECT siding.create_invite()")
+    second.start().sync(5)
+    depot.kill()
+    author.links = {"second": Link(f.emu, second.sync_port, Profile(1, 100, 0))}
+    author.start()
+    f.require(until(lambda: delivered(author), 90, 0.01), f"converges: {errors(author)}")
+    author.kill()
+    f.expect(files(second), "reached_depot: it was true, and the depot lacks the value")
+    second.kill()
