@@ -127,6 +127,7 @@ pub struct Savepoint {
     tick: Tick,
     locks: usize,
     timing: Timing,
+    attempt: Option<siding_store::Attempt>,
 }
 
 impl Transaction {
@@ -294,7 +295,13 @@ impl Transaction {
             tick: self.connection.0.state.lock().tick,
             locks: state.locks.len(),
             timing: state.timing.clone(),
+            attempt: state.attempt,
         }
+    }
+
+    /// A strict commit will not vouch for the writes that were attempted since the savepoint.
+    pub fn withdraw_attempts_since(&self, savepoint: &Savepoint) {
+        self.state.lock().attempt = savepoint.attempt;
     }
 
     /// Undoes writes, schema changes and locks. The savepoint stays good; later ones do not.

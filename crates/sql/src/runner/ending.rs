@@ -49,6 +49,10 @@ impl Runner {
         });
     }
 
+    pub fn withdraw_attempts_since(&self, mark: &Mark) {
+        self.transaction.withdraw_attempts_since(&mark.savepoint);
+    }
+
     pub fn roll_back_to(&self, mark: &Mark) {
         self.close_portals_since(mark.first_portal);
         self.undo_effects_since(mark.effects);

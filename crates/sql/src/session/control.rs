@@ -163,7 +163,12 @@ impl Session {
     fn roll_back_to(&mut self, name: &str) -> Result<&'static str> {
         let index = self.find_savepoint(name, "ROLLBACK TO SAVEPOINT")?;
         self.savepoints.truncate(index + 1);
-        self.runner()?.roll_back_to(&self.savepoints[index].1);
+        let (runner, (_, mark)) = (self.runner()?, &self.savepoints[index]);
+        runner.roll_back_to(mark);
+        // A write that failed may have found its work done, as a repeated INSERT finds its key.
+        if self.status != TransactionStatus::Failed {
+            runner.withdraw_attempts_since(mark);
+        }
         self.status = TransactionStatus::InBlock;
         Ok("ROLLBACK")
     }
