@@ -21,3 +21,5 @@ The test is `a_refused_update_that_is_settled_after_its_row_was_collected_is_lis
 
 **What is left.** The other order: the delete saw only the second announcement, the row was collected without the author (which takes a revocation
 or a restore), and the author's own arrives afterwards. Nothing remembers what that delete saw, so the write is listed.
+So is the write of a row that had left its scope and come back. These are marked as open: `an_update_is_not_listed_if_the_delete_saw_its_settled_copy` and
+`a_settled_update_of_a_row_that_has_moved_back_is_not_listed_if_the_delete_saw_it`.

@@ -9,3 +9,4 @@
 **Tests.** The two cases of PROM-9. It cost nothing.
 
 **What is left.** A plain SELECT between the lock and the delete does not count, so the update is then listed though it was read.
+The open case is `update_is_listed_although_a_plain_select_saw_it`.

@@ -13,3 +13,4 @@
 **What is left.** With 32 bits, a copy that is offline can still repeat values: if its original took more than the jump, if two copies of one backup jump to the
 same part, or if it is a snapshot of the whole disk and so does not know that it is a copy. It cannot know of those rows, and they are listed as `unique`. Once it has them, it
 passes over their keys.
+The open cases are `tablet_repeats_keys_after_a_second_restore` and `tablet_repeats_keys_after_a_disk_snapshot`.

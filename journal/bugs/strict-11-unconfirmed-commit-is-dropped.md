@@ -14,3 +14,4 @@ transaction of any other, it answers `Forgotten`. The peer then syncs, and keeps
 refused transaction also stays in doubt if its writer is restored before the peer has heard.
 
 **What is left.** A snapshot of the whole disk that was taken during the very run of the commit cannot be told from a crash.
+The open case is `unconfirmed_commit_is_dropped_after_a_disk_snapshot`.

@@ -13,3 +13,4 @@ transaction pass for one about roles.
 **Cost.** None beyond that of STRICT-4.
 
 **What is left.** Repeated DDL does not wait if its transaction also defines a temporary object.
+The open case is `strict_retry_beside_a_temporary_view_skips_peers`.

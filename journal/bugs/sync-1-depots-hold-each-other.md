@@ -14,5 +14,6 @@ and the simulation's scattered fleets.
 
 **What is left.** A batch goes only to a peer that holds all of its scopes, so two regional depots that overlap need a depot between them. One that is being passed on starts again
 if its link breaks. The node that holds a batch must be in contact, directly or not, when it is released. A stolen tablet can add, within its own scopes, to what a release of another name gives up.
+The first has the open case `halves_at_two_regional_depots_never_meet`.
 
 **Cost.** The protocol has a new message, `Awaits`, and manifests a new flag. A small batch's frame is kept in memory until it is applied. Halves meet about 4 s later for each hop between them.

@@ -9,5 +9,6 @@
 **Tests.** The cases `overtaking_lists_conflicts_that_never_were` and `only_work_that_relies_on_a_held_change_waits`.
 
 **What is left.** A deleted row's key is compared by its bytes, so `1.0` does not wait for the delete of `1.00`. A delete that the tablet has already collected is not seen.
+The open case is `respelled_key_overtakes_its_delete`.
 
 **Cost.** Only a deleted row's primary key is still known, so for other unique keys and for parents any held delete in that table, or update of those columns, makes the transaction wait. Each search reads the held rows of those tables.

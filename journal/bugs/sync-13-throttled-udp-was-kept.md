@@ -9,5 +9,6 @@
 **Test.** The case `throttled_udp_is_kept_beside_open_tcp`.
 
 **What is left.** Attachments, and a stream of small commits, do not set it off. Nor does UDP that is policed to more than that speed.
+The open case is `throttled_udp_is_kept_for_attachments`.
 
 **Cost.** On a link that is slow for both, a long transfer pays for two handshakes and what was in flight, once in half an hour.

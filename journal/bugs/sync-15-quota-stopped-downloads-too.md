@@ -13,5 +13,6 @@ one batch still cannot fill the disk. A first copy's are free.
 and `only_a_tablets_large_values_are_limited_and_none_for_ever`.
 
 **What is left.** A backlog whose rows alone are larger than `--staging-mb` is still refused, with an error on both sides, until that option is raised.
+The open case is `rows_beyond_the_staging_limit_never_arrive`.
 
 **Cost.** A round's terms have a new field. Values of a batch that is never applied are bounded by the quota, and no longer by the staging space alone.

@@ -11,5 +11,6 @@ gets through.
 
 **What is left.** Fellow copies are not named by a merge that forwards in over 128 scopes, and are not checked when a scope is gained. SYNC-19 is open: a writer that knows of no move can give a tablet the unmoved row directly, and nothing in that batch says that
 its other row now lives in one of that tablet's scopes.
+The first two have the open cases `rows_moved_to_many_regions_bring_half_a_transaction` and `gained_region_brings_half_a_transaction_of_moved_rows`.
 
 **Cost.** Heads have a new kind of need, which older nodes would wait for for ever, so the protocol and the formats have changed. If the forwarder is lost and the only copy is behind a regional depot that lacks the old scopes, it takes a release.

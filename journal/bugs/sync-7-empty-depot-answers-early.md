@@ -11,3 +11,4 @@ then only if every `--peer` has been caught up with, or, with no `--peer`, if no
 
 **Cost.** An empty depot with no `--peer` answers nobody until another depot has called it.
 If none is left, it needs a `--peer`, and its refusal says so.
+The open case is `emptied_depot_waits_for_a_dead_one`.

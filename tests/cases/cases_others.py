@@ -2,7 +2,7 @@
 import shutil
 import subprocess
 
-from rig import answer, case, expected_failure
+from rig import answer, case, errors, expected_failure, until
 
 
 def siding(f, *words):
@@ -65,3 +65,26 @@ def rails_driver_cannot_connect(f):
     for sql, wanted in [("SELECT count(*) > 0 FROM pg_type WHERE typinput = 'array_in(cstring,oid,integer)'::regprocedure", "t"),
                         ("SELECT count(*) FROM pg_proc WHERE proname = 'lower' AND proargtypes = ARRAY['text'::regtype]::oidvector", "1")]:
         f.expect((got := answer(node, sql)) == [(wanted,)], f"answer: {sql} gives {got}")
+
+
+@expected_failure
+@case("stuck", "PROM-4")
+def restored_depot_waits_for_an_update_in_the_depots_scope(f):
+    """A child of a duplicate parent is updated before the repair, and the depot is then restored. Its tablet must give the child back."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE p (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('p', 'region')",
+               "CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p, note text)", "SELECT siding.set_scope_parent('c', 'p')"])
+    north, south = f.add("north", [depot], (1,)), f.add("south", [depot], (2,))
+    f.settle()
+    siding(f, "backup", "--data", depot.dir, f"{depot.dir}.backup")
+    north.rows("INSERT INTO p VALUES (5, 1)")
+    south.rows("INSERT INTO p VALUES (5, 2)")
+    f.sync()
+    depot.run(["INSERT INTO c VALUES (1, 5, 'open')", "UPDATE c SET note = 'closed'", "UPDATE p SET id = 6 WHERE region = 2"])
+    f.require(f.agree([depot, north], ["SELECT * FROM c"]) and f.sync(), "set-up: the tablets must have everything")
+
+    depot.kill()
+    shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f"{depot.dir}.backup")
+    depot.start()
+    f.expect(until(lambda: answer(depot, "SELECT note FROM c") == [("closed",)], 15, 0.5), f"restored: {errors(depot)}")

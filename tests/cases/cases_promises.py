@@ -499,3 +499,16 @@ def no_label_fits_between_two_concurrent_ones(f):
     f.sync()
     third = depot.one("SELECT enum_range(NULL::urgency)::text[]")[2]
     f.expect(not (state := depot.state(f"ALTER TYPE urgency ADD VALUE 'today' BEFORE '{third}'")), f"label: {state}")
+
+
+@expected_failure
+@case("wrong", "PROM-9")
+def update_is_listed_although_a_plain_select_saw_it(f):
+    """D16: a peer's update arrives after FOR UPDATE. The transaction reads it with a plain SELECT, and deletes the row. Nothing must be listed."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT note FROM defects FOR UPDATE")
+        tablet.rows("UPDATE defects SET note = 'mended'")
+        f.require(until(lambda: conn.execute("SELECT note FROM defects").fetchall() == [("mended",)], 60), "set-up: the update did not arrive")
+        conn.execute("DELETE FROM defects; COMMIT")
+    f.expect(not listed(depot), f"listed: the transaction had read the update, and the depot lists {listed(depot)}")

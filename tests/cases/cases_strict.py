@@ -1,6 +1,7 @@
 """Strict mode, serial keys over a fleet's life, and long absences."""
 import os
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -634,3 +635,71 @@ def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):
     founder, tablet, _ = outlive_the_inviter(f, is_distrusted=True, changes_schema=True)
     f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") >= 10, 20, 0.5), f"delivers: {errors(tablet)}")
     f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
+
+
+def snapshot_disk(node):
+    """Copies the folder as it is at one moment, while the node runs."""
+    node.proc.send_signal(signal.SIGSTOP)
+    os.waitpid(node.proc.pid, os.WUNTRACED)
+    shutil.copytree(node.dir, f"{node.dir}.snapshot")
+    node.proc.send_signal(signal.SIGCONT)
+
+
+def revert_disk(node):
+    """The file by which a folder knows that it is a copy stays the same one, as with a snapshot of the whole disk."""
+    node.kill()
+    for path in list(node.dir.rglob("*")):
+        if path.is_file() and not os.path.exists(f"{node.dir}.snapshot/{path.relative_to(node.dir)}"):
+            path.unlink()
+    shutil.copytree(f"{node.dir}.snapshot", node.dir, dirs_exist_ok=True, ignore=shutil.ignore_patterns("ORIGINAL-*"))
+
+
+@expected_failure
+@case("loss", "STRICT-11")
+def unconfirmed_commit_is_dropped_after_a_disk_snapshot(f):
+    """A commit gets 08007, and its writer's disk goes back to a snapshot of the same run. The peer must show it or keep it in doubt."""
+    depot, writer = strict_pair(f)
+    f.require(not writer.state("INSERT INTO defects VALUES (2, 1, 'before')"), "set-up: the first commit was refused")
+    f.require(until(lambda: not depot.rows("TABLE siding.in_doubt"), 30), "set-up: the first commit is still in doubt")
+    snapshot_disk(writer)
+    commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (3, 1, 'new')")
+    revert_disk(writer)
+    writer.heal(LAN)
+    writer.start()
+    is_gone = lambda: not depot.rows("TABLE siding.in_doubt") and not depot.rows("SELECT * FROM defects WHERE id = 3")
+    f.expect(not until(is_gone, 60), "durable: the only copy of a committed transaction was thrown away")
+
+
+def take_keys(node, count):
+    return {key for key, in node.rows(f"SELECT nextval('defects_id_seq') FROM generate_series(1, {count})")}
+
+
+@expected_failure
+@case("promise", "STRICT-10")
+def tablet_repeats_keys_after_a_disk_snapshot(f):
+    """An offline tablet's disk goes back to a snapshot. Its serial values must be new."""
+    _, tablet = f.pair(*DEFECTS)
+    tablet.cut()
+    snapshot_disk(tablet)
+    taken = take_keys(tablet, 20_000)
+    revert_disk(tablet)
+    repeated = taken & take_keys(tablet.start(), 1000)
+    f.expect(not repeated, f"serial-keys: {len(repeated)} of 1000 keys were handed out twice")
+
+
+@expected_failure
+@case("promise", "STRICT-10")
+def tablet_repeats_keys_after_a_second_restore(f):
+    """An offline tablet is twice restored from one copy, and takes 100,000 serial values each time. They must all differ."""
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    tablet = f.add("tablet", [f.add("depot", [founder])], (1,))
+    tablet.cut()
+    back_up(tablet)
+    shutil.copytree(f"{tablet.dir}.copy", f"{tablet.dir}.spare")
+    restore(tablet)
+    taken = take_keys(tablet, 100_000)
+    os.rename(f"{tablet.dir}.spare", f"{tablet.dir}.copy")
+    restore(tablet)
+    repeated = taken & take_keys(tablet, 100_000)
+    f.expect(not repeated, f"serial-keys: {len(repeated)} of 100,000 keys were handed out twice")

@@ -553,3 +553,125 @@ def writer_that_knows_of_no_move_brings_half_a_transaction(f):
     writer.rows("UPDATE defects SET note = 'closed'")
     query = "SELECT id, note FROM defects ORDER BY id"
     f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")
+
+
+@expected_failure
+@case("wrong", "SYNC-17")
+def rows_moved_to_many_regions_bring_half_a_transaction(f):
+    """One offline UPDATE closes 140 defects that have each been handed to another region. A tablet of two of those must show both closed, or neither."""
+    depot = founder(f, *DEFECTS, "INSERT INTO defects SELECT i, 1, 'a' FROM generate_series(1, 140) i")
+    writer, mate = f.add("writer", [depot], (1,)), listening(f, "mate", [depot], (3,))
+    reader = f.add("reader", [depot, mate], (3, 4))
+    f.settle()
+    leave(writer, depot)
+    depot.rows(f"UPDATE defects SET region = id + 2 WHERE id <= {2 if CONTROL else 140}")
+    f.sync(mate, reader)
+    leave(reader, depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    writer.heal()
+    f.sync(writer, mate)
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 60), f"whole: the reader shows {reader.rows(query)}")
+
+
+@expected_failure
+@case("wrong", "SYNC-17")
+def gained_region_brings_half_a_transaction_of_moved_rows(f):
+    """One offline UPDATE closes two defects that have been handed to regions 3 and 4. A tablet of 3 that gains 4 from a stale mate must not show just one closed."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    writer, mate = f.add("writer", [depot], (1, 2)), listening(f, "mate", [depot], (4,))
+    reader = f.add("reader", [depot, mate], (3,))
+    courier = f.add("courier", [depot, mate], (5,))
+    f.settle()
+    leave(writer, depot)
+    depot.rows("UPDATE defects SET region = region + 2")
+    f.sync(mate, reader)
+    leave(mate, depot)
+    writer.rows("UPDATE defects SET note = 'closed'")
+    writer.heal()
+    query = "SELECT id, note FROM defects ORDER BY id"
+    f.require(until(lambda: reader.rows(query) == [(1, "closed")], 60), "set-up: the reader did not get its half")
+    leave(reader, depot)
+    depot.rows("SELECT siding.set_scopes('reader', ARRAY['3', '4'])")
+    f.sync(courier)
+    f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 60), f"whole: the reader shows {reader.rows(query)}")
+
+
+@expected_failure
+@case("wrong", "SYNC-12")
+def respelled_key_overtakes_its_delete(f):
+    """A held-back transaction has deleted key 1.00, and a tablet inserts 1.0. The depot must list no duplicate."""
+    depot = founder(f, DEFECTS[0].replace("id int", "id numeric"), DEFECTS[1], "INSERT INTO defects VALUES (1.00, 1, 'a'), (2, 2, 'a')")
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    leave(mate, depot)
+    mate.rows("DELETE FROM defects")
+    f.require(until(lambda: answer(tablet, "SELECT id FROM defects") == [], 30), "set-up: the tablet did not get its half")
+    tablet.rows(f"INSERT INTO defects VALUES ({'1.00' if CONTROL else '1.0'}, 1, 'again')")
+    f.expect(not until(lambda: listed(depot), 60, 0.5), f"no-false-conflict: {listed(depot)}")
+
+
+@expected_failure
+@case("stuck", "SYNC-15")
+def rows_beyond_the_staging_limit_never_arrive(f):
+    """A tablet returns with more rows than its depot's --staging-mb, in small commits. Its work must be delivered."""
+    depot = founder(f, *DEFECTS, flags=["--staging-mb", "100" if CONTROL else "1"])
+    tablet = f.add("tablet", [depot], (1,))
+    f.settle()
+    leave(tablet, depot)
+    tablet.run([bulk(1, 5000, first) for first in range(0, 100_000, 5000)])
+    tablet.heal()
+    comes_to(f, "delivers", depot, "SELECT count(*) FROM defects", [("100000",)], 15)
+
+
+@expected_failure
+@case("stuck", "SYNC-7")
+def emptied_depot_waits_for_a_dead_one(f):
+    """Both depots are lost, and one is replaced, with no --peer. Once the only tablet has brought all that is left, it must take a login."""
+    a = founder(f, *DEFECTS, name="a")
+    b = f.add("b", [a])
+    tablet = f.add("tablet", [a], (1,))
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'a')")
+    a.invite = b.one("SELECT siding.create_invite()")
+    f.settle()
+    a.kill()
+    b.kill()
+    a.enrol(wait=False)
+    if not f.expect(until(a.usable, 20, 0.5), f"answers: {getattr(a, 'refusal', None)}"):
+        a.kill()
+
+
+@by_hand("it takes over a minute")
+@expected_failure
+@case("promise", "SYNC-13")
+def throttled_udp_is_kept_for_attachments(f):
+    """A network polices UDP to 32 kbit/s and leaves TCP alone. A photograph that TCP carries in a second must not take twelve minutes."""
+    depot, tablet = f.pair("CREATE TABLE photos (id int PRIMARY KEY, jpeg bytea)", "SELECT siding.set_attachment('photos', 'jpeg')")
+    with_tcp(f, tablet, depot)
+    tablet.cut() if CONTROL else tablet.heal(Profile(0.032, 20, 0, 400))
+    tablet.rows("INSERT INTO photos VALUES (1, %s)", [os.urandom(3_000_000)])
+    comes_to(f, "delivers", tablet, "SELECT siding.reached_depot()", [("t",)])
+
+
+@expected_failure
+@case("stuck", "SYNC-1")
+def halves_at_two_regional_depots_never_meet(f):
+    """Two regional depots that overlap each hold a tablet's half of one transaction, and reach no depot. They must join the halves."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS)
+    east = listening(f, "east", [depot], (1, 2, 3))
+    west = listening(f, "west", [depot, east], (1, 2, 4))
+    hubs = {1: east, 2: west}
+    tablets = {region: f.add(f"tablet{region}", [depot, hub], (region, region + 2)) for region, hub in hubs.items()}
+    f.settle()
+    for region, hub in hubs.items():
+        leave(hub, depot)
+        leave(tablets[region], hub)
+    depot.rows("UPDATE defects SET note = 'b'")
+    for tablet in tablets.values():
+        f.require(until(lambda: answer(tablet, "SELECT note FROM defects") == [("b",)], 30), "set-up: a tablet did not get its half")
+    depot.kill()
+    for region, tablet in tablets.items():
+        tablet.rows(f"UPDATE defects SET note = 'mended'; INSERT INTO defects VALUES ({region + 2}, {region + 2 * (not CONTROL)}, 'new')")
+        tablet.heal()
+    comes_to(f, "converges", east, "SELECT note FROM defects WHERE id <= 2", [("mended",), ("mended",)], 30)
