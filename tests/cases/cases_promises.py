@@ -553,3 +553,16 @@ def late_row_that_two_nodes_move_reads_null(f):
     f.expect(not until(lambda: [row for row in tablet.rows("TABLE defects") if None in row], 8), f"whole: the tablet shows {tablet.rows('TABLE defects')}")
     mate.heal(), tablet.heal()
     f.agree([depot, tablet], ["TABLE defects"])
+
+
+@expected_failure
+@case("wrong", "PROM-9")
+def update_is_listed_although_a_plain_select_saw_it(f):
+    """D16: a peer's update arrives after FOR UPDATE. The transaction reads it with a plain SELECT, and deletes the row. Nothing must be listed."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT note FROM defects FOR UPDATE")
+        tablet.rows("UPDATE defects SET note = 'mended'")
+        f.require(until(lambda: conn.execute("SELECT note FROM defects").fetchall() == [("mended",)], 60), "set-up: the update did not arrive")
+        conn.execute("DELETE FROM defects; COMMIT")
+    f.expect(not listed(depot), f"listed: the transaction had read the update, and the depot lists {listed(depot)}")
