@@ -8,4 +8,5 @@
 
 **Test.** The case `overload_of_a_catalog_function_chooses_what_is_executed`.
 
-**Cost, and what is left.** As for SEC-25. A procedure that executes what a function of the schema returns also trusts whoever may overload that one.
+**Cost, and what is left.** As for SEC-25. A procedure that executes what a function of the schema returns also trusts whoever may overload or replace that one.
+That is open: `overload_of_an_administrators_function_chooses_what_it_executes`.

@@ -271,6 +271,18 @@ def overload_of_a_catalog_function_chooses_what_is_executed(f):
     f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
 
 
+@expected_failure
+@case("hole", "SEC-30")
+def overload_of_an_administrators_function_chooses_what_it_executes(f):
+    """The same for a function that the administrator wrote. A writer may replace that one too."""
+    depot = f.add("depot")
+    depot.run([*APP, "CREATE FUNCTION command(text) RETURNS text RETURN 'SELECT 1'"])
+    with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        attempt(app, "CREATE FUNCTION command(varchar) RETURNS text RETURN 'ALTER ROLE app SUPERUSER'")
+        attempt(administrator, "DO $$ BEGIN EXECUTE command('x'::varchar); END $$")
+    f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
+
+
 @case("hole", "SEC-7")
 def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
     """A function that invites works on a second depot if a depot's superuser wrote it, and not if a writer or a tablet's superuser did."""
