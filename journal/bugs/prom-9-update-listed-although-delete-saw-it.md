@@ -9,3 +9,4 @@
 **Tests.** The two cases of PROM-9. It cost nothing.
 
 **What is left.** A plain SELECT between the lock and the delete does not count, so the update is then listed though it was read.
+`delete_after_for_update_lists_an_update_that_it_selected` is expected to fail.

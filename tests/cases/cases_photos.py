@@ -1245,5 +1245,5 @@ def author_drops_a_scope_whose_value_a_seeded_depot_lacks(f):
     author.start()
     f.require(until(lambda: delivered(author), 90, 0.01), f"converges: {errors(author)}")
     author.kill()
-    f.expect(files(second), "reached_depot: it was true, and the depot lacks the value")
+    f.expect((found := read(second, 1)) == digest(1, MB), f"reached_depot: it was true, and the depot gives {found}")
     second.kill()

@@ -1136,3 +1136,30 @@ def redefined_sequence_repeats_late_keys_without_an_index(f):
     tablet.heal()
     f.settle()
     f.expect(not (state := depot.state("INSERT INTO notes DEFAULT VALUES")), f"no-collision: an insert gets {state}")
+
+
+@expected_failure
+@case("wrong", "PROM-9")
+def delete_after_for_update_lists_an_update_that_it_selected(f):
+    """A peer's update arrives after FOR UPDATE, and a plain SELECT shows it. The DELETE that follows has seen it, so it must not be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 0)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT * FROM readings FOR UPDATE")
+        tablet.rows("UPDATE readings SET mm = 7001")
+        f.settle()
+        f.require((got := ask(conn, "SELECT mm FROM readings")) == [("7001",)], f"set-up: the SELECT gives {got}")
+        conn.execute("DELETE FROM readings; COMMIT")
+    f.expect(not listed(depot), f"listed-unless-seen: {listed(depot)}")
+
+
+@expected_failure
+@case("promise", "SCHEMA-26")
+def snapshot_cannot_insert_into_a_table_that_was_rewritten(f):
+    """Another session rewrites a table after a REPEATABLE READ snapshot was taken. An insert into it must succeed, as in PostgreSQL."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()"])
+        got = [ask(conn, sql) for sql in ("INSERT INTO visits VALUES (2, 5)", "COMMIT")]
+    f.expect(got[-1] == "COMMIT", f"as-postgresql: {got}")
