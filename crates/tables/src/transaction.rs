@@ -118,6 +118,8 @@ struct State {
     has_peers: Option<bool>,
     /// What it has set out to write, if this node is strict.
     attempt: Option<siding_store::Attempt>,
+    /// The part of that which no savepoint takes back.
+    kept_attempt: Option<siding_store::Attempt>,
     warnings: Vec<String>,
 }
 
@@ -301,7 +303,14 @@ impl Transaction {
 
     /// A strict commit will not vouch for the writes that were attempted since the savepoint.
     pub fn withdraw_attempts_since(&self, savepoint: &Savepoint) {
-        self.state.lock().attempt = savepoint.attempt;
+        let state = &mut *self.state.lock();
+        state.attempt = savepoint.attempt.max(state.kept_attempt);
+    }
+
+    /// A strict commit will vouch for the writes that were attempted so far, whatever is rolled back later.
+    pub fn keep_attempts(&self) {
+        let state = &mut *self.state.lock();
+        state.kept_attempt = state.attempt;
     }
 
     /// Undoes writes, schema changes and locks. The savepoint stays good; later ones do not.

@@ -166,9 +166,10 @@ impl Session {
         let (runner, (_, mark)) = (self.runner()?, &self.savepoints[index]);
         runner.roll_back_to(mark);
         // A write that failed may have found its work done, as a repeated INSERT finds its key.
-        if self.status != TransactionStatus::Failed {
-            runner.withdraw_attempts_since(mark);
+        if self.status == TransactionStatus::Failed {
+            runner.transaction.keep_attempts();
         }
+        runner.withdraw_attempts_since(mark);
         self.status = TransactionStatus::InBlock;
         Ok("ROLLBACK")
     }
