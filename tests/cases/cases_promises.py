@@ -500,6 +500,35 @@ def snapshot_shows_half_of_its_own_nodes_migration(f):
 
 
 @expected_failure
+@case("wrong", "PROM-50")
+def snapshot_casts_values_that_its_nodes_migration_had_replaced(f):
+    """B9: another session turns metres into millimetres and then casts the column to int. An older snapshot must not read 1.435 as 1."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE gauges (width numeric)", "INSERT INTO gauges VALUES (1.435)"])
+    with connect(node.port) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["BEGIN", "UPDATE gauges SET width = width * 1000", "ALTER TABLE gauges ALTER width TYPE int", "COMMIT"])
+        try:
+            got = reader.execute("SELECT width::text FROM gauges").fetchall()
+        except psycopg.errors.SerializationFailure:
+            return
+    f.expect(got in ([("1.435",)], []), f"snapshot: 1.435 was read as {got}")
+
+
+@expected_failure
+@case("promise", "PROM-51")
+def insert_fails_after_its_own_nodes_using(f):
+    """D12: another session converts a column with USING after a snapshot was taken. An INSERT that reads nothing must succeed, as in PostgreSQL."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE limits (speed int)", "INSERT INTO limits VALUES (100)"])
+    with connect(node.port) as writer:
+        writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.rows("ALTER TABLE limits ALTER speed TYPE numeric USING speed * 1.61")
+        state = writer.pgconn.exec_(b"INSERT INTO limits VALUES (80); COMMIT").error_field(ord("C"))
+    f.expect(state is None, f"as-postgresql: the INSERT gave {state}")
+
+
+@expected_failure
 @case("promise", "PROM-16")
 def no_label_fits_between_two_concurrent_ones(f):
     """D27, D41: two depots each add a label at one place of an enum. A third label must fit between those two."""

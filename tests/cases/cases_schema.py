@@ -849,6 +849,22 @@ def lock_hides_merges_from_a_stable_function(f):
         f.expect((got := ask(conn, "SELECT total()")) == [("1",)], f"read-committed: {got}")
 
 
+@expected_failure
+@case("loss", "SCHEMA-50")
+def update_from_a_copy_erases_a_row_that_passed_the_lock(f):
+    """A migration copies a column, and writes it back with a function. A row that a tablet delivers in between must keep its value, or be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE notes (body text)", "INSERT INTO readings VALUES (1, -1)",
+                           "CREATE FUNCTION mended(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN abs(n); END'")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; ALTER TABLE readings ADD raw int; UPDATE readings SET raw = mm")
+        tablet.run(["INSERT INTO readings VALUES (2, 7002); INSERT INTO notes VALUES ('late')"])
+        f.sync()
+        conn.execute("UPDATE readings SET mm = mended(raw); ALTER TABLE readings DROP raw; COMMIT")
+    f.sync()
+    found = lambda: (answer(depot, "TABLE readings"), listed(depot))  # noqa: E731
+    f.expect(until(lambda: "7002" in str(found()), 5), f"kept-or-listed: {found()}")
+
+
 @case("stuck", "SCHEMA-25")
 def merged_row_fails_a_migration_on_a_busy_depot(f):
     """Rows arrive between a migration's UPDATE and its new constraints, and another session commits. It must finish, and they must be listed."""
