@@ -5,7 +5,7 @@ import time
 
 from cases_store import (READINGS, comes_back, flip, folder_mb, insert, limping_tablet, log, manifest, preloaded, records, salvage,
                          small_disk, tables)
-from cases_sync import comes_to, listening
+from cases_sync import CONTROL, back_up, comes_to, listening, restore
 from rig import LAN, Profile, Skip, answer, by_hand, case, connect, expected_failure, listed, until
 
 
@@ -409,3 +409,59 @@ def slow_copy_locks_a_damaged_tablet_out(f):
     f.require(until(lambda: (tablet.dir / "damaged").exists(), 60), "set-up: it did not begin to mend")
     f.expect(until(lambda: not tablet.state(insert(400011, 400011)), 30, 1), f"usable: after 30 s {answer(tablet, 'SELECT 1')}")
     tablet.kill()
+
+
+def mend_from_a_restored_depot(f):
+    """A tablet's mate has one scope's part of its transaction. The tablet then mends from a depot that has lost the transaction,
+    and a delete in each scope that all had collected. Every row is saved."""
+    flags = ["--collect-every-ms", "100"]
+    depot = f.add("depot", flags=flags)
+    depot.run(READINGS + [insert(1, 20000).replace("i, 1,", "i, 2,"), insert(20001, 20001)])
+    tablet = listening(f, "tablet", [depot], (1, 2))
+    mate = f.add("mate", [depot, tablet], (1,))
+    f.settle()
+    back_up(f, depot)
+    if not CONTROL:
+        collect(f, depot, "id >= 20000")
+    tablet.rows("INSERT INTO readings VALUES (-1, 1, 0, 'one part'), (-2, 2, 0, 'the other')")
+    f.sync()
+    mate.cut()
+    tablet.stop()
+    restore(f, depot)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_list(tablet)
+    tablet.start(wait=False)
+    is_mended(f, tablet)
+    f.require(comes_to(f, "durable", depot, "SELECT id FROM readings WHERE id < 0 ORDER BY id", [("-2",), ("-1",)]), "set-up: rows are lost")
+    mate.rows("UPDATE readings SET mm = 7 WHERE id = -1")
+    mate.heal()
+    mate.rows("SELECT siding.sync_now()")
+    return depot
+
+
+@expected_failure
+@case("stuck", "STORE-40")
+def mate_waits_for_places_that_a_salvage_gave_up(f):
+    """Nothing is lost, so the mate's work must reach the depot with no siding.release. CONTROL: nothing is collected."""
+    depot = mend_from_a_restored_depot(f)
+    comes_to(f, "resumes", depot, "SELECT mm FROM readings WHERE id = -1", [("7",)], 20)
+
+
+@case("held")
+def release_ends_the_wait_for_places_that_a_salvage_gave_up(f):
+    """The way out of STORE-40."""
+    depot = mend_from_a_restored_depot(f)
+    has_arrived = lambda: depot.one("SELECT mm FROM readings WHERE id = -1") == 7  # noqa: E731
+    is_released = lambda: not depot.state("SELECT siding.release('mate')")  # noqa: E731
+    f.require(until(lambda: has_arrived() or is_released() and has_arrived(), 60, 1), f"released: {answer(depot, 'SELECT * FROM siding.peers')}")
+    f.sync()
+    f.agree(f.nodes, ["SELECT * FROM readings WHERE region = 1"])
+
+
+@expected_failure
+@case("wrong", "STORE-41")
+def mending_from_a_restored_depot_revives_a_collected_row(f):
+    """Only the damaged database still knows of the delete in scope 2. The row must stay deleted, or a loss be listed."""
+    depot = mend_from_a_restored_depot(f)
+    is_right = lambda: not depot.rows("SELECT 1 FROM readings WHERE id = 20000") or listed(depot)  # noqa: E731
+    f.expect(until(is_right, 10, 0.5), "stays-deleted: the row is back, and nothing is listed")
