@@ -8,11 +8,12 @@ Commits waited for compaction whether or not one could run.
 **Fix.**
 
 - A node that starts with less than three times its database compacts by levels, a few files at a time. One that gets down to two and a half times while it runs restarts itself to do that.
-  Compaction makes files of about a thirty-second of the database, from 4 to 64 MB, so that each can be rewritten in little room.
+  Compaction makes files of about a thirty-second of the database, from 1 to 64 MB, so that each can be rewritten in little room.
+  The least was 4 MB at first. One compaction could then take half of a 30 MB database, and the second test failed about once in 50 runs, or 13 times in 16 with a fifth less room.
 - Nothing waits for a compaction that is not running, and a commit of up to 51,200 rows waits 200 ms at most.
 - docs/deploying.md asks for four times the folder, which mending needs too (STORE-5). A node with less logs a warning.
 
-**Tests.** `compaction_stops_on_a_disk_of_twice_the_folder`, `compaction_goes_on_when_a_running_node_outgrows_its_disk`.
+**Tests.** `compaction_stops_on_a_disk_of_twice_the_folder`, `compaction_goes_on_when_a_running_node_outgrows_its_disk`, `compaction_of_a_small_database_goes_on_in_less_room_than_it_takes`.
 
 **Cost.** Levels rewrite more than tiers, and compaction is not put off during a burst of merges, so merging is slower on a tight disk. That was not measured. The restart cuts clients off once.
 

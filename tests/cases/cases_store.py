@@ -393,13 +393,24 @@ def compaction_stops_on_a_disk_of_twice_the_folder(f):
 @case("stuck", "STORE-2")
 def compaction_goes_on_when_a_running_node_outgrows_its_disk(f):
     """The disk is roomy at the start, and then something else takes most of it. The node must say so, and go on compacting."""
+    outgrow_disk(f, free_share=1)
+
+
+@by_hand("it is a harder form of the case above, and as slow")
+@case("stuck", "STORE-2")
+def compaction_of_a_small_database_goes_on_in_less_room_than_it_takes(f):
+    """The same with less left free than the folder takes."""
+    outgrow_disk(f, free_share=0.8)
+
+
+def outgrow_disk(f, free_share):
     depot = f.add("depot", flags=["--cache-mb", "64"])
     depot.run(READINGS + ["CREATE INDEX ON readings (note)"])
     depot.stop()
     with small_disk(f, depot, 300) as disk:
         depot.start().run([insert(i, i + 49999) for i in range(1, 300000, 50000)])
         time.sleep(5)
-        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder_mb(depot) * 2**20)))
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder_mb(depot) * free_share * 2**20)))
         r, states = random.Random(f.opts.seed), []
         for _ in range(300):
             first = r.randrange(290000)
