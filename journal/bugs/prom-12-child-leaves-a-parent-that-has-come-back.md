@@ -2,7 +2,7 @@
 
 **How it showed.** A parent left a region and came back. A depot that had heard only of the first move got a tablet's new child, and sent it after the parent. The tablet knew
 of both moves, and showed the parent without the child. Nothing is lost, and the child returns once a node of both regions has heard of everything. Seeds 1012 and 1015 of
-`record.py`, which used to excuse this. 737ac3f has it too.
+`record.py`, which used to excuse this. 737ac3f has it too. Seeds 1101 and 1131 have the same history.
 
 **Cause.** The depot's drag (`store/src/crdt/location.rs`) is a relocation like any other. A node that holds only the old region takes it, although it knows that the parent's
 move has been undone, and cannot drag the child back from a region that it lacks.

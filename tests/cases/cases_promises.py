@@ -6,7 +6,7 @@ import threading
 import time
 
 import psycopg
-from rig import LAN, Profile, answer, case, connect, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
 LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, speed int, unit text)", "INSERT INTO limits VALUES (1, 100, 'mph'), (2, 60, 'mph')"]
@@ -595,3 +595,37 @@ def update_is_listed_although_a_plain_select_saw_it(f):
         f.require(until(lambda: conn.execute("SELECT note FROM defects").fetchall() == [("mended",)], 60), "set-up: the update did not arrive")
         conn.execute("DELETE FROM defects; COMMIT")
     f.expect(not listed(depot), f"listed: the transaction had read the update, and the depot lists {listed(depot)}")
+
+
+def depot_lost_after_delete_met_move(f, first_region):
+    other = f.add("other")
+    other.run([*DEFECTS, f"INSERT INTO defects VALUES (1, {first_region}, 'open')", "UPDATE defects SET region = 2"])
+    depot = f.add("depot", [other])
+    tablet = f.add("tablet", [depot, other], (2, 3))
+    f.settle()
+    depot.cut(), tablet.cut()
+    tablet.rows("UPDATE defects SET region = 3")
+    depot.rows("DELETE FROM defects")
+    tablet.links["depot"].heal()
+    f.require(until(lambda: depot.rows("SELECT 1 FROM siding.conflicts") and not tablet.rows("TABLE defects"), 30), "set-up: the delete did not meet the move")
+    time.sleep(2)
+    depot.kill()
+    tablet.links["other"].heal()
+    tablet.rows("INSERT INTO defects VALUES (2, 3, 'open')")
+    is_delivered = lambda: other.rows("SELECT id FROM defects") == [(2,)] and not other.rows("SELECT 1 FROM siding.peers WHERE held_back")  # noqa: E731
+    f.expect(until(is_delivered, 20), f"converges: {other.rows('SELECT id FROM defects')}; {other.rows('SELECT last_error FROM siding.peers WHERE held_back')}")
+
+
+@expected_failure
+@by_hand("it must give the depot time to forward the delete")
+@case("stuck", "PROM-60")
+def lost_copy_of_a_delete_holds_tablet(f):
+    """B11, D20: a depot deletes a defect that came from region 1, meets a tablet's move of it, and is lost. The tablet has all that any client wrote."""
+    depot_lost_after_delete_met_move(f, 1)
+
+
+@by_hand("it must give the depot time to forward the delete")
+@case("held")
+def control_lost_delete_of_a_row_that_had_not_moved(f):
+    """The same if the defect was never in region 1."""
+    depot_lost_after_delete_met_move(f, 2)
