@@ -13,3 +13,5 @@ The next peer then sends a live set, which removes the rows. The depot shows the
 
 **What is left: STORE-23, open.** If no other node holds the scope, the rows stay. Nothing that is left tells them from the live rows beside them, so no fix is possible short of dropping those too.
 The case is `lost_file_revives_rows_that_no_other_node_had`. The fix also needs the list of files or its copy, to know what the lost file had.
+
+The sweep in `store/tests/store/damage.rs` met STORE-23 once, when compaction had not yet merged its deletes with their rows. It now excuses revived rows only then, with no copy, and if a loss is listed.

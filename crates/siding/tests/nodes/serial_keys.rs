@@ -561,7 +561,7 @@ fn nextval_is_above_a_late_key_that_a_busy_node_has_counted_to() {
     for node in [&other.0, &founder, &busy.0, &other.0] {
         sync_all(&[&busy, &other]);
         let key = node.number("SELECT setval('t_id_seq', max(id)) FROM t");
-        assert!(key > 600_000_000);
+        assert!(key > 600_000_000, "{} has up to {key}", node.name());
         let next = node.number("INSERT INTO t DEFAULT VALUES RETURNING id");
         assert!(next > key, "{} took {next} after {key}", node.name());
     }
