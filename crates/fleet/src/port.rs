@@ -5,7 +5,7 @@
 //! one against other processes of this kind. The kernel drops the claim when its holder ends.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::ops::{Range, RangeInclusive};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixDatagram};
@@ -40,19 +40,26 @@ impl Port {
             "siding-port-{number}"
         ))?)?;
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, number));
-        let in_use = |error: io::Error| error.kind() == io::ErrorKind::AddrInUse;
-        if TcpListener::bind(address).is_err_and(in_use)
-            || UdpSocket::bind(address).is_err_and(in_use)
-        {
+        // Binding is no way to find out: a child that another thread is starting would keep the socket until its exec.
+        if TcpStream::connect(address).is_ok() || is_bound_for_udp(number) {
             return Err(io::ErrorKind::AddrInUse.into());
         }
-        // A child that another thread is forking holds a copy of those probes until it executes its program.
+        // A child that another thread is forking holds a copy of any socket that was just closed until it executes its program.
         crate::process::wait_for_forks();
         Ok(Self {
             address,
             _claim: claim,
         })
     }
+}
+
+fn is_bound_for_udp(number: u16) -> bool {
+    let suffix = format!(":{number:04X}");
+    ["/proc/net/udp", "/proc/net/udp6"].iter().any(|table| {
+        let table = std::fs::read_to_string(table).unwrap_or_default();
+        let mut addresses = table.lines().filter_map(|it| it.split_whitespace().nth(1));
+        addresses.any(|address| address.ends_with(&suffix))
+    })
 }
 
 /// The ports that the kernel gives to outgoing connections.
