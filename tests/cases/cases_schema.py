@@ -1011,7 +1011,6 @@ def cascade_deletes_child_that_is_older_than_the_twin(f):
     renumber_one_twin_and_delete_the_other(f, north)
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
     """The same where the twin came first, so that nothing tells whose the child is. It goes with the wrong one, unlisted."""
@@ -1107,8 +1106,6 @@ def copy_through_a_function_and_delete_destroys_merged_rows(f):
     expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
 
 
-@expected_failure
-@by_hand("it must give the depot time to put the child under the other twin")
 @case("loss", "SCHEMA-7")
 def cascade_deletes_children_of_a_renumbered_twin_in_its_scope(f):
     """Two defects of one region share a key, and one is renumbered with no cascade. Deleting the other must not take the first one's remarks."""
@@ -1118,6 +1115,65 @@ def cascade_deletes_children_of_a_renumbered_twin_in_its_scope(f):
     f.settle()
     north.run(["UPDATE defects SET id = 8 WHERE note = 'north'", "SELECT pg_sleep(5)", "DELETE FROM defects WHERE note = 'south'"])
     f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
+
+
+@case("loss", "SCHEMA-7")
+def renumbered_twin_keeps_its_children_in_every_order(f):
+    """One twin is renumbered with no cascade, and the other is deleted: in one transaction or two, with or without a note of the parent,
+    and where the other had itself been renumbered. The first one's remark must stay, and be listed."""
+    forms = list(itertools.product(("together", "apart"), ("noted", "unnoted"), ("inserted", "renumbered")))
+    schema, on_south, on_north = [], [], []
+    for n, (_, note, twin) in enumerate(forms):
+        key = f"ALTER TABLE remarks{n} ADD FOREIGN KEY (defect) REFERENCES defects{n} ON DELETE CASCADE"
+        schema += [f"CREATE TABLE defects{n} (id int PRIMARY KEY, note text)", f"CREATE TABLE remarks{n} (defect int)",
+                   f"CREATE TABLE photos{n} (defect int REFERENCES defects{n})", *[key] * (note == "noted")]
+        on_south += [f"INSERT INTO defects{n} VALUES ({7 if twin == 'inserted' else 6}, 'south')", f"UPDATE defects{n} SET id = 7"]
+        on_north += [f"INSERT INTO defects{n} VALUES (7, 'north')", f"INSERT INTO remarks{n} VALUES (7)", *[key] * (note == "unnoted")]
+    _, north = apart(f, schema, on_south, on_north)
+    f.sync()
+    for n, form in enumerate(forms):
+        steps = [f"UPDATE defects{n} SET id = 8 WHERE note = 'north'", f"DELETE FROM defects{n} WHERE note = 'south'"]
+        north.run([f"BEGIN; {'; '.join(steps)}; COMMIT"] if form[0] == "together" else steps)
+        kept = north.rows(f"TABLE remarks{n}"), north.one(f"SELECT count(*) FROM siding.conflicts WHERE table_name::text = 'remarks{n}'")
+        f.expect(kept == ([(7,)], 1), f"kept-and-listed: {form} gives {kept}")
+
+
+@case("wrong", "SCHEMA-7")
+def twins_renumbered_at_once_take_their_own_children(f):
+    """One statement renumbers both twins, with a cascade. Each must take its own remarks."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text)", "CREATE TABLE remarks (defect int, note text)", CASCADE],
+                     *([f"INSERT INTO {table} VALUES (7, '{name}')" for table in ("defects", "remarks")] for name in ("north", "south")))
+    f.sync()
+    north.rows("UPDATE defects SET id = CASE note WHEN 'north' THEN 8 ELSE 9 END")
+    remarks = north.rows("TABLE remarks ORDER BY note")
+    f.expect(remarks == [(8, "north"), (9, "south")] and not listed(north), f"right-parent: {remarks}, {listed(north)}")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_spares_old_children_of_an_unseen_twin(f):
+    """A defect and its order are older than the fleet. A tablet of another region inserts and deletes a defect with that key. The order must stay,
+    while that of the tablet's own old defect goes with it."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "CREATE TABLE orders (defect int)", "INSERT INTO orders VALUES (6), (7)", "INSERT INTO defects VALUES (6, 1), (7, 2)",
+                           "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE")
+    tablet.run(["INSERT INTO defects VALUES (7, 1)", "DELETE FROM defects"])
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
+
+
+@case("held", "SCHEMA-7")
+def cascade_reaches_children_that_are_older_than_a_renumbered_twin(f):
+    """A twin came and was renumbered. The first row's old remarks still go with it, also in a transaction that makes its keys anew."""
+    depot, tablet = f.pair(*TWINS, *NORTHS_DEFECT, "INSERT INTO defects VALUES (1, 'other')", "INSERT INTO remarks VALUES (1)")
+    tablet.cut()
+    tablet.run(["INSERT INTO defects VALUES (9, 'south')"])
+    depot.run(["UPDATE defects SET id = 9 WHERE id = 7"])
+    tablet.heal()
+    f.sync()
+    depot.run(["UPDATE defects SET id = 8 WHERE note = 'south'", "DELETE FROM defects WHERE note = 'north'",
+               f"BEGIN; ALTER TABLE defects DROP CONSTRAINT defects_pkey CASCADE; ALTER TABLE defects ADD PRIMARY KEY (id); {CASCADE};"
+               "UPDATE defects SET id = 2 WHERE id = 1; COMMIT"])
+    f.expect(depot.rows("TABLE remarks") == [(2,)] and not listed(depot), f"cascades: {depot.rows('TABLE remarks')}, {listed(depot)}")
 
 
 @expected_failure

@@ -286,6 +286,22 @@ pub(crate) fn has_entry(
     Ok(entries.advance().map_err(from_store)?.is_some())
 }
 
+/// The committed rows of a table that have given up the key with this hash.
+pub(crate) fn former_holders(
+    stored: &siding_store::Snapshot,
+    table: Oid,
+    former_key: KeyHash,
+) -> Result<Vec<RowId>> {
+    let span = Span::prefixed(&[table.to_be_bytes(), former_key.to_be_bytes()].concat());
+    let mut entries = stored.entry_reader(PREFIX);
+    entries.seek(&span.start, Some(&span.end), Direction::Forward);
+    let mut rows = Vec::new();
+    while let Some((entry, _)) = entries.advance().map_err(from_store)? {
+        rows.extend(entry.last_chunk().map(|id| RowId(u128::from_be_bytes(*id))));
+    }
+    Ok(rows)
+}
+
 /// Whether a row acknowledges any parent.
 pub(crate) fn has_acknowledgement(document: &Document) -> bool {
     let mut cells = document.cells().iter();

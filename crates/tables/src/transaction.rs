@@ -97,6 +97,10 @@ struct State {
     checks: Vec<Check>,
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
+    /// The children that an action of each foreign key has left to its parent's twin.
+    left_to_twins: foldhash::HashSet<(Oid, siding_store::RowId)>,
+    /// When each statement of DDL ran, in the order of their ends.
+    ddl_statements: Vec<std::ops::Range<Tick>>,
     /// The catalog with `definitions`, and the version of the one that it was made from.
     catalog: Option<(u64, Arc<Catalog>)>,
     sweeps: Vec<(Tick, Sweep)>,

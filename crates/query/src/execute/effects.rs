@@ -376,7 +376,14 @@ impl Effects {
                 && !is_kept
                 && key.on_update == ReferentialAction::Restrict
             {
-                refuse_respelling(host, writer.table()?, constraint, key, old, new)?;
+                refuse_respelling(
+                    host,
+                    writer.table()?,
+                    constraint,
+                    key,
+                    (parent.id, old),
+                    new,
+                )?;
             }
             if is_kept
                 || matches!(
@@ -389,11 +396,10 @@ impl Effects {
             if host.transaction().ignores_foreign_keys(writer.table()?) {
                 break;
             }
-            let renumbered =
-                (new.is_some() && key.on_update == ReferentialAction::Cascade).then_some(parent.id);
-            let rows = host
-                .transaction()
-                .referencing_rows(constraint, old, renumbered)?;
+            let cascades = new.is_some() && key.on_update == ReferentialAction::Cascade;
+            let rows =
+                host.transaction()
+                    .referencing_rows(constraint, (parent.id, old), cascades)?;
             let children: Vec<_> = rows
                 .iter()
                 .map(|row| (row.id, saved(&row.values, &key.columns).collect()))
@@ -628,7 +634,7 @@ fn refuse_respelling(
     parent: &Arc<Table>,
     constraint: &Arc<Constraint>,
     key: &ForeignKey,
-    old: &[Value],
+    (row, old): (siding_tables::RowId, &[Value]),
     new: &[Value],
 ) -> Result<()> {
     let is_equal = key.parent_columns.iter().all(|it| old[*it] == new[*it]);
@@ -636,7 +642,7 @@ fn refuse_respelling(
     if !is_equal
         || transaction.ignores_foreign_keys(parent)
         || transaction
-            .referencing_rows(constraint, old, None)?
+            .referencing_rows(constraint, (row, old), false)?
             .is_empty()
     {
         return Ok(());

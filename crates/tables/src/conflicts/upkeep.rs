@@ -6,15 +6,15 @@
 //! all write the same. Several depots may, and their writes merge.
 
 use siding_store::{
-    Cell, Document, Dot, HybridTimestamp, Location, RowId, RowKey, ScopeId, Version, WriteSet,
-    WriterId, system_clock,
+    Cell, ColumnId, Document, Dot, HybridTimestamp, Location, RowId, RowKey, ScopeId, Version,
+    WriteSet, WriterId, system_clock,
 };
 use siding_values::{Result, SqlState, Value, cell, error};
 
 use crate::catalog::{Column, Fill, ScopeRule, Table};
 use crate::errors::from_store;
 use crate::heirs::Succession;
-use crate::keys::Reference;
+use crate::keys::{Link, Reference};
 use crate::layout::{LazyRow, RowBuffers};
 use crate::renumbering::Parentage;
 use crate::scopes::{self, Locator};
@@ -56,6 +56,14 @@ fn failed_default() -> Vec<u8> {
     bytes
 }
 
+/// False if a child's key was written after its location, which then says nothing of its parent.
+fn was_located_by_its_key(link: &Link, child: &Document) -> bool {
+    let written_at = |cell| child.cell(cell).map(|it| it.version.time.micros);
+    let located_at = written_at(ColumnId::RELOCATION).or(written_at(ColumnId::LOCATION));
+    let columns = link.key.columns.iter().map(|it| &link.child.columns[*it]);
+    columns.map(|it| written_at(it.storage.cell)).max() <= Some(located_at)
+}
+
 pub(super) struct Upkeep<'a> {
     pub snapshot: &'a Snapshot,
 }
@@ -75,8 +83,15 @@ impl Upkeep<'_> {
         if let Some(location) = self.rightful_location(table, key.row, &document)? {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
+            let scope_key = table.scope_key.as_ref();
+            let mut former_parent = None;
+            if let Some(link) = scope_key.and_then(|it| self.snapshot.catalog().link(it))
+                && was_located_by_its_key(&link, &document)
+            {
+                former_parent = self.snapshot.note_of_former_parent(&link, key.row)?;
+            }
             draft
-                .update::<&[u8]>(key, &document, location, [])
+                .update(key, &document, location, former_parent)
                 .map_err(from_store)?;
             let withdrawal = scopes::withdrawal((table, key), &document, location.scope, |_| true);
             draft.adopt(key, withdrawal).map_err(from_store)?;

@@ -16,6 +16,7 @@ use crate::catalog::Table;
 use crate::errors::{concurrent, from_store};
 use crate::heirs::Succession;
 use crate::keys::{Link, Reference};
+use crate::layout::CellSource;
 use crate::locks::{RowLock, Subject, TableLock, Wait};
 use crate::renumbering::Parentage;
 use crate::scopes::Locator;
@@ -230,6 +231,9 @@ impl Transaction {
         }
         let mut changes = Vec::new();
         push_change(&mut changes, ColumnId::LOCATION, |_| {});
+        if row.version.cell_value(link.parent_cell())?.is_some() {
+            push_change(&mut changes, link.parent_cell(), |_| {});
+        }
         self.log(link.child, child, row.version.changed(&mut changes), false)?;
         self.forget_parents();
         Ok(true)

@@ -10,9 +10,14 @@
 //! ```text
 //! | the parent's row id: 16 | a hash of the child's key, so that a later key is not taken for it: 4 |
 //! ```
+//!
+//! The first kind gets that cell too, when a depot's upkeep takes it from a parent that lives on.
+//!
+//! Where nothing names the parent, times and authors may. If they leave it in doubt, an action spares the
+//! child, which is then listed as an orphan.
 
 use siding_members::Roster;
-use siding_store::{ColumnId, RowId, ScopeId};
+use siding_store::{ColumnId, NodeId, RowId, ScopeId};
 use siding_values::Result;
 
 use super::Transaction;
@@ -22,7 +27,7 @@ use crate::catalog::{Catalog, ReferentialAction, ScopeRule, Table};
 use crate::errors::from_store;
 use crate::keys::{Link, Reference};
 use crate::layout::CellSource;
-use crate::renumbering::Parentage;
+use crate::renumbering::{self, Parentage};
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
 
@@ -32,7 +37,7 @@ pub(super) fn is_same_row(one: RowId, other: RowId) -> bool {
 }
 
 impl Link<'_> {
-    fn has_action(&self) -> bool {
+    pub(super) fn has_action(&self) -> bool {
         let acts = |action| {
             !matches!(
                 action,
@@ -43,7 +48,7 @@ impl Link<'_> {
     }
 
     /// The child's cell that names its parent.
-    fn parent_cell(&self) -> ColumnId {
+    pub(super) fn parent_cell(&self) -> ColumnId {
         let content = ("parent", self.child_key().acknowledgement_cell().0);
         ColumnId(hash_within(
             &content,
@@ -60,6 +65,29 @@ impl Link<'_> {
         }
         Ok(hash_within(&cells, 0, u32::MAX).to_be_bytes())
     }
+
+    /// What [`Self::parent_cell`] holds to name `parent`.
+    fn note_of(&self, child: &RowVersion, parent: RowId) -> Result<Vec<u8>> {
+        Ok([&parent.0.to_be_bytes()[..], &self.hash_of_key(child)?].concat())
+    }
+
+    /// The row that the child's cell names, unless its key has changed since.
+    fn noted_parent(&self, child: &RowVersion) -> Result<Option<RowId>> {
+        let bytes = child.cell_value(self.parent_cell())?.unwrap_or_default();
+        match bytes.split_first_chunk() {
+            Some((row, hash)) if *hash == self.hash_of_key(child)? => {
+                Ok(Some(RowId(u128::from_be_bytes(*row))))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+/// The last committed write of a row's key.
+#[derive(Clone, Copy)]
+struct KeyWrite {
+    micros: u64,
+    node: Option<NodeId>,
 }
 
 impl Snapshot {
@@ -68,29 +96,58 @@ impl Snapshot {
         let Some(version) = self.version(link.child, child)? else {
             return Ok(None);
         };
-        if link.decides_scope() {
-            let location = version
-                .seen()?
-                .location()
-                .filter(|_| version.change(ColumnId::LOCATION).is_none());
-            let parent = location
-                .and_then(|it| it.parent)
-                .filter(|it| it.table.0 == link.parent.oid);
-            return Ok(parent.map(|it| it.row));
+        let noted = link.noted_parent(&version)?;
+        if noted.is_some() || !link.decides_scope() {
+            return Ok(noted);
         }
-        let bytes = version.cell_value(link.parent_cell())?.unwrap_or_default();
-        match bytes.split_first_chunk() {
-            Some((row, hash)) if *hash == link.hash_of_key(&version)? => {
-                Ok(Some(RowId(u128::from_be_bytes(*row))))
-            }
-            _ => Ok(None),
+        let location = version
+            .seen()?
+            .location()
+            .filter(|_| version.change(ColumnId::LOCATION).is_none());
+        let parent = location
+            .and_then(|it| it.parent)
+            .filter(|it| it.table.0 == link.parent.oid);
+        Ok(parent.map(|it| it.row))
+    }
+
+    /// For a child that is about to be put under another row: the cell that goes on naming the row that
+    /// it was written under, if that lives on.
+    pub(crate) fn note_of_former_parent(
+        &self,
+        link: &Link,
+        child: RowId,
+    ) -> Result<Option<(ColumnId, Vec<u8>)>> {
+        if link.has_action()
+            && let Some(former) = self.written_under(link, child)?
+            && self.version(link.parent, former)?.is_some()
+            && let Some(version) = self.version(link.child, child)?
+        {
+            return Ok(Some((link.parent_cell(), link.note_of(&version, former)?)));
         }
+        Ok(None)
+    }
+
+    fn key_write(&self, table: &Table, row: RowId, columns: &[usize]) -> Result<Option<KeyWrite>> {
+        let document = self.stored.document(table.key(row)).map_err(from_store)?;
+        let cells = columns.iter().map(|it| table.columns[*it].storage.cell);
+        let cells = cells.filter_map(|it| document.cell(it));
+        let Some(last) = cells.max_by_key(|cell| cell.version) else {
+            return Ok(None);
+        };
+        Ok(Some(KeyWrite {
+            micros: last.version.time.micros,
+            node: self
+                .stored
+                .written_by(&document, last)
+                .map_err(from_store)?,
+        }))
     }
 
     /// The same for a child of a key that several rows had before the transaction.
     ///
     /// A child with no note, such as one from before the node had peers, was not written under a row that
-    /// got the key after it. That may leave only the first to have the key.
+    /// got the key after it. That may leave only the first to have the key. One that is older than its
+    /// foreign key is otherwise taken for the child of the row that its own node wrote.
     pub(super) fn twin_of_child(
         &self,
         link: &Link,
@@ -100,33 +157,81 @@ impl Snapshot {
         if let Some(meant) = self.written_under(link, child)? {
             return Ok(Some(meant));
         }
-        let written_at = |table: &Table, row, columns: &[usize]| -> Result<_> {
-            let document = self.stored.document(table.key(row)).map_err(from_store)?;
-            let cells = columns.iter().map(|it| table.columns[*it].storage.cell);
-            Ok(cells
-                .filter_map(|it| Some(document.cell(it)?.version.time))
-                .max())
+        let Some(written) = self.key_write(link.child, child, &link.key.columns)? else {
+            return Ok(None);
         };
         let committed = Snapshot::committed(self.stored.clone(), &self.reader.interrupt, None);
         let mut twins = Vec::new();
         for twin in committed.parents(link, key)? {
+            let write = self.key_write(link.parent, twin, &link.key.parent_columns)?;
             twins.push((
-                written_at(link.parent, twin, &link.key.parent_columns)?,
+                write.map(|it| it.micros),
                 twin,
+                write.and_then(|it| it.node),
             ));
         }
-        twins.sort_unstable();
-        Ok(
-            match (
-                &twins[..],
-                written_at(link.child, child, &link.key.columns)?,
-            ) {
-                ([(_, first), (Some(second), _), ..], Some(child)) if child < *second => {
-                    Some(*first)
-                }
-                _ => None,
-            },
-        )
+        twins.sort_unstable_by_key(|(micros, twin, _)| (*micros, *twin));
+        if let [(_, first, _), (Some(second), ..), ..] = twins[..]
+            && written.micros < second
+        {
+            return Ok(Some(first));
+        }
+
+        let constraint = self.catalog().objects.get(link.constraint.oid);
+        if constraint.is_none_or(|it| it.created_at() < written.micros) {
+            return Ok(None);
+        }
+        twins.retain(|(.., node)| node.is_some() && *node == written.node);
+        match twins[..] {
+            [(_, only, _)] => Ok(Some(only)),
+            _ => Ok(None),
+        }
+    }
+
+    /// For a committed child that names no parent: a row that has given up its key, and that it may
+    /// have been written under. `holders` are the rows that have the key now.
+    fn renumbered_candidate(
+        &self,
+        link: &Link,
+        child: RowId,
+        holders: &[RowId],
+    ) -> Result<Option<RowId>> {
+        let referenced = link.referenced_key();
+        let Some(holder) = holders.first() else {
+            return Ok(None);
+        };
+        let values = self.row(link.parent, *holder, &referenced.positions)?;
+        let Some(hash) = values.and_then(|values| referenced.hash(&values)) else {
+            return Ok(None);
+        };
+        for row in renumbering::former_holders(&self.stored, link.parent.oid, hash)? {
+            let document = self.stored.document(link.parent.key(row));
+            let document = document.map_err(from_store)?;
+            if !holders.contains(&row)
+                && let Some(insert) = document.cell(ColumnId::LOCATION)
+                && let Some(written) = self.key_write(link.child, child, &link.key.columns)?
+                && insert.version.time.micros <= written.micros
+            {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether another node had written a committed child before any of `holders` got its key. It was
+    /// then written for some other row.
+    fn is_older_than(&self, link: &Link, child: RowId, holders: &[RowId]) -> Result<bool> {
+        let Some(written) = self.key_write(link.child, child, &link.key.columns)? else {
+            return Ok(false);
+        };
+        for holder in holders {
+            let keyed = self.key_write(link.parent, *holder, &link.key.parent_columns)?;
+            // One node may well load children before their parents.
+            if keyed.is_none_or(|it| it.micros <= written.micros || it.node == written.node) {
+                return Ok(false);
+            }
+        }
+        Ok(!holders.is_empty())
     }
 }
 
@@ -143,20 +248,24 @@ impl Transaction {
         };
         let (mut changes, mut key) = (Vec::new(), Vec::new());
         for link in table.constraints.iter().filter_map(|it| catalog.link(it)) {
-            if link.has_action()
-                && !link.decides_scope()
-                && !table.is_temporary()
-                && link.child.extends(table)
-                && change.touches(&link.key.columns)
-                && link.parent_key(new, &mut key) == Reference::Key
+            if !link.has_action()
+                || table.is_temporary()
+                || !link.child.extends(table)
+                || !change.touches(&link.key.columns)
+            {
+                continue;
+            }
+            if link.decides_scope() {
+                // Its new location names its parent, so what the upkeep has noted must not count again.
+                if change.old.is_some() && version.cell_value(link.parent_cell())?.is_some() {
+                    push_change(&mut changes, link.parent_cell(), |_| {});
+                }
+            } else if link.parent_key(new, &mut key) == Reference::Key
                 && self.has_peers()
                 && let [parent] = self.latest().parents(&link, &key)?[..]
             {
-                let hash = link.hash_of_key(&version)?;
-                push_change(&mut changes, link.parent_cell(), |out| {
-                    out.extend(parent.0.to_be_bytes());
-                    out.extend(hash);
-                });
+                let note = link.note_of(&version, parent)?;
+                push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
             }
         }
         if changes.is_empty() {
@@ -170,34 +279,77 @@ impl Transaction {
         *self.state.lock().has_peers.get_or_insert_with(look)
     }
 
+    /// Whether the action of `actor` must leave a child to one of its `twins`, from which this same
+    /// transaction has taken the key too. In doubt a new key takes the child along, and a delete spares it.
+    pub(super) fn is_left_to_twin(
+        &self,
+        link: Link,
+        key: &[u8],
+        child: RowId,
+        (actor, twins): (RowId, &[RowId]),
+    ) -> Result<bool> {
+        let latest = self.latest();
+        let mut others = Vec::new();
+        for &twin in twins {
+            if twin != actor && latest.version(link.parent, twin)?.is_some() {
+                others.push(twin);
+            }
+        }
+        if others.is_empty() || !twins.contains(&actor) {
+            return Ok(false);
+        }
+        let is_left = match latest.twin_of_child(&link, key, child)? {
+            Some(meant) => others.iter().any(|twin| is_same_row(*twin, meant)),
+            None => latest.version(link.parent, actor)?.is_none(),
+        };
+        if is_left {
+            let mut state = self.state.lock();
+            state.keeps_notes = true;
+            state.left_to_twins.insert((link.constraint.oid, child));
+        }
+        Ok(is_left)
+    }
+
     /// Whether a child of `key` was written under a row that lives on, and that this transaction has not
     /// taken the key from: a twin that was renumbered earlier, or one in a scope that this node lacks.
     pub(super) fn is_anothers_child(&self, link: Link, key: &[u8], child: RowId) -> Result<bool> {
         let latest = self.latest();
-        let Some(meant) = latest.written_under(&link, child)? else {
-            return Ok(false);
+        let is_deleted = |row: &RowId| {
+            latest
+                .own_write(link.parent, *row)
+                .is_some_and(|it| it.deleted)
         };
-        if latest.own_write(link.parent, meant).is_some()
+        let has_lost_key = |row| is_deleted(&row) || latest.has_written_key(&link, row);
+        let noted = latest.written_under(&link, child)?;
+        let may_be_noted = link.has_action() && !link.decides_scope();
+        if noted.is_none() && !(may_be_noted && self.has_peers())
+            || noted.is_some_and(has_lost_key)
             || latest.own_write(link.child, child).is_some()
         {
             return Ok(false);
         }
         // A statement that gives a row a key gives it the children too.
         let version = latest.version(link.child, child)?.unwrap_or_default();
+        if link.child_key().acknowledged_parent(&version)?.is_some() {
+            return Ok(false);
+        }
         let committed = Snapshot::committed(latest.stored.clone(), &self.reader.interrupt, None);
         let holders = committed.parents(&link, key)?;
-        if link.child_key().acknowledged_parent(&version)?.is_some()
-            || holders.iter().any(|it| is_same_row(*it, meant))
-        {
+        let sees_all_parents = link.parent.scope == ScopeRule::Global || self.holds_everything();
+        let meant = match noted {
+            None if self.has_renumbered_rows(link.parent.oid)? => {
+                committed.renumbered_candidate(&link, child, &holders)?
+            }
+            _ => noted,
+        };
+        let Some(meant) = meant else {
+            return Ok(!sees_all_parents && committed.is_older_than(&link, child, &holders)?);
+        };
+        if has_lost_key(meant) || holders.iter().any(|it| is_same_row(*it, meant)) {
             return Ok(false);
         }
 
         // One that a renumbering has put under the wrong row goes along with the next, and stays listed.
-        let is_deleted = |row: &RowId| {
-            latest
-                .own_write(link.parent, *row)
-                .is_some_and(|it| it.deleted)
-        };
         if !holders.iter().any(is_deleted)
             && committed.parentage(&link, child, key)? == Parentage::Wrong
         {
@@ -211,10 +363,7 @@ impl Transaction {
                 .map_err(from_store)
         };
         let meant_row = document(meant)?;
-        if !meant_row.is_empty()
-            || link.parent.scope == ScopeRule::Global
-            || self.holds_everything()
-        {
+        if !meant_row.is_empty() || sees_all_parents {
             return Ok(meant_row.is_visible());
         }
         // If it was of this very scope, it has been deleted and collected.
