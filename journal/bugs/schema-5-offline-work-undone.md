@@ -19,5 +19,8 @@ column, and a child that it had moved was taken back by a cascade.
 **Cost.** One more cell for each dropped row and for each such UPDATE. What is in a fingerprint has changed, so the formats on disk and between peers have.
 A late delete or NULL is listed also where nothing was copied.
 
-**What is left.** A delete by a restored or revoked node, for which collection has not waited, is not listed:
-`restored_tablets_delete_is_undone_by_a_collected_rebuild` is expected to fail.
+**After collection.** A restored node's delete was not listed if the dropped rows had been collected, since their marks had gone with them. That node is sent a live set,
+and now marks the row again if its table is dropped and it has a delete that the sender has not collected (`gc/live_set.rs`). If someone had deleted the row before the drop
+as well, nothing remembers that, and the late delete is listed needlessly.
+
+**What is left.** The same after a table was emptied and filled again: `restored_tablets_delete_is_undone_by_a_collected_refill` is expected to fail.

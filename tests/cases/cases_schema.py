@@ -1061,13 +1061,12 @@ def lock_on_a_child_hides_its_merged_parents(f):
             conn.execute("ROLLBACK")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
-def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
+def restored_tablets_delete_is_undone_by_a_collected_rebuild(f, rebuild="CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings"):
     """A table is rebuilt and its old rows are collected. A tablet is then restored to before that, and deletes a row. It must go, or be listed."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1)", flags=("--collect-every-ms", "200"))
     tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
-    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings; COMMIT"])
+    depot.run([f"BEGIN; {rebuild}; COMMIT"])
     f.sync()
     f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
     tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
@@ -1075,6 +1074,36 @@ def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
     tablet.heal()
     f.sync()
     f.expect(not depot.rows("TABLE readings") or listed(depot), "kept-or-listed: the row is back, and nothing is listed")
+
+
+@case("loss", "SCHEMA-5")
+def late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed(f):
+    """The same in a scoped table, for a row that has moved and one that has not. Rows that the tablet leaves alone are not listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('readings', 'region')",
+                           "INSERT INTO readings VALUES (1, 1), (2, 2), (3, 1), (4, 1)", flags=("--collect-every-ms", "200"))
+    depot.run(["UPDATE readings SET region = 1", "DELETE FROM readings WHERE id = 4"])
+    f.sync()
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    tablet.rows("DELETE FROM readings WHERE id < 3")
+    tablet.heal()
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts ORDER BY 1", [("1", "true"), ("2", "true")])
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT count(*) FROM siding.conflicts", [("0",)])
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_refill(f):
+    """The same where the table is emptied and filled again, so that nothing remembers the migration."""
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy")
 
 
 @expected_failure

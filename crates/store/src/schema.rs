@@ -38,6 +38,11 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// Whether `table` was dropped, so that its rows may live on in a copy.
+    fn is_dropped(&self, _table: TableId) -> bool {
+        false
+    }
+
     /// Whether the rows of `table` belong in scopes.
     fn is_scoped(&self, _table: TableId) -> bool {
         false
