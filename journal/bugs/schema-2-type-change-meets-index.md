@@ -9,5 +9,7 @@ that a merge evaluates is now that expression's error. Any other panic of a merg
 
 **Tests.** The two cases of SCHEMA-2.
 
-**What is left.** Such a CHECK is still shown but holds nothing, and `pg_dump` writes it in a form that does not restore. Drop it, and add it for the new type.
-`check_that_met_a_type_change_does_not_restore` shows that, and is expected to fail.
+**The dump.** `pg_dump` wrote such a CHECK, index or generated column with the cast that does not exist, so it did not restore. The definition is now shown with NULL in that place,
+which is what it does. `check_that_met_a_type_change_does_not_restore` and the case after it show that. It cost nothing.
+
+**What is left.** That part of the CHECK holds nothing until it is added for the new type. It cannot: it speaks of the old values, and a `USING` has no inverse.

@@ -1019,7 +1019,6 @@ def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
     renumber_one_twin_and_delete_the_other(f, north)
 
 
-@expected_failure
 @case("promise", "SCHEMA-2")
 def check_that_met_a_type_change_does_not_restore(f):
     """One depot changes a column's type while another adds a CHECK for the old one. What pg_dump would write for the table's constraints must be valid."""
@@ -1027,6 +1026,20 @@ def check_that_met_a_type_change_does_not_restore(f):
     f.sync()
     for definition, in north.rows("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'"):
         f.expect(not (state := north.state(f"CREATE TEMP TABLE restored (LIKE visits, {definition})")), f"restores: {definition} gets {state}")
+
+
+@case("promise", "SCHEMA-2")
+def index_and_generated_column_that_met_a_type_change_restore(f):
+    """The same for an index, a generated column, and a CHECK of which one part still fits. That part is enforced."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["CREATE INDEX by_day ON visits ((seen / 86400)) WHERE seen > 0", "ALTER TABLE visits ADD CHECK (seen > 0 AND id > 0)",
+                                                  "ALTER TABLE visits ADD day int GENERATED ALWAYS AS (seen / 86400) STORED"])
+    f.sync()
+    check = north.one("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'")
+    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again").replace("public.visits", "restored")
+    day = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
+    for sql in (f"CREATE TABLE restored (id int, seen timestamptz, day int GENERATED ALWAYS AS ({day}) STORED, {check})", index, "INSERT INTO restored VALUES (1, now())"):
+        f.expect(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+    f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
 
 
 @expected_failure

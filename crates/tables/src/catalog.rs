@@ -23,6 +23,7 @@ pub use advice::*;
 pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
 use objects::Objects;
+pub use parts::is_unfit;
 pub use spelling::mentions_column;
 
 use crate::layout::Layout;

@@ -6,7 +6,7 @@
 use siding_syntax::ast::{self, IsTest, Literal, Name, Position, Quantifier};
 use siding_syntax::{Brackets, parse_expression};
 use siding_tables::Table;
-use siding_tables::catalog::Column;
+use siding_tables::catalog::{Column, is_unfit};
 use siding_values::{
     Comparison, Expr, ExprKind, Field, Function, Subscript, Test, Type, Value, oid,
 };
@@ -195,6 +195,7 @@ impl Deparser<'_> {
                     Some(expr.ty.typmod()).filter(|precision| *precision >= 0),
                 )
             }
+            _ if is_unfit(expr) => self.constant(&Value::Null, &expr.ty),
             ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
                 self.cast(self.expression(operand), &expr.ty)
             }

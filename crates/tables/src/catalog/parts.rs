@@ -534,6 +534,19 @@ fn stand_in(expression: &mut Expr, substitute: Expr) {
     };
 }
 
+/// Whether this node of an expression is what is left of something that does not fit another node's change
+/// of a column. No SQL can say it, so it is shown as NULL, which is what a query sees of it.
+pub fn is_unfit(node: &Expr) -> bool {
+    match &node.kind {
+        ExprKind::Cast { operand, .. } => {
+            matches!(operand.kind, ExprKind::Column(_))
+                && !can_coerce(&operand.ty, &node.ty, Coercion::Explicit)
+        }
+        ExprKind::Relabel(_) => *node == failure(&node.ty),
+        _ => false,
+    }
+}
+
 /// An expression of this type that fails.
 fn failure(data_type: &Type) -> Expr {
     let reason =
