@@ -12,5 +12,6 @@ dropped by another node keeps new rows on the depots, where it used to become un
 **Cost.** The format of definitions has changed, on disk, in backups and between peers. Old ones can still be read. Tablets cannot insert into a
 table that has lost its scope column until it is given another rule.
 
-**What is left.** What `CREATE TABLE` does in a second step, such as the NOT NULL of a primary key, still counts as a change.
-`second_create_table_brings_a_dropped_not_null_back` is expected to fail.
+**Later steps.** What `CREATE TABLE` did in a second step, such as the NOT NULL of a primary key or a generation expression, still counted as a change. Whatever one statement does to an
+object that it creates now goes to a third set of cells. They lose to a change, and beat a creation that lacks them, so a key that only one of two creations has keeps its NOT NULL.
+`second_create_table_brings_a_dropped_not_null_back` and the case after it show that. Definitions have new cells for it.

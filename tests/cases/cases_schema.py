@@ -1218,7 +1218,6 @@ def cascade_reaches_children_that_are_older_than_a_renumbered_twin(f):
     f.expect(depot.rows("TABLE remarks") == [(2,)] and not listed(depot), f"cascades: {depot.rows('TABLE remarks')}, {listed(depot)}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-6")
 def second_create_table_brings_a_dropped_not_null_back(f):
     """One depot creates a table, and drops its key's NOT NULL. Another runs only the first step, later. The column must still take NULL."""
@@ -1226,6 +1225,17 @@ def second_create_table_brings_a_dropped_not_null_back(f):
     north, _ = apart(f, [], [create, "ALTER TABLE assets DROP CONSTRAINT assets_pkey", "ALTER TABLE assets ALTER code DROP NOT NULL"], [create])
     f.settle()
     f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL)")), f"stays-dropped: an insert gets {state}")
+
+
+@case("wrong", "SCHEMA-6")
+def second_creation_undoes_nothing_by_its_later_steps(f):
+    """The same for a generated column, and for changes in the first creation's transaction. A key that only one of two creations has keeps its NOT NULL."""
+    create = "CREATE TABLE assets (code int PRIMARY KEY, twice int GENERATED ALWAYS AS (code * 2) STORED)"
+    changes = "ALTER TABLE assets ALTER twice DROP EXPRESSION; ALTER TABLE assets DROP CONSTRAINT assets_pkey; ALTER TABLE assets ALTER code DROP NOT NULL"
+    north, _ = apart(f, [], [f"BEGIN; {create}; {changes}; COMMIT", "CREATE TABLE crews (id int PRIMARY KEY)"], [create, "CREATE TABLE crews (id int)"])
+    f.sync()
+    f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL, 1)")), f"stays-dropped: an insert gets {state}")
+    f.expect(north.state("INSERT INTO crews VALUES (NULL)") == "23502", "enforced: a primary key takes NULL")
 
 
 @expected_failure

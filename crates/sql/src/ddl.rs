@@ -40,6 +40,11 @@ use crate::statement::Inputs;
 impl Runner {
     /// Runs a statement of DDL, and gives its tag.
     pub fn define(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
+        self.transaction
+            .run_ddl(|| self.apply_ddl(statement, inputs))
+    }
+
+    fn apply_ddl(&self, statement: &Written, inputs: Inputs) -> Result<Cow<'static, str>> {
         let tag = tag(statement);
         if !matches!(
             statement,

@@ -326,6 +326,7 @@ impl Transaction {
         while state.definitions.pop_if(|(at, ..)| *at >= tick).is_some() {
             state.catalog = None;
         }
+        state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
         state.restarts.retain(|(at, ..)| *at < tick);

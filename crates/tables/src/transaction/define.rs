@@ -59,6 +59,15 @@ impl Transaction {
             .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))
     }
 
+    /// Runs one statement of DDL. All that it does to an object which it creates is part of that creation.
+    pub fn run_ddl<T>(&self, statement: impl FnOnce() -> Result<T>) -> Result<T> {
+        let start = self.connection.0.state.lock().tick;
+        let outcome = statement()?;
+        let end = self.connection.0.state.lock().tick;
+        self.state.lock().ddl_statements.push(start..end);
+        Ok(outcome)
+    }
+
     /// Creates an object, or changes the one with its OID. Checks rights and that the name is free, takes the table's
     /// lock, and checks existing rows against a new unique index, validated constraint or NOT NULL.
     pub fn define(&self, definition: Definition, context: &dyn Context) -> Result<()> {
