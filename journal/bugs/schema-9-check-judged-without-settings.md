@@ -10,5 +10,6 @@ database's `search_path`, and then in every other schema.
 
 **Cost.** One more cell in the definition of such a CHECK.
 
-**What is left.** A row that is valid only under a third time zone is still listed, though the CHECK is enforced for it.
-`row_that_met_a_check_in_its_own_time_zone_is_listed` is expected to fail.
+**A third time zone.** A row that was valid only under its writer's settings was still listed. Such a row now keeps those settings in a cell, and must break the CHECK under them too.
+`row_that_met_a_check_in_its_own_time_zone_is_listed` and the case after it show that. The cell has about 25 bytes. A session with unusual settings writes it where
+the row would fail in UTC, and always if the CHECK calls a user's function.

@@ -1238,7 +1238,6 @@ def second_creation_undoes_nothing_by_its_later_steps(f):
     f.expect(north.state("INSERT INTO crews VALUES (NULL)") == "23502", "enforced: a primary key takes NULL")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-9")
 def row_that_met_a_check_in_its_own_time_zone_is_listed(f):
     """A client in Tokyo inserts a row that meets a CHECK in its time zone. It must not be listed as breaking it."""
@@ -1246,6 +1245,22 @@ def row_that_met_a_check_in_its_own_time_zone_is_listed(f):
     node.run(["CREATE TABLE shifts (began timestamptz, day date, CHECK (began::date = day))", "SET timezone = 'Asia/Tokyo'",
               "INSERT INTO shifts VALUES ('2027-07-01 00:30', '2027-07-01')"])
     f.expect(not listed(node), f"listed-rightly: {listed(node)}")
+
+
+@case("wrong", "SCHEMA-9")
+def peers_judge_a_row_in_its_writers_time_zone(f):
+    """The same for an update, a function and a peer. A row that a merge has broken in every time zone is still listed."""
+    north, south = two_depots(f, "CREATE FUNCTION day_of(timestamptz) RETURNS date LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END'",
+                              "CREATE TABLE shifts (id int, began timestamptz, day date, CHECK (began::date <= day), CHECK (day_of(began) >= day - 9), CHECK (id <> 1 OR day_of(began) = day))",
+                              "INSERT INTO shifts VALUES (1, '2027-07-01 12:00', '2027-07-01'), (2, '2027-07-01 12:00', '2027-07-09')")
+    south.cut()
+    north.run(["BEGIN; SET LOCAL timezone = 'America/Denver'; UPDATE shifts SET began = '2027-07-01 23:30' WHERE id = 1;"
+               "UPDATE shifts SET began = '2027-07-09 23:30' WHERE id = 2; COMMIT"])
+    south.rows("UPDATE shifts SET day = '2027-07-02' WHERE id = 2")
+    south.heal()
+    f.sync()
+    for node in north, south:
+        arrives(f, node, "SELECT row_data ->> 'id' FROM siding.conflicts", [("2",)])
 
 
 @expected_failure

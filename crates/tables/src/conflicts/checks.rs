@@ -1,7 +1,8 @@
 //! CHECK constraints as merged rows are held to them, which must give the same verdict on every node at any time.
 //!
 //! So the time zone is UTC, and the time is that of the row's last write. A check that was written under other settings
-//! must be broken under those too. Each part of an AND is judged by itself, and
+//! must be broken under those too, and under those of the session that wrote the row, which the row keeps in a cell
+//! if they made the difference. Each part of an AND is judged by itself, and
 //! one whose answer depends on more than the row and the time, as with `random()`, counts as met.
 //!
 //! A merge cannot run users' functions. The parts that call them are left for a [`Judge`], by way of a note.
@@ -39,15 +40,21 @@ pub(crate) struct RowCheck {
     pub created_at: Option<u64>,
     /// Those of the session that wrote it, if they are unusual and can matter.
     pub settings: Option<Settings>,
+    /// The cell in which a row can have its writer's settings, if settings can matter.
+    pub settings_cell: Option<ColumnId>,
 }
 
 impl RowCheck {
     pub fn new(kind: &'static str, name: &str, condition: Expr, columns: &[Column]) -> Self {
         let inputs = condition.columns();
-        let cells = inputs
+        let cells: Vec<_> = inputs
             .iter()
             .map(|position| columns[*position].storage.cell)
             .collect();
+        let content = ("settings", Vec::from_iter(cells.iter().map(|cell| cell.0)));
+        let (start, end) = (identity::WITNESS_CELLS.start, identity::WITNESS_CELLS.end);
+        let settings_cell = (!layout::depends_on_row_alone(&condition))
+            .then(|| ColumnId(identity::hash_within(&content, start, end)));
         let judged = condition
             .conjuncts()
             .into_iter()
@@ -63,7 +70,21 @@ impl RowCheck {
             since: None,
             created_at: None,
             settings: None,
+            settings_cell,
         }
+    }
+
+    /// The cell that is to keep a writer's unusual settings, unless these values meet the check without them.
+    pub fn cell_for_settings(&self, row: &[Value], context: &dyn Context) -> Option<ColumnId> {
+        let cell = self.settings_cell?;
+        if self.settings.as_ref() == Some(context.settings()) {
+            return None;
+        }
+        let usual = At(context.transaction_time(), None);
+        let is_met = |part| {
+            layout::evaluate(part, row, &usual).is_ok_and(|result| result.as_bool() != Some(false))
+        };
+        (!self.calling_parts.is_empty() || !self.parts.iter().all(is_met)).then_some(cell)
     }
 
     /// Whether a part that calls no user's function is false for these values, or fails for them.
@@ -83,12 +104,13 @@ impl RowCheck {
             Ok(result) => result.as_bool() == Some(false),
             Err(error) => error.state != SqlState::FEATURE_NOT_SUPPORTED,
         };
+        let writers_settings = self.settings_cell.and_then(|cell| document.value(cell));
+        let writers_settings: Option<Settings> =
+            writers_settings.and_then(|bytes| postcard::from_bytes(bytes).ok());
         let is_broken = |part, now| {
+            let mut unusual = self.settings.iter().chain(&writers_settings);
             is_broken_under(part, now, None)
-                && self
-                    .settings
-                    .as_ref()
-                    .is_none_or(|settings| is_broken_under(part, now, Some(settings)))
+                && unusual.all(|settings| is_broken_under(part, now, Some(settings)))
         };
         let moments = self.moments(document);
         parts

@@ -106,6 +106,28 @@ fn reuse_large_values(
     Ok(restored)
 }
 
+/// Adds the session's settings to a row's changes, for each CHECK that the row may meet only under them.
+fn keep_settings(
+    table: &Table,
+    values: &[Value],
+    is_written: impl Fn(&[usize]) -> bool,
+    context: &dyn Context,
+    changes: &mut Vec<u8>,
+) {
+    if table.layout.checks.is_empty() || context.settings() == NoSession.settings() {
+        return;
+    }
+    for check in &table.layout.checks {
+        if is_written(&check.inputs)
+            && let Some(cell) = check.cell_for_settings(values, context)
+            && read_changes(changes).all(|(written, _)| written != cell)
+        {
+            let settings = crate::catalog::stored::to_bytes(context.settings());
+            crate::writes::push_change(changes, cell, |out| out.extend(settings));
+        }
+    }
+}
+
 impl Transaction {
     /// Inserts a row, given as one value of the right type for each column, and fills in its generated columns.
     /// `context` evaluates CHECK constraints. Afterwards the large values may be lazy.
@@ -129,6 +151,7 @@ impl Transaction {
                 stand_ins.extend(stand_in.map(|value| (position, value)));
             }
         }
+        keep_settings(table, values, |_| true, context, &mut changes.cells);
         let version = RowVersion::default().changed_with_blobs(changes);
         let scope = location.map_or_else(
             || self.likely_scope(table, values),
@@ -213,6 +236,8 @@ impl Transaction {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
+        let is_written = |inputs: &[usize]| change.touches(inputs);
+        keep_settings(table, values, is_written, context, &mut changes.cells);
         // No other node can have written a row that is new.
         for choice in table
             .layout
