@@ -6,4 +6,5 @@
 
 **Test.** `enum_array_literal_ignores_rename`. It cost nothing.
 
-**What is left.** A label inside the text of a composite value is still not renamed: `label_in_composite_literal_ignores_rename` is expected to fail.
+**Deeper labels.** A label in the text of a composite value, of a table's row or of a domain was still not renamed. Any string whose type holds an enum now gets the cast, and is
+taken apart by that type (`spelling/labels.rs`). `label_in_composite_literal_ignores_rename` and `labels_at_any_depth_follow_rename` show that.

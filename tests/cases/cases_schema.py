@@ -1052,13 +1052,23 @@ def dropped_extension_blocks_inserts(f):
     f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-16")
 def label_in_composite_literal_ignores_rename(f):
     """A default is the text of a composite value with a label in it. It must follow RENAME VALUE, and not take the label that gets the old name."""
     differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE finding AS (sev sev, mm int)", "CREATE TABLE jobs (finding finding DEFAULT '(high,1)')",
                                 "ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
                             "INSERT INTO jobs DEFAULT VALUES RETURNING *", [("(urgent,1)",)])
+
+
+@case("wrong", "SCHEMA-16")
+def labels_at_any_depth_follow_rename(f):
+    """Labels in a domain, in nested arrays and composites, and in a table's row type, beside text that only looks like one."""
+    differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE DOMAIN grade AS sev", "CREATE TYPE finding AS (sevs sev[], note text)",
+                                "CREATE TABLE marks (sev sev, note text)", "CREATE TABLE t (fs finding[])",
+                                """INSERT INTO t VALUES ('{"(\\"{high,low}\\",high)"}')""",
+                                """CREATE VIEW v AS SELECT 'high'::grade::text AS a, '(high,high)'::marks::text AS b, fs = '{"(\\"{high,low}\\",high)"}' AS c FROM t""",
+                                "ALTER TYPE sev RENAME VALUE 'high' TO 'very high'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
+                            "TABLE v", [("very high", '("very high",high)', "t")])
 
 
 @case("wrong", "SCHEMA-25")

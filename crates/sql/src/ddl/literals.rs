@@ -90,6 +90,14 @@ fn holds_times(ty: &Type) -> bool {
             .is_some_and(|fields| fields.iter().any(|field| holds_times(&field.ty)))
 }
 
+fn holds_labels(ty: &Type) -> bool {
+    // An anonymous record has no name to cast to.
+    let fields = ty.fields().filter(|_| ty.user_name().is_some());
+    ty.base().as_enum().is_some()
+        || ty.element().is_some_and(|element| holds_labels(&element))
+        || fields.is_some_and(|fields| fields.iter().any(|field| holds_labels(&field.ty)))
+}
+
 impl Runner {
     /// Rewrites the strings of a tree that `bind` is known to accept.
     pub(super) fn pin_literals<T: Tree, Bound>(
@@ -137,16 +145,22 @@ impl Runner {
 
     /// What to keep in the place of a string, unless it will do as it is.
     fn pinned_literal(&self, place: &Place, ty: &Type) -> Option<ast::Expr> {
-        let element = ty.element().filter(|_| ty.is_array());
-        if element.as_ref().unwrap_or(ty).as_enum().is_some() && !place.is_cast {
-            return Some(string(place.text).cast(type_name(ty)));
+        let text = self.pinned_text(place, ty);
+        if holds_labels(ty) && !place.is_cast {
+            let text = text.as_deref().unwrap_or(place.text);
+            return Some(string(text).cast(type_name(ty)));
         }
+        text.map(string)
+    }
+
+    /// The string as every session reads it, if it is not written so.
+    fn pinned_text(&self, place: &Place, ty: &Type) -> Option<String> {
         // IntervalStyle decides how far a leading minus reaches.
         let is_signed = *ty == Type::INTERVAL && place.text.trim_start().starts_with('-');
         let ty = Some(ty.without_typmod()).filter(|ty| is_signed || holds_times(ty))?;
         let text = Value::from_text(place.text, &ty, self)
             .ok()?
             .to_text(&ty, &NoSession);
-        (text != place.text).then(|| string(text))
+        (text != place.text).then_some(text)
     }
 }
