@@ -791,12 +791,20 @@ def view_survives_rename_of_a_table_named_like_its_with(f):
                                 "ALTER TABLE t RENAME TO u"], "TABLE v", [("2",)])
 
 
-@expected_failure
 @case("wrong", "SCHEMA-24")
 def row_star_in_materialized_view_keeps_its_columns(f):
     """ROW(t.*) in a materialized view stands for the columns that the table had."""
     differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)", "CREATE MATERIALIZED VIEW m AS SELECT ROW(t.*)::text AS r FROM t",
                                 "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "TABLE m", [("(1)",)])
+
+
+@case("wrong", "SCHEMA-24")
+def nested_stars_in_materialized_view_keep_their_columns(f):
+    """The same in a subquery, in VALUES and in a condition."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)",
+                                "CREATE MATERIALIZED VIEW m AS SELECT (SELECT ROW(t.*, 2)::text) AS a FROM t WHERE ROW(t.*) IS NOT NULL "
+                                "UNION ALL SELECT v::text FROM t, LATERAL (VALUES (t.*)) AS v",
+                                "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "SELECT a FROM m ORDER BY length(a)", [("(1)",), ("(1,2)",)])
 
 
 @expected_failure

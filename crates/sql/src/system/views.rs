@@ -258,6 +258,7 @@ impl Visitor for Qualifier<'_> {
             .targets
             .iter()
             .any(|target| matches!(target.expr, Expr::Star(..)));
+        let has_star = has_star || RowStars::are_in(select);
         let outer_has_star = std::mem::replace(&mut self.has_star, has_star);
         // In DISTINCT ON and ORDER BY a bare name is first that of a result column, so those stay as they are.
         let mut distinct = std::mem::take(&mut select.distinct);
@@ -348,6 +349,33 @@ impl Visitor for Qualifier<'_> {
         {
             name.name = self.reader.type_syntax(&ty).name;
         }
+    }
+}
+
+/// Looks for a star that lists columns outside a SELECT's results, as in `ROW(t.*)`.
+struct RowStars(bool);
+
+impl RowStars {
+    fn are_in(select: &mut Select) -> bool {
+        let mut search = Self(false);
+        search.select(select);
+        search.0
+    }
+}
+
+impl Visitor for RowStars {
+    fn query(&mut self, query: &mut Query) {
+        if let QueryBody::Values(rows) = &query.body {
+            self.0 |= rows.iter().flatten().any(|it| matches!(it, Expr::Star(..)));
+        }
+        visit::walk_query(self, query);
+    }
+
+    fn expression(&mut self, expr: &mut Expr) {
+        if let Expr::Row(items) = expr {
+            self.0 |= items.iter().any(|it| matches!(it, Expr::Star(..)));
+        }
+        visit::walk_expression(self, expr);
     }
 }
 
