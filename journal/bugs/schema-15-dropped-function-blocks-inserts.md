@@ -10,6 +10,9 @@
 
 **Cost.** The mark of a dropped function has a value now. Once any function has been dropped, each change of the schema looks at every default and CHECK.
 
-**What is left.** A default that uses a sequence or an extension which was dropped meanwhile still fails until it is set again. So does a
-kept function that calls another dropped one. `dropped_sequence_blocks_inserts` and `dropped_extension_blocks_inserts` are expected to fail.
-So is `dropped_function_behind_a_kept_one_blocks_inserts`.
+**Sequences, extensions and inner functions.** A default that used a dropped sequence or extension failed in the same way, and so did a kept function that used another dropped object.
+All of those are now kept, and their schemas with them (`catalog/kept.rs`). On one node, `DROP EXTENSION` also ignored the defaults, checks and indexes that call its functions.
+It now asks for CASCADE, as PostgreSQL does. The cases of SCHEMA-15 show all that. The marks of dropped sequences and extensions have values now, and such a drop too makes
+later changes of the schema look at every default and CHECK.
+
+A function that was never dropped keeps nothing by its body. PostgreSQL too lets you drop what only a body names.

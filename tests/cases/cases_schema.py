@@ -807,7 +807,6 @@ def nested_stars_in_materialized_view_keep_their_columns(f):
                                 "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "SELECT a FROM m ORDER BY length(a)", [("(1)",), ("(1,2)",)])
 
 
-@expected_failure
 @case("stuck", "SCHEMA-15")
 def dropped_sequence_blocks_inserts(f):
     """One depot drops an unused sequence while another uses it in a default. The table still takes rows."""
@@ -1050,7 +1049,6 @@ def index_and_generated_column_that_met_a_type_change_restore(f):
     f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
 
 
-@expected_failure
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
@@ -1281,7 +1279,6 @@ def peers_judge_a_row_in_its_writers_time_zone(f):
         arrives(f, node, "SELECT row_data ->> 'id' FROM siding.conflicts", [("2",)])
 
 
-@expected_failure
 @case("stuck", "SCHEMA-15")
 def dropped_function_behind_a_kept_one_blocks_inserts(f):
     """One depot drops two unused functions while another uses the one that calls the other in a CHECK. The table still takes rows."""
@@ -1290,6 +1287,37 @@ def dropped_function_behind_a_kept_one_blocks_inserts(f):
     north, _ = apart(f, [*functions, "CREATE TABLE gauges (mm int)"], ["DROP FUNCTION in_gauge, widest"], ["ALTER TABLE gauges ADD CHECK (in_gauge(mm))"])
     f.settle()
     f.expect(not (state := north.state("INSERT INTO gauges VALUES (1435)")), f"usable: a valid insert gets {state}")
+
+
+@case("held", "SCHEMA-15")
+def words_that_call_nothing_keep_no_extension(f):
+    """A column, a string or a function of the user's has the name of a dropped extension's function. The extension stays dropped."""
+    differs_from_postgresql(f, ["CREATE EXTENSION pgcrypto", "DROP EXTENSION pgcrypto", "CREATE FUNCTION hmac(int) RETURNS int LANGUAGE sql RETURN $1",
+                                "CREATE TABLE t (digest text DEFAULT 'crypt' CHECK (digest <> ''), n int DEFAULT hmac(1), id uuid DEFAULT gen_random_uuid())"],
+                            "SELECT extname FROM pg_extension WHERE extname = 'pgcrypto'", [])
+
+
+@case("stuck", "SCHEMA-15")
+def kept_sequence_and_extension_go_with_their_last_use(f):
+    """What is kept can be used, also from a kept function and in a dropped schema, cannot be dropped unasked, and goes when its users do."""
+    north, south = apart(f, ["CREATE SCHEMA old", "CREATE SEQUENCE old.tickets", "CREATE SEQUENCE inner_tickets", 'CREATE EXTENSION "uuid-ossp"',
+                             "CREATE FUNCTION ticket() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN nextval('inner_tickets'); END$$",
+                             "CREATE TABLE jobs (a bigint, b bigint, c uuid)"],
+                         ["DROP SCHEMA old CASCADE", "DROP FUNCTION ticket", "DROP SEQUENCE inner_tickets", 'DROP EXTENSION "uuid-ossp"'],
+                         ["ALTER TABLE jobs ALTER a SET DEFAULT nextval('old.tickets'), ALTER b SET DEFAULT ticket(), ALTER c SET DEFAULT uuid_generate_v4()",
+                          "INSERT INTO jobs DEFAULT VALUES"])
+    f.sync()
+    for node in north, south:
+        f.expect(not (state := node.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert on {node.name} gets {state}")
+    f.sync()
+    f.expect(north.rows("SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c) FROM jobs") == [(3, 3, 3)], f"distinct: {north.rows('TABLE jobs')}")
+    for drop in "DROP SEQUENCE old.tickets", 'DROP EXTENSION "uuid-ossp"':
+        f.expect((state := north.state(drop)) == "2BP01", f"refused: {drop} gets {state}")
+    north.run(['DROP EXTENSION "uuid-ossp" CASCADE', "ALTER TABLE jobs DROP a, ALTER b DROP DEFAULT", "INSERT INTO jobs DEFAULT VALUES"])
+    f.sync()
+    left = "SELECT relname FROM pg_class WHERE relkind = 'S' UNION ALL SELECT extname FROM pg_extension WHERE extname = 'uuid-ossp' UNION ALL SELECT nspname FROM pg_namespace WHERE nspname = 'old'"
+    for node in north, south:
+        f.expect(not node.rows(left), f"gone: {node.name} has {node.rows(left)}")
 
 
 @expected_failure

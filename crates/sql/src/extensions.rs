@@ -65,6 +65,12 @@ impl Available {
         self.functions.split(' ').any(|own| own == name)
     }
 
+    /// The functions that are missing without it. PostgreSQL has `gen_random_uuid` itself too.
+    pub fn own_functions(&self) -> Vec<&'static str> {
+        let names = self.functions.split_whitespace();
+        names.filter(|name| *name != "gen_random_uuid").collect()
+    }
+
     /// Whether this is its type, or the array of that.
     pub fn has_type(&self, ty: &Type) -> bool {
         self.ty

@@ -8,6 +8,7 @@ mod addition;
 mod advice;
 mod definition;
 pub(crate) mod identity;
+mod kept;
 mod objects;
 mod parts;
 mod resolve;
@@ -376,7 +377,13 @@ impl Catalog {
 
     /// Any object by its OID, parts of tables included.
     pub fn definition(&self, oid: Oid) -> Option<Definition> {
-        // A function can outlast its drop.
+        // These can outlast their drops.
+        if let Some(sequence) = self.sequence(oid) {
+            return Some(Definition::Sequence(Sequence::clone(sequence)));
+        }
+        if let Some(extension) = self.extensions().find(|it| it.oid == oid) {
+            return Some(Definition::Extension(extension.clone()));
+        }
         if let Some(function) = self.function(oid) {
             return Some(Definition::Function(Function::clone(function)));
         }

@@ -314,6 +314,11 @@ impl Runner {
                     .filter(|(extension, _)| extension.oid == oid);
                 own.flat_map(|(_, available)| &available.ty)
                     .for_each(|ty| found.add_users_of_type(catalog, ty.oid()));
+                for name in functions_of_extension(catalog, oid) {
+                    for function in siding_values::builtins().named(name) {
+                        found.add_users_in_expressions(self, catalog, function.oid, name);
+                    }
+                }
             }
             Some(Definition::Function(function)) => {
                 let triggers = catalog
@@ -422,6 +427,10 @@ impl Runner {
                 (Target::Default(oid), Some(Definition::Column(column))) if !goes(oid) => {
                     self.change_column(column.table, &column.name, |column| column.default = None)?;
                 }
+                (Target::Object(oid), Some(Definition::Extension(_))) => {
+                    let functions = functions_of_extension(catalog, oid);
+                    self.transaction.drop_with_functions(oid, &functions)?
+                }
                 (Target::Object(oid), _) if self.catalog().definition(oid).is_some() => {
                     self.transaction.drop_object(oid)?
                 }
@@ -430,6 +439,11 @@ impl Runner {
         }
         Ok(())
     }
+}
+
+fn functions_of_extension(catalog: &Catalog, oid: Oid) -> Vec<&'static str> {
+    let own = crate::extensions::installed(catalog).find(|(extension, _)| extension.oid == oid);
+    own.map_or(Vec::new(), |(_, available)| available.own_functions())
 }
 
 /// Fails for the index of a constraint and the sequence of an identity, which go only with their owners.

@@ -3,8 +3,8 @@
 //! The rules hide nothing that holds rows:
 //!
 //! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix.
-//! - A dropped schema stays for as long as something is in it, and a dropped function for as long as a default or a check
-//!   that its dropper did not know uses it.
+//! - A dropped schema stays for as long as something is in it, and a dropped function, sequence or extension for as
+//!   long as a default or a check that its dropper did not know uses it. See `kept`.
 //! - A column whose type was dropped keeps the type, and an enum all of its labels.
 //! - What only describes other objects (an index, constraint, trigger or comment) goes when they do. See `parts`.
 //!
@@ -94,26 +94,28 @@ impl Catalog {
         }
 
         let objects = next.objects.clone();
-        next.resolve_schemas(&objects);
-        next.resolve_extensions_and_settings(&objects);
+        let kept = next.kept_objects(&objects);
+        next.resolve_schemas(&objects, &kept);
+        next.resolve_extensions_and_settings(&objects, &kept);
         next.resolve_types(&objects);
-        next.resolve_functions(&objects);
+        next.resolve_functions(&objects, &kept);
         // Stored SQL follows the names of functions, and a change of any table can revive one or let it go.
         let is_kept = |function: &&Arc<Function>| objects.live(function.oid).is_none();
         all_touched |= !self
             .functions()
             .filter(is_kept)
             .eq(next.functions().filter(is_kept));
-        next.resolve_relations(&objects, |oid| {
+        next.resolve_relations(&objects, &kept, |oid| {
             (!all_touched && !touched.contains(&oid)).then_some(self)
         });
         next.resolve_comments(&objects);
         next
     }
 
-    fn resolve_schemas(&mut self, objects: &Objects) {
+    fn resolve_schemas(&mut self, objects: &Objects, kept: &[&Definition]) {
         let needed = objects
             .roots()
+            .chain(kept.iter().copied())
             .map(Definition::heading)
             .filter_map(|heading| match heading.kind {
                 ObjectKind::Schema => Some(heading.oid),
@@ -128,8 +130,8 @@ impl Catalog {
         }
     }
 
-    fn resolve_extensions_and_settings(&mut self, objects: &Objects) {
-        for definition in objects.roots() {
+    fn resolve_extensions_and_settings(&mut self, objects: &Objects, kept: &[&Definition]) {
+        for definition in objects.roots().chain(kept.iter().copied()) {
             match definition {
                 Definition::Extension(extension) => self.extensions.push(extension.clone()),
                 Definition::Setting(setting) => self.settings.push(setting.clone()),
@@ -332,12 +334,8 @@ impl Catalog {
             || fields.iter().any(|field| self.holds_row_type(&field.ty))
     }
 
-    fn resolve_functions(&mut self, objects: &Objects) {
-        let kept = self.functions_still_needed().into_iter();
-        for definition in objects
-            .roots()
-            .chain(kept.filter_map(|oid| objects.any(oid)))
-        {
+    fn resolve_functions(&mut self, objects: &Objects, kept: &[&Definition]) {
+        for definition in objects.roots().chain(kept.iter().copied()) {
             let Definition::Function(stored) = definition else {
                 continue;
             };
@@ -373,10 +371,11 @@ impl Catalog {
     fn resolve_relations<'a>(
         &mut self,
         objects: &Objects,
+        kept: &[&Definition],
         untouched: impl Fn(Oid) -> Option<&'a Catalog>,
     ) {
         let mut fresh = Vec::new();
-        for definition in objects.roots() {
+        for definition in objects.roots().chain(kept.iter().copied()) {
             let heading = definition.heading();
             let (oid, schema) = (heading.oid, heading.parent);
             let mut name = || claim(&mut self.relation_names, schema, heading.name, oid);

@@ -275,6 +275,11 @@ impl Transaction {
     /// Drops an object. A table takes its rows and parts with it, and a constraint its index. The caller first drops
     /// whatever else depends on it.
     pub fn drop_object(&self, oid: Oid) -> Result<()> {
+        self.drop_with_functions(oid, &[])
+    }
+
+    /// The same for an extension, which brings the built-in functions that have these names.
+    pub fn drop_with_functions(&self, oid: Oid, functions: &[&str]) -> Result<()> {
         let Some(definition) = self.catalog().definition(oid) else {
             return Ok(());
         };
@@ -299,10 +304,10 @@ impl Transaction {
             }
             Definition::Function(_) => {
                 cells.insert(stored::REVIVED, stored::to_bytes(&false));
-                cells.insert(
-                    stored::DROPPED,
-                    stored::to_bytes(&catalog.known_mentions(oid)),
-                );
+                cells.extend(catalog.record_of_drop(&definition, &[]));
+            }
+            Definition::Sequence(_) | Definition::Extension(_) => {
+                cells.extend(catalog.record_of_drop(&definition, functions));
             }
             // `public` may have no document yet.
             Definition::Schema(_) => cells.extend(stored::encode(&definition)),

@@ -1,0 +1,214 @@
+//! Functions, sequences and extensions that stay although they were dropped.
+//!
+//! One depot drops a sequence that nothing uses, while another puts it into a default. If the drop won, the
+//! table would take no more rows. So a drop records the texts that seem to mention its object, which the
+//! dropper has found not to use it, and the object is *kept* while any other default or check mentions it.
+//! So is what the body of a kept function names.
+
+use super::stored::{self, Cells};
+use super::*;
+
+/// A default, a check or the body of a kept function.
+struct Text<'a> {
+    owner: Oid,
+    sql: &'a str,
+    /// The objects that it names by their OIDs.
+    oids: Vec<Oid>,
+    /// A body finds what it uses by name, when it runs.
+    is_body: bool,
+}
+
+impl<'a> Text<'a> {
+    fn body(function: &'a Function) -> Self {
+        Self {
+            owner: function.oid,
+            sql: &function.routine.body,
+            oids: function.routine.depends_on().to_vec(),
+            is_body: true,
+        }
+    }
+
+    fn hash(&self) -> u128 {
+        identity::stable_hash(&(self.owner, self.sql))
+    }
+
+    /// Whether it has `name` as a word, with `next` after it but for quotes and spaces.
+    fn has_word(&self, name: &str, next: char) -> bool {
+        let sql = self.sql.to_lowercase();
+        sql.match_indices(&name.to_lowercase()).any(|(at, found)| {
+            let after = sql[at + found.len()..].trim_start_matches('"').trim_start();
+            !sql[..at].ends_with(|it: char| it.is_alphanumeric() || it == '_')
+                && after.starts_with(next)
+        })
+    }
+
+    /// `functions` are those of an extension.
+    fn mentions(&self, definition: &Definition, functions: &[String]) -> bool {
+        let is_named = match definition {
+            Definition::Extension(_) => functions.iter().any(|name| self.has_word(name, '(')),
+            Definition::Function(it) => self.is_body && self.has_word(&it.name, '('),
+            Definition::Sequence(it) => self.is_body && self.has_word(&it.name, '\''),
+            _ => false,
+        };
+        is_named || self.oids.contains(&definition.oid())
+    }
+}
+
+/// An object that can be kept.
+struct Dropped<'a> {
+    definition: &'a Definition,
+    created_at: u64,
+    /// The hashes of the texts that its dropper knew.
+    known: Vec<u128>,
+    /// For an extension, the names of its functions.
+    functions: Vec<String>,
+}
+
+/// Whether a name that means one of these would also mean the other.
+fn is_namesake(one: &Definition, other: &Definition) -> bool {
+    match (one, other) {
+        (Definition::Function(one), Definition::Function(other)) => {
+            (one.schema, &one.name) == (other.schema, &other.name)
+                && one.routine.has_inputs_of(&other.routine)
+        }
+        (Definition::Sequence(one), Definition::Sequence(other)) => {
+            (one.schema, &one.name) == (other.schema, &other.name)
+        }
+        (Definition::Extension(one), Definition::Extension(other)) => one.name == other.name,
+        _ => false,
+    }
+}
+
+impl Catalog {
+    /// The defaults and checks of the tables and domains that are not dropped.
+    fn defaults_and_checks(&self) -> Vec<Text<'_>> {
+        let parts = self.objects.roots().flat_map(|root| {
+            let parts = self.objects.parts(root.oid());
+            parts.filter_map(|part| part.live())
+        });
+        let mut texts = Vec::new();
+        for definition in self.objects.roots().chain(parts) {
+            let mut sql = Vec::new();
+            match definition {
+                Definition::Column(column) => {
+                    sql.extend(column.default.iter().map(|it| (38, it)));
+                    sql.extend(column.generated.iter().map(|it| (40, &it.sql)));
+                }
+                Definition::Constraint(Constraint {
+                    kind: ConstraintKind::Check(check),
+                    ..
+                }) => sql.push((34, &check.sql)),
+                Definition::Domain(domain) => {
+                    sql.extend(domain.default.iter().map(|it| (36, &it.sql)));
+                    sql.extend(domain.checks.iter().map(|it| (37, &it.condition.sql)));
+                }
+                _ => {}
+            }
+            let oid = definition.oid();
+            for (cell, sql) in sql {
+                let mut oids = self.mentioned_in(oid, siding_store::ColumnId(cell));
+                // A sequence is stored as a string with its OID.
+                oids.extend(sql.split('\'').filter_map(|it| it.parse::<Oid>().ok()));
+                texts.push(Text {
+                    owner: oid,
+                    sql,
+                    oids,
+                    is_body: false,
+                });
+            }
+        }
+        texts
+    }
+
+    /// The cells by which the drop of a function, a sequence or an extension with these `functions` says what it knew.
+    pub(crate) fn record_of_drop(&self, definition: &Definition, functions: &[&str]) -> Cells {
+        let functions = Vec::from_iter(functions.iter().map(|it| (*it).to_owned()));
+        let mut texts = self.defaults_and_checks();
+        let is_kept = |it: &&Arc<Function>| self.objects.live(it.oid).is_none();
+        texts.extend(self.functions().filter(is_kept).map(|it| Text::body(it)));
+        texts.retain(|text| text.mentions(definition, &functions));
+        let known = Vec::from_iter(texts.iter().map(Text::hash));
+        let mut cells = Cells::from([(stored::DROPPED, stored::to_bytes(&known))]);
+        if !functions.is_empty() {
+            cells.insert(stored::FUNCTIONS, stored::to_bytes(&functions));
+        }
+        cells
+    }
+
+    /// The dropped objects that stay. Among them are the functions that were replaced while they were kept.
+    pub(super) fn kept_objects<'a>(&self, objects: &'a Objects) -> Vec<&'a Definition> {
+        let (mut dropped, mut kept) = dropped_and_revived(objects);
+        if dropped.is_empty() {
+            return kept;
+        }
+        let is_extension = |it: &&Dropped| matches!(it.definition, Definition::Extension(_));
+        let extensions = dropped.values().filter(is_extension);
+        let extensions = Vec::from_iter(extensions.map(|it| it.definition.oid()));
+
+        let mut texts = self.defaults_and_checks();
+        texts.extend(kept.iter().filter_map(|it| body_of(it)));
+        while let Some(text) = texts.pop() {
+            let mut candidates: Vec<&Dropped> = if text.is_body {
+                dropped.values().collect()
+            } else {
+                let oids = text.oids.iter().chain(&extensions);
+                oids.filter_map(|oid| dropped.get(oid)).collect()
+            };
+            candidates.retain(|it| {
+                text.mentions(it.definition, &it.functions) && !it.known.contains(&text.hash())
+            });
+            // Of several that have had one name, the name means the last.
+            candidates.sort_by_key(|it| std::cmp::Reverse(it.created_at));
+            for definition in Vec::from_iter(candidates.iter().map(|it| it.definition)) {
+                let mut present = objects.roots().chain(kept.iter().copied());
+                let is_meant = text.oids.contains(&definition.oid())
+                    || !present.any(|other| is_namesake(definition, other));
+                if is_meant && dropped.remove(&definition.oid()).is_some() {
+                    kept.push(definition);
+                    texts.extend(body_of(definition));
+                }
+            }
+        }
+        kept.sort_by_key(|definition| definition.oid());
+        kept
+    }
+}
+
+/// The dropped objects that can be kept, and the functions that were replaced while they were.
+fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&Definition>) {
+    let (mut dropped, mut revived) = (BTreeMap::new(), Vec::new());
+    for definition in objects.all() {
+        if let Definition::Function(_) | Definition::Sequence(_) | Definition::Extension(_) =
+            definition
+            && let Some(object) = objects.get(definition.oid())
+            && let Some(known) = stored::field(&object.cells, stored::DROPPED)
+        {
+            if stored::field(&object.cells, stored::REVIVED) == Some(true) {
+                revived.push(definition);
+                continue;
+            }
+            let mut functions: Vec<String> =
+                stored::field(&object.cells, stored::FUNCTIONS).unwrap_or_default();
+            // A call of such a name means the user's own function.
+            functions.retain(|name| {
+                let mut live = objects.roots();
+                !live.any(|it| matches!(it, Definition::Function(own) if own.name == *name))
+            });
+            let entry = Dropped {
+                definition,
+                created_at: object.created_at(),
+                known,
+                functions,
+            };
+            dropped.insert(definition.oid(), entry);
+        }
+    }
+    (dropped, revived)
+}
+
+fn body_of(definition: &Definition) -> Option<Text<'_>> {
+    match definition {
+        Definition::Function(function) => Some(Text::body(function)),
+        _ => None,
+    }
+}
