@@ -528,7 +528,6 @@ def insert_fails_after_its_own_nodes_using(f):
     f.expect(state is None, f"as-postgresql: the INSERT gave {state}")
 
 
-@expected_failure
 @case("promise", "PROM-16")
 def no_label_fits_between_two_concurrent_ones(f):
     """D27, D41: two depots each add a label at one place of an enum. A third label must fit between those two."""
@@ -543,6 +542,11 @@ def no_label_fits_between_two_concurrent_ones(f):
     f.sync()
     third = depot.one("SELECT enum_range(NULL::urgency)::text[]")[2]
     f.expect(not (state := depot.state(f"ALTER TYPE urgency ADD VALUE 'today' BEFORE '{third}'")), f"label: {state}")
+    depot.rows(f"ALTER TYPE urgency ADD VALUE 'tonight' BEFORE '{third}'")
+    f.sync()
+    for node in depot, other:
+        labels = node.one("SELECT array_agg(label::text ORDER BY label) FROM unnest(enum_range(NULL::urgency)) AS label")
+        f.expect(labels[2:] == ["today", "tonight", third, "high"], f"in-order: {labels}")
 
 
 @expected_failure

@@ -111,6 +111,16 @@ impl Runner {
     fn insert_label(&self, definition: &mut Enum, position: usize, name: &str) -> Result<()> {
         check_label(&definition.labels, name)?;
         let (before, after) = definition.labels.split_at(position);
+        // Labels that two nodes added at one place have one order, and are sorted by their OIDs.
+        if let (Some(low), Some(high)) = (before.last(), after.first())
+            && low.order == high.order
+            && let Some(oid) = self.catalog().label_oid_between(low.oid, high.oid, name)
+        {
+            let (name, order) = (name.to_owned(), low.order);
+            let label = EnumLabel { oid, name, order };
+            definition.labels.insert(position, label);
+            return Ok(());
+        }
         let order = match (
             before.last().map(|label| label.order),
             after.first().map(|label| label.order),
