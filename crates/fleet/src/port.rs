@@ -44,8 +44,6 @@ impl Port {
         if TcpStream::connect(address).is_ok() || is_bound_for_udp(number) {
             return Err(io::ErrorKind::AddrInUse.into());
         }
-        // A child that another thread is forking holds a copy of any socket that was just closed until it executes its program.
-        crate::process::wait_for_forks();
         Ok(Self {
             address,
             _claim: claim,
@@ -70,4 +68,22 @@ fn ephemeral_ports() -> RangeInclusive<u16> {
         .split_whitespace()
         .filter_map(|bound| bound.parse().ok());
     bounds.next().unwrap_or(32_768)..=bounds.next().unwrap_or(60_999)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, UdpSocket};
+
+    use super::*;
+
+    #[test]
+    fn a_port_that_another_program_has_bound_is_not_claimed() {
+        let (tcp, udp) = (
+            TcpListener::bind("127.0.0.1:0").unwrap(),
+            UdpSocket::bind("127.0.0.1:0").unwrap(),
+        );
+        for taken in [tcp.local_addr(), udp.local_addr()] {
+            assert!(Port::claim_number(taken.unwrap().port()).is_err());
+        }
+    }
 }

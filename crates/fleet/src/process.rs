@@ -28,11 +28,6 @@ fn on_launcher_thread<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'stati
     result.recv().expect("the launcher thread never ends")
 }
 
-/// Returns once every start that was under way has executed its program.
-pub(crate) fn wait_for_forks() {
-    on_launcher_thread(|| ());
-}
-
 /// A command to which the program and its arguments are still to be added. The program gets `signal` if the
 /// launcher dies, even by SIGKILL.
 pub(crate) fn tethered(signal: &str) -> Command {

@@ -26,7 +26,14 @@ pub(crate) const KEY_FILE: &str = "node.key";
 
 pub(crate) struct Folder {
     path: PathBuf,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Folder {
+    /// Closing the file is not enough: a child that another thread is starting shares the lock until it executes its program.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 impl Folder {
@@ -49,7 +56,7 @@ impl Folder {
         }
         let folder = Self {
             path: path.to_owned(),
-            _lock: lock,
+            lock,
         };
         folder.check_format()?;
         // The folder itself stays, since a full disk might have no room for a new one.
@@ -157,5 +164,20 @@ impl Folder {
         file.persist(self.path.join(name))
             .map_err(|failure| failure.error)?;
         self.sync()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_folder_is_free_although_a_child_has_a_copy_of_its_lock() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path()).unwrap();
+        let _inherited = folder.lock.try_clone().unwrap();
+        assert!(matches!(Folder::open(path.path()), Err(Error::InUse(_))));
+        drop(folder);
+        Folder::open(path.path()).unwrap();
     }
 }
