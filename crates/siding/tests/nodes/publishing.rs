@@ -113,8 +113,13 @@ fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
     let depot = found(&fleet, &schema());
     let (other, link) = enrol(&fleet, "other", &depot, &[]);
     link.cut();
-    // The build must outlast a few commits, also on a busy machine with many cores.
-    depot.run("CREATE INDEX slow ON t (length(md5(repeat(id::text, 20000))), ours)");
+    // The build must outlast a few commits, and one fsync can take a good part of a second on a busy disk. Many cores
+    // get through most rows sooner than that. The last ones are stored side by side, so they keep one thread busy for seconds.
+    depot.run(&format!(
+        "CREATE INDEX slow ON t (
+             length(md5(repeat(id::text, CASE WHEN id > {ROWS} - 400 THEN 1000000 ELSE 20000 END))), ours
+         )"
+    ));
 
     // A commit that starts and ends between the arrival of the index and its appearance was not held up by it.
     let received = "SELECT sum(rows_received) FROM siding.peers";
@@ -125,7 +130,7 @@ fn local_commits_go_on_while_an_index_from_a_peer_is_built() {
         let has_arrived = session.number(received) > before;
         session.run(&format!(
             "UPDATE t SET ours = ours + 1 WHERE id = {}",
-            1 + commits % ROWS
+            1 + commits % (ROWS - 400)
         ));
         commits += 1;
         during += i64::from(has_arrived);

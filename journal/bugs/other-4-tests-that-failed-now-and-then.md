@@ -1,0 +1,11 @@
+# OTHER-4: tests that failed now and then
+
+**A folder was "in use" just after it was closed.** A test opened a stopped node's store, closed it and started the node, which refused. Another test's thread was starting a program just then, and
+the child shared the folder's lock until its `exec`. `Folder` now unlocks before it closes. Test: `a_closed_folder_is_free_although_a_child_has_a_copy_of_its_lock`.
+
+**"Address already in use" at a node's start.** The launcher found a free port by binding it, and such a child kept the socket. It now only looks. This cause fits both failures, but was not caught in the act.
+Test, of the new way to look: `a_port_that_another_program_has_bound_is_not_claimed`.
+
+**`local_commits_go_on_while_an_index_from_a_peer_is_built`** failed once in CI, and its message was not kept. It wants three commits during the build. On 32 cores that took 150 to 850 ms, and beside a
+writer of large files one commit's fsync took up to 250 ms, so one slow fsync can fill it. That is the likely cause: the failure itself was not reproduced in 45 runs, and 450 rounds of the same steps with a
+quicker index met no error and no wrong sum. The test now adds 400 costly rows that one thread must work through, and asserts the same.
