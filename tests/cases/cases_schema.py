@@ -1128,11 +1128,16 @@ def late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed(f):
         arrives(f, node, "SELECT count(*) FROM siding.conflicts", [("0",)])
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def restored_tablets_delete_is_undone_by_a_collected_refill(f):
-    """The same where the table is emptied and filled again, so that nothing remembers the migration."""
+    """The same where the table is emptied and filled again."""
     restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy")
+
+
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_reinsert(f):
+    """The same with DELETE in the place of TRUNCATE."""
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy")
 
 
 @expected_failure
