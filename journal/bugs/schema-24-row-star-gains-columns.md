@@ -4,6 +4,6 @@
 
 **Cause.** REFRESH runs the view's text as `pg_get_viewdef` gives it, and that hid later columns only from stars among the results.
 
-**Fix.** It hides them from a star in `ROW` or `VALUES` too. A dump of such a view is right by the same change.
+**Fix.** It expands a star in `ROW`, or else hides them from it, as from one in `VALUES`. A dump of such a view is right by the same change.
 
-**Tests.** The two cases of SCHEMA-24. It cost nothing.
+**Tests.** The cases of SCHEMA-24. It cost nothing.

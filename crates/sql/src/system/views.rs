@@ -258,6 +258,7 @@ impl Visitor for Qualifier<'_> {
             .targets
             .iter()
             .any(|target| matches!(target.expr, Expr::Star(..)));
+        visit::walk_select(&mut ExpandRows(self), select);
         let has_star = has_star || RowStars::are_in(select);
         let outer_has_star = std::mem::replace(&mut self.has_star, has_star);
         // In DISTINCT ON and ORDER BY a bare name is first that of a result column, so those stay as they are.
@@ -349,6 +350,23 @@ impl Visitor for Qualifier<'_> {
         {
             name.name = self.reader.type_syntax(&ty).name;
         }
+    }
+}
+
+/// Expands the stars in `ROW(t.*)` that name a source of the SELECT being visited.
+struct ExpandRows<'a, 'b>(&'a Qualifier<'b>);
+
+impl Visitor for ExpandRows<'_, '_> {
+    /// A subquery may have other sources of the same names.
+    fn query(&mut self, _: &mut Query) {}
+
+    fn expression(&mut self, expr: &mut Expr) {
+        if let Expr::Row(items) = expr {
+            let expand = |expr| self.0.expand(Target { expr, alias: None });
+            let expanded = std::mem::take(items).into_iter().flat_map(expand);
+            *items = expanded.map(|target| target.expr).collect();
+        }
+        visit::walk_expression(self, expr);
     }
 }
 
