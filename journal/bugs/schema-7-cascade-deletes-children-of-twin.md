@@ -18,7 +18,7 @@ otherwise in a new cell. `ON UPDATE CASCADE` from a twin takes that twin's child
   had a peer. If it is older than every twin but the first, it is that one's. If it is older than its foreign key, it is taken for the child of the twin that its own node wrote.
   Otherwise no delete reaches it while a row lives that has given up its key and is older than it. A tablet also spares one that another node wrote before the tablet's parent.
 - The upkeep put a child under the remaining twin of its scope, and so forgot whose it was. It now writes the cell as it does that.
-- One transaction renumbered one twin and deleted or renumbered the other. The action saw no twin left and took all children.
+- One transaction renumbered one twin and deleted the other. The action saw no twin left and took all children.
 - A twin that had itself been renumbered was given the other's children, by acknowledgement.
 
 The tests are the cases of SCHEMA-7. It cost a cell for each child that the upkeep hands over, and in a fleet some look-ups for each child that has no cell and that an action reaches.
@@ -26,4 +26,5 @@ A child in doubt may be spared although it was the deleted row's. It is then lis
 
 **What is left.** A tablet's cascade still takes a child with no cell that is newer than the tablet's parent, but was written under a twin that the tablet cannot see.
 That has no fix on the tablet: it holds the same documents whether or not the twin exists, and without the twin the child must go. It takes a foreign key that was added after the child.
+A child in doubt, such as one that was written in sight of both twins, follows a new key of the last twin, and is that one's from then on.
 The children of a twin that is renumbered with no cascade point to the other twin, as documented, and are listed only when that one goes.

@@ -13,7 +13,7 @@
 //!
 //! The first kind gets that cell too, when a depot's upkeep takes it from a parent that lives on.
 //!
-//! Where nothing names the parent, times and authors may. If they leave it in doubt, an action spares the
+//! Where nothing names the parent, times and authors may. If they leave it in doubt, a delete spares the
 //! child, which is then listed as an orphan.
 
 use siding_members::Roster;
@@ -337,7 +337,10 @@ impl Transaction {
         let holders = committed.parents(&link, key)?;
         let sees_all_parents = link.parent.scope == ScopeRule::Global || self.holds_everything();
         let meant = match noted {
-            None if self.has_renumbered_rows(link.parent.oid)? => {
+            // In doubt a new key takes the child along, and a delete spares it.
+            None if holders.iter().any(is_deleted)
+                && self.has_renumbered_rows(link.parent.oid)? =>
+            {
                 committed.renumbered_candidate(&link, child, &holders)?
             }
             _ => noted,
