@@ -799,6 +799,13 @@ def row_star_in_materialized_view_keeps_its_columns(f):
 
 
 @case("wrong", "SCHEMA-24")
+def whole_row_beside_a_row_star_gains_columns(f):
+    """A whole row does gain them, also in the same view."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)", "CREATE MATERIALIZED VIEW m AS SELECT ROW(t.*)::text AS a, t::text AS b FROM t",
+                                "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "TABLE m", [("(1)", "(1,)")])
+
+
+@case("wrong", "SCHEMA-24")
 def nested_stars_in_materialized_view_keep_their_columns(f):
     """The same in a subquery, in VALUES and in a condition."""
     differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)",
@@ -1049,6 +1056,16 @@ def index_and_generated_column_that_met_a_type_change_restore(f):
     f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
 
 
+@expected_failure
+@case("promise", "SCHEMA-70")
+def index_that_casts_back_by_the_time_zone_does_not_restore(f):
+    """One depot gives a column a time zone while another indexes its date. What pg_dump would write for the index must be valid."""
+    north, _ = apart(f, ["CREATE TABLE visits (seen timestamp)"], ["ALTER TABLE visits ALTER seen TYPE timestamptz"], ["CREATE INDEX by_day ON visits ((seen::date))"])
+    f.sync()
+    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again")
+    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
@@ -1201,7 +1218,7 @@ def renumbered_twin_keeps_its_children_in_every_order(f):
         f.expect(kept == ([(7,)], 1), f"kept-and-listed: {form} gives {kept}")
 
 
-@case("wrong", "SCHEMA-7")
+@case("held", "SCHEMA-7")
 def twins_renumbered_at_once_take_their_own_children(f):
     """One statement renumbers both twins, with a cascade. Each must take its own remarks."""
     north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text)", "CREATE TABLE remarks (defect int, note text)", CASCADE],
