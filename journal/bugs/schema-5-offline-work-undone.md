@@ -24,7 +24,8 @@ and now marks the row again if its table is dropped and it has a delete that the
 as well, nothing remembers that, and the late delete is listed needlessly.
 
 The same goes for a table that has ever been emptied and filled again. The first such transaction of a depot says so in the table's definition, so it counts as a change of the schema.
-The tests are the three cases whose names begin with `restored_tablets_delete`, and `late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed`.
+The tests are the cases whose names begin with `restored_tablets_delete`, and `late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed`.
 
-**What is left.** A tablet that empties and fills a table leaves no such record, since it may not write to the schema. And the late node must meet a live set itself: nothing is listed
+**What is left.** A tablet that empties and fills a table leaves no such record, since it may not write to the schema. No fix for that has been tried, and
+`restored_tablets_delete_is_undone_by_a_tablets_collected_refill` is expected to fail. And the late node must meet a live set itself: nothing is listed
 if it hands its delete to a depot and never syncs again.

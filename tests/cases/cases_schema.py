@@ -1108,11 +1108,12 @@ def lock_on_a_child_hides_its_merged_parents(f):
 
 
 @case("loss", "SCHEMA-5")
-def restored_tablets_delete_is_undone_by_a_collected_rebuild(f, rebuild="CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings"):
+def restored_tablets_delete_is_undone_by_a_collected_rebuild(f, rebuild="CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings",
+                                                             on_tablet=False):
     """A table is rebuilt and its old rows are collected. A tablet is then restored to before that, and deletes a row. It must go, or be listed."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1)", flags=("--collect-every-ms", "200"))
     tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
-    depot.run([f"BEGIN; {rebuild}; COMMIT"])
+    (tablet if on_tablet else depot).run([f"BEGIN; {rebuild}; COMMIT"])
     f.sync()
     f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
     tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
@@ -1155,6 +1156,14 @@ def restored_tablets_delete_is_undone_by_a_collected_refill(f):
 def restored_tablets_delete_is_undone_by_a_collected_reinsert(f):
     """The same with DELETE in the place of TRUNCATE."""
     restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy")
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_tablets_collected_refill(f):
+    """The same where a tablet empties and fills the table, which may not record that in the schema."""
+    refill = "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy"
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, refill, on_tablet=True)
 
 
 @expected_failure
@@ -1239,6 +1248,21 @@ def tablet_cascade_spares_old_children_of_an_unseen_twin(f):
     tablet.run(["INSERT INTO defects VALUES (7, 1)", "DELETE FROM defects"])
     f.sync()
     f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
+    """The other region's order is newer than the tablet's defect, and older than its foreign key. Nothing on the tablet tells that it is not its own."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')", "CREATE TABLE orders (defect int)")
+    tablet.cut()
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    depot.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)", "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE"])
+    tablet.heal()
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
 
 
 @case("held", "SCHEMA-7")
