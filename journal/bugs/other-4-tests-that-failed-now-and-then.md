@@ -9,3 +9,5 @@ Test, of the new way to look: `a_port_that_another_program_has_bound_is_not_clai
 **`local_commits_go_on_while_an_index_from_a_peer_is_built`** failed once in CI, and its message was not kept. It wants three commits during the build. On 32 cores that took 150 to 850 ms, and beside a
 writer of large files one commit's fsync took up to 250 ms, so one slow fsync can fill it. That is the likely cause: the failure itself was not reproduced in 45 runs, and 450 rounds of the same steps with a
 quicker index met no error and no wrong sum. The test now adds 400 costly rows that one thread must work through, and asserts the same.
+
+**`a_revoked_node_is_unhealthy_even_offline_until_it_joins_again`** asked for `/healthz` as soon as `siding.peers` showed the refusal. The node takes that in a moment later, 3 ms in the failing run. The test now waits for it.

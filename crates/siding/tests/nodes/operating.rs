@@ -159,6 +159,8 @@ fn a_revoked_node_is_unhealthy_even_offline_until_it_joins_again() {
             "SELECT last_error LIKE '%revoked%' FROM siding.peers",
             &["t"],
         );
+        // The node lists the refusal first, and then judges what that means for itself.
+        wait_until(|| page(&node, "/healthz").contains("HTTP/1.1 503"));
         assert_unhealthy(&node, "revoked");
         node.run("INSERT INTO defects (region) VALUES (1)");
 
