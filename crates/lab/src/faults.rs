@@ -38,6 +38,9 @@ use machines::{DEPOTS, Machines, Style};
 use record::{Event, Member, REGIONS, Recorder};
 pub use trouble::Fault;
 
+/// The time within which nodes are promised to agree.
+const PROMISED_SECONDS: u64 = 60;
+
 /// What to run.
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -59,7 +62,7 @@ pub struct Options {
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
     /// How long nodes have to agree after the last write.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = PROMISED_SECONDS)]
     pub limit_seconds: u64,
     /// Where each run makes a folder for its nodes and its record. Default: the system's temporary folder.
     #[arg(long)]
@@ -90,7 +93,8 @@ pub fn run(options: &Options, seed: u64) -> Result<Verdict> {
         false => run_given_fleet(options, seed, recorder)?,
     }
     let verdict = check_record(&record)?;
-    if !verdict.is_clean() {
+    // A run with a longer limit may pass and yet be slower than was promised. That too must be looked into.
+    if !verdict.is_clean() || verdict.count("agreed-after-ms") > PROMISED_SECONDS * 1000 {
         eprintln!(
             "seed {seed}: the record, logs and folders stay in {}",
             folder.keep().display()
