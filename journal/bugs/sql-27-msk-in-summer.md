@@ -4,9 +4,11 @@
 
 **Cause.** The abbreviation stood for the zone Europe/Moscow, summer time included.
 
-**Fix.** It has rules of its own. What is left: a local time from 02:00 to 03:00 on 27 March 2011, which never existed, is read an hour later than
-PostgreSQL reads it. The case `msk_in_the_hour_that_moscow_skipped` is expected to fail.
+**Fix.** It has rules of its own.
 
-**Tests.** The script `types/moscow_time`.
+**Later.** A local time in the hour that Moscow skipped in March 2011 was read an hour late: it now has the offset from after the change, as in PostgreSQL.
+The first fix had also taken the summers from `date_trunc(..., 'MSK')`, where PostgreSQL has them.
+
+**Tests.** The scripts `types/moscow_time` and `types/moscow_changes_its_clocks`, and the case `msk_in_the_hour_that_moscow_skipped`.
 
 **Cost.** None.

@@ -484,7 +484,6 @@ def tables_in_use_differ_at_the_edges(f):
             ("SELECT empty() WHERE true OR EXISTS (SELECT FROM t)", "1"))
 
 
-@expected_failure
 @case("wrong", "SQL-27")
 def msk_in_the_hour_that_moscow_skipped(f):
     """MSK has PostgreSQL's offset in the hour that Moscow skipped in 2011."""

@@ -19,7 +19,9 @@ pub(crate) use parse::{parse_date, parse_time, parse_timestamp};
 pub(crate) use unit::Unit;
 pub(crate) use write::{Style, write_date, write_offset, write_time, write_timestamp};
 pub use zone::parse_time_zone;
-pub(crate) use zone::{abbreviation_at, find_zone, offset_at, offset_of_local, to_local, to_utc};
+pub(crate) use zone::{
+    abbreviation_at, find_whole_zone, find_zone, offset_at, offset_of_local, to_local, to_utc,
+};
 
 use crate::{Error, Result, error};
 

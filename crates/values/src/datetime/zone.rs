@@ -85,6 +85,14 @@ pub(crate) fn find_zone(name: &str) -> Result<TimeZone> {
         })
 }
 
+/// The same for `date_trunc`, where `MSK` stands for Moscow's whole zone, summers included.
+pub(crate) fn find_whole_zone(name: &str) -> Result<TimeZone> {
+    if name.eq_ignore_ascii_case("MSK") {
+        return find_zone("Europe/Moscow");
+    }
+    find_zone(name)
+}
+
 /// A zone of the IANA database, or a POSIX rule such as `UTC+3`, whose offset counts westwards.
 fn named_zone(name: &str) -> Option<TimeZone> {
     let posix = || {
@@ -181,6 +189,8 @@ pub(crate) fn offset_of_local(local: i64, zone: &TimeZone) -> i32 {
         .to_ambiguous_timestamp(Offset::UTC.to_datetime(instant(local)))
         .offset()
     {
+        // `MSK` means what it meant at that instant, which is past the change.
+        AmbiguousOffset::Gap { after, .. } if zone.iana_name() == Some("MSK") => after.seconds(),
         AmbiguousOffset::Unambiguous { offset }
         | AmbiguousOffset::Gap { before: offset, .. }
         | AmbiguousOffset::Fold { after: offset, .. } => offset.seconds(),

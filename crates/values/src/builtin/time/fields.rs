@@ -2,8 +2,8 @@
 
 use crate::datetime::{
     Civil, DAY, FIRST_DATE, HOUR, MINUTE, SECOND, UNIX_EPOCH_DATE, Unit, checked_timestamp,
-    find_zone, historical_year, is_finite, is_finite_date, iso_week, monday_of, offset_at, split,
-    to_local, to_utc, weekday,
+    find_whole_zone, historical_year, is_finite, is_finite_date, iso_week, monday_of, offset_at,
+    split, to_local, to_utc, weekday,
 };
 use crate::{Call, Error, Interval, Library, Numeric, Result, TimeZone, Value, bail, error};
 
@@ -35,7 +35,7 @@ pub(super) fn declare(library: &mut Library) {
         .stable();
     library.scalar(
         "date_trunc(text, timestamptz, text) -> timestamptz",
-        |call| truncate(call, &find_zone(call.text(2))?).map(Value::TimestampTz),
+        |call| truncate(call, &find_whole_zone(call.text(2))?).map(Value::TimestampTz),
     );
     library.scalar("date_trunc(text, interval) -> interval", truncate_interval);
     library.scalar(
