@@ -490,7 +490,6 @@ def msk_in_the_hour_that_moscow_skipped(f):
     session(f, "SET TIME ZONE 'UTC'", ("SELECT timestamptz '2011-03-27 02:30 MSK'", "2011-03-26 22:30:00+00"))
 
 
-@expected_failure
 @case("wrong", "SQL-33")
 def back_reference_to_an_empty_group_matches(f):
     """A back reference to a group that matched no text behaves as in PostgreSQL."""

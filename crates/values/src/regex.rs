@@ -32,6 +32,7 @@ pub(crate) struct Regex {
     automaton: Automaton,
     whole: Piece,
     groups: usize,
+    has_back_references: bool,
     ignores_case: bool,
 }
 
@@ -94,6 +95,7 @@ impl Regex {
             automaton,
             whole,
             groups: parsed.groups,
+            has_back_references: parsed.tree.traits().has_back_references,
             ignores_case: parsed.ignores_case,
         })
     }
@@ -127,6 +129,9 @@ impl Search<'_> {
         }
         self.groups = vec![None; regex.groups];
         for start in (from..=self.text.len()).filter(|start| self.text.is_char_boundary(*start)) {
+            if start == self.text.len() && regex.has_back_references && !self.reaches_end(from)? {
+                break;
+            }
             for end in self.ends(&regex.whole, start..self.text.len())? {
                 if self.divide(&regex.whole, start..end)? {
                     return Ok(Some(Match {
@@ -137,5 +142,23 @@ impl Search<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether PostgreSQL, having found no match of a pattern with back references from `from` on, tries an empty one
+    /// at the end of the text.
+    ///
+    /// It searches in rounds. Each tries all starts up to the first place where a match might end, and the next begins
+    /// one character later, unless that is the end of the text. So `'a' ~ '$()|^\1'` is false: `^\1` might have matched.
+    fn reaches_end(&mut self, mut from: usize) -> Result<bool> {
+        while let Some(end) = self.walker.first_end(self.regex.whole.fragment, from)? {
+            let Some(next) = self.text[end..].chars().next() else {
+                return Ok(true);
+            };
+            from = end + next.len_utf8();
+            if from == self.text.len() {
+                break;
+            }
+        }
+        Ok(false)
     }
 }

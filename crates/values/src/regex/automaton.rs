@@ -157,6 +157,12 @@ impl<'a> Walker<'a> {
         self.walk(fragment, start..=start, limit, usize::MAX)
     }
 
+    /// The first place where a match that starts at or after `from` can end.
+    pub fn first_end(&mut self, fragment: Fragment, from: usize) -> Result<Option<usize>> {
+        let end = self.text.len();
+        Ok(self.walk(fragment, from..=end, end, 1)?.pop())
+    }
+
     /// The first `wanted` ends of matches that begin anywhere in `starts`.
     fn walk(
         &mut self,

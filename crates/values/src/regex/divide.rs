@@ -12,7 +12,7 @@ use super::parse::{Preference, Tree};
 use crate::{Error, Result};
 
 pub(super) struct Piece {
-    fragment: Fragment,
+    pub fragment: Fragment,
     prefers_shortest: bool,
     kind: Kind,
 }
