@@ -16,5 +16,6 @@ over a query in a block that may commit still lets its body drop the table, whic
 **Later.** The rule for tables in use refused too much: a table that only an unread WITH query names, and one that a loop's query has finished writing
 to. It now asks the plan: see the script `ddl/tables_not_in_use`.
 
-**Still open.** A table under a view that is being read does not count as in use. The query goes on with its snapshot. And a table in a branch that a
-constant rules out, as in `true OR EXISTS (...)`, does count. The case `tables_in_use_differ_at_the_edges` is expected to fail.
+A table under a view that was being read did not count as in use, and one in a branch that a constant rules out, as in `true OR EXISTS (...)`, did. The rule
+now starts from the statement's locks, which reach through views, and subqueries in such branches are dropped before planning. See the case
+`tables_in_use_differ_at_the_edges` and the script `ddl/tables_in_use_under_views`.

@@ -474,7 +474,6 @@ def unlike_anonymous_rows_are_refused(f):
             ("WITH RECURSIVE r (n, p) AS (SELECT 1, ROW(2) UNION ALL SELECT 2, ROW(2.5) FROM r WHERE n = 1) SELECT p FROM r", "(2);(2.5)"))
 
 
-@expected_failure
 @case("wrong", "SQL-24")
 def tables_in_use_differ_at_the_edges(f):
     """A running query uses the tables under its views, and not those of a branch that a constant rules out."""

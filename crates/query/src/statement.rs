@@ -151,17 +151,22 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
-    /// Whether it names a table that its latest run may read or write. A part that the planner dropped does not count.
+    /// Whether its latest run may read or write a table, itself or through views. A part that the planner dropped
+    /// does not count.
     pub fn uses_table(&self, table: Oid) -> bool {
-        if !self.bound.uses.dependencies.contains(&table) {
+        let locks = &self.bound.uses.locks;
+        if !locks.iter().any(|(relation, _)| *relation == table) {
             return false;
+        }
+        if self.targets().any(|target| target == table) {
+            return true;
         }
         // A function may ask this while the statement is being planned.
         let latest = self
             .plans
             .try_lock()
             .and_then(|plans| plans.first().cloned());
-        let Some(planned) = latest.filter(|_| !self.writes_or_locks()) else {
+        let Some(planned) = latest else {
             return true;
         };
         let mut is_read = false;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use siding_values::{Category, Context, Expr, ExprKind, Volatility};
+use siding_values::{Category, Context, Expr, ExprKind, Value, Volatility};
 
 use super::statistics::is_known_early;
 use crate::plan::{
@@ -65,7 +65,7 @@ pub fn simplify(plan: &mut Plan, context: &dyn Context) {
             )
         });
     }
-    if !matches!(root.step, Step::Unit) {
+    if !matches!(root.step, Step::Unit) || !subqueries.is_empty() {
         outputs.iter_mut().for_each(|output| fold(output, context));
     }
 }
@@ -87,6 +87,58 @@ fn inline(node: &mut Node, tables: &mut [Option<CommonTable>]) {
 fn fold(expr: &mut Expr, context: &dyn Context) {
     if !matches!(expr.kind, ExprKind::Column(_) | ExprKind::Constant(_)) {
         expr.fold_constants(context);
+        if has_subquery(expr) {
+            expr.walk_mut(&mut drop_dead_subqueries);
+        }
+    }
+}
+
+fn has_subquery(expr: &Expr) -> bool {
+    expr.any(&mut |part| matches!(part.kind, ExprKind::Subquery { .. }))
+}
+
+/// Drops the branches that a constant rules out, as in `true OR EXISTS (...)`, so that their tables are not in use.
+fn drop_dead_subqueries(expr: &mut Expr) {
+    let is = |item: &Expr, truth| item.as_constant().and_then(Value::as_bool) == Some(truth);
+    let drop_if_subquery = |dead: &mut Expr| {
+        if has_subquery(dead) {
+            *dead = Expr::null(dead.ty.clone());
+        }
+    };
+    match &mut expr.kind {
+        ExprKind::Or(items) if items.iter().any(|item| is(item, true)) => {
+            *expr = Expr::boolean(true)
+        }
+        ExprKind::And(items) if items.iter().any(|item| is(item, false)) => {
+            *expr = Expr::boolean(false)
+        }
+        ExprKind::Not(operand) if is(operand, true) => *expr = Expr::boolean(false),
+        ExprKind::Not(operand) if is(operand, false) => *expr = Expr::boolean(true),
+        ExprKind::Case {
+            branches,
+            otherwise,
+        } => {
+            let mut is_decided = false;
+            for (condition, result) in branches {
+                if is_decided {
+                    drop_if_subquery(condition);
+                }
+                if is_decided || condition.as_constant().is_some_and(|it| !it.is_true()) {
+                    drop_if_subquery(result);
+                }
+                is_decided |= is(condition, true);
+            }
+            if is_decided {
+                drop_if_subquery(otherwise);
+            }
+        }
+        ExprKind::Coalesce(items) => {
+            let is_present = |item: &Expr| item.as_constant().is_some_and(|it| !it.is_null());
+            if let Some(first) = items.iter().position(is_present) {
+                items.truncate(first + 1);
+            }
+        }
+        _ => {}
     }
 }
 
@@ -165,6 +217,13 @@ fn rewrite(
                 .iter_mut()
                 .flat_map(|call| call.aggregate.arguments.iter_mut().chain(&mut call.filter))
                 .for_each(fold);
+        }
+        Step::Lock(_) | Step::Write(_) if !subqueries.is_empty() => {
+            node.step.for_each_expression_mut(&mut |expr| {
+                if has_subquery(expr) {
+                    fold(expr);
+                }
+            })
         }
         _ => {}
     }
