@@ -12,5 +12,8 @@ the statement fails with 54001. That also bounds the time.
 
 **Later.** A large view could be created but not read. Each view's first use now counts as spelled out: see the case `large_view_can_be_read`.
 
-**Cost.** A statement that copies more than the allowance is refused, though it may be harmless: a row of some hundred parts IN a list of thousands.
-The case `long_list_for_a_large_row_is_refused` is expected to fail.
+A row of some hundred parts IN a list of thousands was refused, since the row was copied for each item. A large row is now kept once, and compared field by
+field. See the case `long_list_for_a_large_row_is_refused` and the script `queries/large_row_in_a_list`.
+
+**Cost.** A statement that copies more than the allowance is refused, though it may be harmless: one that reads a view of thousands of parts hundreds of times,
+say. A large row in a long list uses no index.

@@ -438,7 +438,6 @@ def large_view_can_be_read(f):
     session(f, f"CREATE VIEW listed AS VALUES {rows}", ("SELECT count(*) FROM listed", "40000"))
 
 
-@expected_failure
 @case("wrong", "SQL-14")
 def long_list_for_a_large_row_is_refused(f):
     """A row of some hundred parts can be looked for in a list of thousands."""

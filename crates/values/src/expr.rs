@@ -70,7 +70,7 @@ pub enum ExprKind {
         left: Box<Expr>,
         right: Box<Expr>,
     },
-    /// The list's items compare with the operand as in `Compare`.
+    /// The list's items compare with the operand as in `Compare`, but rows do so field by field, where a NULL is unknown.
     InList {
         operand: Box<Expr>,
         list: Vec<Expr>,

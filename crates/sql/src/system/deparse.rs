@@ -367,6 +367,15 @@ impl Deparser<'_> {
 
     /// PostgreSQL turns a list into an array, of `varchar` if that is what the operand is.
     fn in_list(&self, operand: &Expr, list: &[Expr], negated: bool) -> ast::Expr {
+        // With ANY, rows would be compared as wholes, where NULL equals NULL.
+        if operand.ty.is_record() {
+            return ast::Expr::InList {
+                operand: self.boxed(operand),
+                list: self.list(list),
+                negated,
+                position: Position::default(),
+            };
+        }
         let (symbol, quantifier) = if negated {
             ("<>", Quantifier::All)
         } else {

@@ -5,6 +5,11 @@ use std::sync::Arc;
 use super::{Comparison, Constant, Expr, ExprKind, LONG_LIST, Test};
 use crate::{Coercion, Context, Result, Type, Value, bail, builtins, common_type, error, resolve};
 
+/// A row IN a list is spelled out as comparisons, which indexes can serve, unless the row has over this many parts and
+/// its copies would have over [`LARGE_ROW_COPIES`].
+const LARGE_ROW: usize = 64;
+const LARGE_ROW_COPIES: usize = 20_000;
+
 impl Expr {
     pub fn new(kind: ExprKind, ty: Type) -> Self {
         Self { kind, ty }
@@ -169,6 +174,13 @@ impl Expr {
     }
 
     pub fn in_list(operand: Expr, list: Vec<Expr>, context: &dyn Context) -> Result<Self> {
+        let size = operand.size();
+        if size > LARGE_ROW
+            && size * list.len() > LARGE_ROW_COPIES
+            && let Some(test) = Self::row_in_list(&operand, &list, context)
+        {
+            return Ok(test);
+        }
         let common = common_type(
             [&operand].into_iter().chain(&list).map(|item| &item.ty),
             "IN",
@@ -212,6 +224,41 @@ impl Expr {
             },
             Type::BOOL,
         ))
+    }
+
+    /// `ROW(...) IN (ROW(...), ...)` with one copy of the operand, if each field has a type that suits all the rows.
+    fn row_in_list(operand: &Expr, list: &[Expr], context: &dyn Context) -> Option<Self> {
+        let mut rows = Vec::with_capacity(1 + list.len());
+        for row in [operand].into_iter().chain(list) {
+            match &row.kind {
+                ExprKind::Row(fields) if row.is_row() => rows.push(fields.clone()),
+                _ => return None,
+            }
+        }
+        let width = rows[0].len();
+        if list.len() < 2 || rows.iter().any(|row| row.len() != width) {
+            return None;
+        }
+        for position in 0..width {
+            let common = common_type(rows.iter().map(|row| &row[position].ty), "IN").ok()?;
+            let common = common.without_typmod();
+            let null = Self::null(common.clone());
+            let [sample, _] = operands("=", null.clone(), null, context).ok()?;
+            if common.is_record() {
+                return None;
+            }
+            for row in &mut rows {
+                let field = std::mem::replace(&mut row[position], Self::boolean(false));
+                let field = field.coerce(&common, Coercion::Implicit, context).ok()?;
+                row[position] = field.coerce(&sample.ty, Coercion::Implicit, context).ok()?;
+            }
+        }
+        let mut rows = rows.into_iter().map(Self::row);
+        let kind = ExprKind::InList {
+            operand: Box::new(rows.next()?),
+            list: rows.collect(),
+        };
+        Some(Self::new(kind, Type::BOOL))
     }
 
     /// `operand symbol ANY (array)`, or `ALL`.

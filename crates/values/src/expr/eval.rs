@@ -327,6 +327,9 @@ impl Expr {
                 }
                 Some(left != right)
             }
+            ExprKind::InList { operand, list } if operand.ty.is_record() => {
+                row_in_list(operand, list, row, context)?
+            }
             ExprKind::InList { operand, list } => {
                 let operand = operand.borrow(row, context)?;
                 decide(
@@ -495,6 +498,36 @@ fn eval_all(items: &[Expr], row: &[Value], context: &dyn Context) -> Result<Vec<
 #[inline]
 fn compare(left: &Value, right: &Value) -> Option<Ordering> {
     (!left.is_null() && !right.is_null()).then(|| left.cmp(right))
+}
+
+/// `(a, b) IN ((c, d), ...)`, as `a = c AND b = d OR ...`. Each of `a` and `b` is evaluated when it is first needed.
+#[inline(never)]
+fn row_in_list(
+    operand: &Expr,
+    list: &[Expr],
+    row: &[Value],
+    context: &dyn Context,
+) -> Result<Option<bool>> {
+    let field = |whole: &Expr, position: usize| match &whole.kind {
+        ExprKind::Row(fields) => fields[position].eval(row, context),
+        _ => {
+            let value = whole.borrow(row, context)?;
+            let record = value.as_record();
+            Ok(record.map_or(Value::Null, |it| it.values[position].clone()))
+        }
+    };
+    let mut known: Vec<Option<Value>> = vec![None; operand.ty.fields().map_or(0, <[_]>::len)];
+    let matches = |item: &Expr| {
+        let equalities = known.iter_mut().enumerate().map(|(position, known)| {
+            let own = match known {
+                Some(own) => own,
+                None => known.insert(field(operand, position)?),
+            };
+            Ok(compare(own, &field(item, position)?).map(Ordering::is_eq))
+        });
+        decide(false, equalities)
+    };
+    decide(true, list.iter().map(matches))
 }
 
 /// Whether an error is about the node or the transaction, and not about the values of one row.
