@@ -4,12 +4,15 @@
 
 **Cause.** Every computed column of a view, a subquery or a WITH query was computed as soon as its row was read.
 
-**Fix.** After planning, such expressions are put in the place of their uses, so join orders and access paths are as before. What is left is computed
-early still: volatile expressions, those of over 200 parts, the columns of a UNION, and those on an outer join's nullable side that are not NULL for a
-made-up row. PostgreSQL computes all of those early too, except the large ones: the case `large_view_column_is_computed_early` is expected to fail.
+**Fix.** After planning, such expressions are put in the place of their uses, so join orders and access paths are as before. Some are computed
+early still, as in PostgreSQL: volatile expressions, the columns of a UNION, and those on an outer join's nullable side that are not NULL for a made-up row.
 The fix caused SQL-28, SQL-29 and SQL-34.
 
-**Tests.** The case of ENGINE-6, and the script `queries/guarded_view_columns`.
+**Later.** A column of over 200 parts was computed early too, so that stacked views could not double a plan at each level. Now only its copies count: one
+that is used once may have any size, and a plan may gain 20,000 parts by the others. Past that, or past a depth of 1,000, a column is computed early, and its
+error fails the statement. PostgreSQL has no such bound, and takes the memory.
+
+**Tests.** The cases of ENGINE-6, and the scripts `queries/guarded_view_columns` and `queries/large_view_columns`.
 
 **Cost.** A column that is used several times is computed each time, and a sort or a hash table keeps its inputs in place of its value. Both are so in
-PostgreSQL.
+PostgreSQL. Sixty views that each use the column of the last twice took 2 ms a row with a bound of 50,000 parts, against 0.1 ms before.

@@ -8,9 +8,13 @@ PostgreSQL does the same, but can spill to disk.
 **Fix.** Below a hash table, a sort, a window or an IN, a column that reads a long value is attempted. The long value is kept only for a row where that
 fails, and the error is raised if the column is used for that row.
 
-**Still open.** A column is not attempted if it calls a function of the user's or a subquery, which cannot be given up halfway, nor in a query that locks
-rows. The case `own_function_in_a_view_of_documents_runs_out_of_memory` is expected to fail.
+**Later.** A column was not attempted if it called a function of the user's or a subquery, nor in a query that locks rows. Now a failed attempt undoes
+what its functions did, as an EXCEPTION block does. A subquery that failed starts anew, and a query of WITH gives its error to each reader. A query that locks rows
+attempts the columns that read none of those rows.
 
-**Tests.** The other cases of SQL-34, and the script `queries/attempted_view_columns`.
+A join that locks the rows with the documents still keeps them, for the recheck, and can fail with 53200. It did so before ENGINE-6 too.
 
-**Cost.** Such a column is evaluated twice for a row where it is NULL. EXPLAIN shows it as a CASE.
+**Tests.** The cases of SQL-34, and the scripts `queries/attempted_view_columns` and `queries/attempted_functions_and_subqueries`.
+
+**Cost.** Such a column is evaluated twice for a row where it is NULL or fails, and also for rows that are then left out, so a function's notices can repeat.
+EXPLAIN shows it as a CASE.

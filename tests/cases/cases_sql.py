@@ -446,7 +446,6 @@ def long_list_for_a_large_row_is_refused(f):
     session(f, "CREATE TABLE t AS SELECT 1 AS a, 2 AS b", (f"SELECT count(*) FROM t WHERE (CASE {branches} END, a) IN ({pairs})", "1"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def large_view_column_is_computed_early(f):
     """A view's column of over 200 parts does not fail on a row for which nothing reads it."""
@@ -518,7 +517,6 @@ def view_that_passes_large_values_on_loads_none(f):
                ("SELECT count(*) FROM (SELECT body, count(*) OVER () AS n FROM bodies) s WHERE octet_length(body) > n", "200"))
 
 
-@expected_failure
 @case("wrong", "SQL-34")
 def own_function_in_a_view_of_documents_runs_out_of_memory(f):
     """The same where the view reads the document with a function of the user's."""
@@ -526,6 +524,18 @@ def own_function_in_a_view_of_documents_runs_out_of_memory(f):
         script(f, conn, DOCUMENTS, "CREATE FUNCTION size(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1); END'",
                "CREATE VIEW sizes AS SELECT id, size(body) FROM documents",
                ("SELECT max(total) FROM (SELECT sum(size) OVER () AS total FROM sizes) s", "320000000"))
+
+
+@case("wrong", "SQL-34")
+def subquery_or_lock_beside_a_view_of_documents_runs_out_of_memory(f):
+    """The same where the view reads the document with a subquery, or the query locks rows of another table."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, DOCUMENTS, "CREATE TABLE bands AS SELECT 3200 AS size, 2 AS band",
+               "CREATE VIEW sizes AS WITH b AS MATERIALIZED (SELECT * FROM bands) "
+               "SELECT id, length(body) AS size, (SELECT band FROM b WHERE size = length(body)) FROM documents",
+               ("SELECT max(total) FROM (SELECT sum(band) OVER () AS total FROM sizes) s", "200000"),
+               "CREATE TABLE jobs AS SELECT generate_series(1, 2000) AS id",
+               ("SELECT sum(size) FROM (SELECT size FROM jobs LEFT JOIN sizes USING (id) ORDER BY size FOR UPDATE OF jobs) s", "6400000"))
 
 
 @case("wrong", "SQL-35")

@@ -155,6 +155,13 @@ macro_rules! forward_to_host {
             self.host.call_host(call)
         }
 
+        fn undoing_on_error(
+            &self,
+            work: &dyn Fn() -> Result<siding_values::Value>,
+        ) -> Result<siding_values::Value> {
+            self.host.undoing_on_error(work)
+        }
+
         fn host(&self) -> Option<&dyn std::any::Any> {
             self.host.host()
         }

@@ -23,6 +23,7 @@ mod simplify;
 mod statistics;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use siding_tables::{Catalog, Table};
@@ -62,6 +63,8 @@ impl Planned {
             facts,
             answers: RefCell::default(),
             effort: Cell::new(0),
+            uses: RefCell::default(),
+            copied: Cell::new(0),
             subqueries: bound.subqueries.iter().map(|_| OnceCell::new()).collect(),
             common_tables: bound
                 .common_tables
@@ -99,6 +102,10 @@ struct Planner<'a> {
     facts: &'a Facts<'a>,
     answers: RefCell<Vec<Answer>>,
     effort: Cell<usize>,
+    /// How often each slot is read in the tree whose columns are being deferred.
+    uses: RefCell<BTreeMap<Slot, usize>>,
+    /// How many parts the plan has gained by copies of large columns.
+    copied: Cell<usize>,
     subqueries: Vec<OnceCell<Subquery>>,
     common_tables: Vec<OnceCell<CommonTable>>,
 }

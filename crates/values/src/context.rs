@@ -166,6 +166,11 @@ pub trait Context {
         )))
     }
 
+    /// Evaluates something whose error may be ignored. If it fails, all that its functions did is undone.
+    fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {
+        work()
+    }
+
     /// The session, for functions that a higher layer declares. See [`Call::host`].
     fn host(&self) -> Option<&dyn Any> {
         None

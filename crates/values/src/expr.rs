@@ -130,7 +130,11 @@ pub enum ExprKind {
         arguments: Vec<Expr>,
     },
     /// The operand's value, or NULL if the data make it fail. Only plans have it.
-    Attempt(Box<Expr>),
+    Attempt {
+        operand: Box<Expr>,
+        /// Whether it may call a function of the user's, whose effects a failure must undo.
+        runs_statements: bool,
+    },
 }
 
 /// A value within an expression, where `1.0` is not the same as `1.00`.

@@ -16,6 +16,8 @@ pub struct Produced<'p> {
     frame: Vec<Value>,
     outer: Vec<Value>,
     rows: Buffer,
+    /// The error that ended the rows. One reader may put it off, and the next must meet it at the same place.
+    failure: Option<Error>,
 }
 
 pub type SharedRows<'p> = Rc<RefCell<Produced<'p>>>;
@@ -50,6 +52,7 @@ fn rows_of<'p>(
         frame,
         outer,
         rows,
+        failure: None,
     }));
     Ok(known.borrow_mut().insert(produced).clone())
 }
@@ -57,10 +60,14 @@ fn rows_of<'p>(
 impl<'p> Produced<'p> {
     /// Adds a row, if there is another.
     fn advance(&mut self, run: &Run<'_, 'p>) -> Result<bool> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
         let Some(operator) = &mut self.operator else {
             return Ok(false);
         };
-        if !operator.next(run, &mut self.frame)? {
+        let outcome = operator.next(run, &mut self.frame);
+        if !outcome.inspect_err(|error| self.failure = Some(error.clone()))? {
             self.operator = None;
             return Ok(false);
         }

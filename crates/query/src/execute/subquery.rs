@@ -23,7 +23,21 @@ pub struct Runner<'p> {
 pub fn evaluate<'p>(run: &Run<'_, 'p>, id: usize, arguments: &[Value]) -> Result<Value> {
     crate::check_stack()?;
     let mut runner = run.shared.subqueries[id].borrow_mut();
-    let runner = match &mut *runner {
+    let outcome = evaluate_with(&mut runner, run, id, arguments);
+    if outcome.is_err() {
+        // The error may be put off, and then operators that stopped halfway must not be used for the next row.
+        *runner = None;
+    }
+    outcome
+}
+
+fn evaluate_with<'p>(
+    runner: &mut Option<Runner<'p>>,
+    run: &Run<'_, 'p>,
+    id: usize,
+    arguments: &[Value],
+) -> Result<Value> {
+    let runner = match runner {
         Some(runner) => runner,
         None => runner.insert(Runner::new(run, id)?),
     };

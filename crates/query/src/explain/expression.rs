@@ -127,7 +127,7 @@ impl<'a> Printer<'a> {
             } => {
                 format!("({} {} {})", print(left), comparison.symbol(), print(right))
             }
-            ExprKind::Relabel(operand) | ExprKind::Attempt(operand) => print(operand),
+            ExprKind::Relabel(operand) | ExprKind::Attempt { operand, .. } => print(operand),
             ExprKind::Cast { operand, .. } => {
                 format!("({})::{}", print(operand), expr.ty.full_name())
             }

@@ -7,6 +7,7 @@
 //! A hash table, a sort or a window would then keep a whole document in place of the one number that is read from it.
 //! So below those steps such a column is attempted, and the document is kept only for a row where that fails.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_values::{Body, Expr, ExprKind, Test, Text, Type};
@@ -16,6 +17,12 @@ use super::{Planner, SUBSTITUTION_LIMIT};
 use crate::plan::{
     Join, JoinKind, Node, Recheck, Slot, SlotInfo, Slots, Step, reads_any, substitute,
 };
+
+/// How many parts a plan may gain by copies of columns that are larger than [`SUBSTITUTION_LIMIT`].
+const COPY_LIMIT: usize = 20_000;
+
+/// How deep such a column may be. Every pass over it is recursive.
+const DEPTH_LIMIT: usize = 1000;
 
 /// Slots that a node no longer writes, each with the expression that its readers must use instead.
 type Deferred = Vec<(Slot, Expr)>;
@@ -33,6 +40,7 @@ impl Planner<'_> {
         is_kept: bool,
         slots: &mut AllSlots,
     ) {
+        self.count_uses(node, outputs);
         let mut deferred = self.defer(node, slots);
         if is_kept {
             self.attempt(node, &mut deferred, slots);
@@ -44,8 +52,14 @@ impl Planner<'_> {
         }
     }
 
+    /// Defers columns within a query of WITH.
+    pub(super) fn defer_in_common_table(&self, node: &mut Node, slots: &mut AllSlots) {
+        self.count_uses(node, &[]);
+        self.defer_within(node, slots);
+    }
+
     /// Defers columns within a node whose slots are read directly.
-    pub(super) fn defer_within(&self, node: &mut Node, slots: &mut AllSlots) {
+    fn defer_within(&self, node: &mut Node, slots: &mut AllSlots) {
         let deferred = self.defer(node, slots);
         compute(node, deferred);
     }
@@ -75,10 +89,13 @@ impl Planner<'_> {
             (_, [input]) => self.defer(input, slots),
             _ => Vec::new(),
         };
+        let first_added = self.bound.slots.len();
         match (&mut node.step, &mut node.inputs[..]) {
-            (Step::Lock(lock), [input]) => adapt_recheck(&mut lock.recheck, input, &mut deferred),
+            (Step::Lock(lock), [input]) => {
+                adapt_recheck(&mut lock.recheck, input, &mut deferred, first_added)
+            }
             (Step::Write(write), [input]) => {
-                adapt_recheck(&mut write.recheck, input, &mut deferred)
+                adapt_recheck(&mut write.recheck, input, &mut deferred, first_added)
             }
             _ => {}
         }
@@ -134,7 +151,7 @@ impl Planner<'_> {
     /// Each becomes `CASE WHEN failed THEN expression ELSE value END`. There the expression reads copies of the long
     /// values, which are NULL unless it has failed, and so raises its error only where the column is used.
     fn attempt(&self, node: &mut Node, deferred: &mut Deferred, slots: &mut AllSlots) {
-        if deferred.is_empty() || self.locks_rows() {
+        if deferred.is_empty() {
             return;
         }
         let written = node.writes();
@@ -150,7 +167,7 @@ impl Planner<'_> {
                         .get(*input)
                         .is_some_and(|it| is_long(&it.ty))
             });
-            if long_inputs.is_empty() || !self.may_attempt(expr) {
+            if long_inputs.is_empty() || !self.may_attempt(expr) || self.may_change(*slot, expr) {
                 continue;
             }
             let (value_slot, value) = add_slot(slots, *slot, "", &expr.ty);
@@ -174,21 +191,52 @@ impl Planner<'_> {
     }
 
     /// Whether an expression can be given up halfway, and needs nothing from a peer.
+    ///
+    /// Giving up undoes writes and locks, and those of a query of WITH may have been made for its other readers.
     fn may_attempt(&self, expr: &Expr) -> bool {
-        let mut runs_statements = |part: &Expr| match &part.kind {
-            ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
-            ExprKind::Subquery { .. } => true,
-            _ => false,
-        };
-        !expr.any(&mut runs_statements) && !self.needs_an_attachment(expr)
+        let (mut exprs, mut nodes) = (vec![expr], Vec::<&Node>::new());
+        let (mut subqueries, mut common_tables) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            if let Some(expr) = exprs.pop() {
+                if self.is_volatile(expr) || self.needs_an_attachment(expr) {
+                    return false;
+                }
+                expr.walk(&mut |part| {
+                    if let ExprKind::Subquery { id, .. } = part.kind
+                        && subqueries.insert(id)
+                    {
+                        nodes.push(&self.subquery(id).node);
+                        exprs.push(&self.subquery(id).result);
+                    }
+                });
+            } else if let Some(node) = nodes.pop() {
+                match &node.step {
+                    Step::Lock(_) | Step::Write(_) => return false,
+                    Step::Common(scan) if common_tables.insert(scan.id) => {
+                        nodes.push(&self.common_table(scan.id).node)
+                    }
+                    _ => {}
+                }
+                node.step.for_each_expression(&mut |expr| exprs.push(expr));
+                nodes.extend(&node.inputs);
+            } else {
+                return true;
+            }
+        }
     }
 
-    /// A row that is locked may turn out to have changed, after its columns were attempted.
-    fn locks_rows(&self) -> bool {
-        let mut locks = false;
-        self.bound
-            .walk(&mut |node| locks |= matches!(node.step, Step::Lock(_)));
-        locks
+    /// Whether a column reads a row that may turn out to have changed when it is locked, which is after the attempt.
+    fn may_change(&self, column: Slot, expr: &Expr) -> bool {
+        let mut changing = Slots::new();
+        self.bound.walk(&mut |node| {
+            if let Step::Lock(lock) = &node.step {
+                for (table, ..) in &lock.tables {
+                    changing.extend(table.columns());
+                }
+                add_changing(&lock.recheck, column, &mut changing);
+            }
+        });
+        reads_any(expr, |slot| changing.contains(&slot))
     }
 
     fn may_defer(&self, slot: Slot, expr: &Expr) -> bool {
@@ -199,8 +247,61 @@ impl Planner<'_> {
             .get(slot)
             .is_some_and(|it| !it.name.is_empty());
         let can_fail = expr.as_column().is_none() && expr.as_constant().is_none();
-        is_column && can_fail && expr.size() <= SUBSTITUTION_LIMIT && !self.is_volatile(expr)
+        is_column && can_fail && !self.is_volatile(expr) && self.may_copy(slot, expr)
     }
+
+    /// Whether a column may be copied to all of its uses. Stacked views could otherwise double a plan at each level.
+    fn may_copy(&self, slot: Slot, expr: &Expr) -> bool {
+        let size = expr.size();
+        if size <= SUBSTITUTION_LIMIT {
+            return true;
+        }
+        let uses = self.uses.borrow().get(&slot).copied().unwrap_or(0);
+        let copied = self.copied.get() + size * uses.saturating_sub(1);
+        if copied > COPY_LIMIT || depth(expr) > DEPTH_LIMIT {
+            return false;
+        }
+        self.copied.set(copied);
+        true
+    }
+
+    /// Notes how often each slot is read in a tree that is about to be deferred.
+    fn count_uses(&self, root: &Node, outputs: &[Expr]) {
+        let mut uses = BTreeMap::new();
+        let mut count = |expr: &Expr| {
+            expr.walk(&mut |part| {
+                if let ExprKind::Column(slot) = part.kind {
+                    *uses.entry(slot).or_default() += 1;
+                }
+            })
+        };
+        outputs.iter().for_each(&mut count);
+        root.walk(&mut |node| node.step.for_each_expression(&mut count));
+        self.uses.replace(uses);
+    }
+}
+
+/// Adds the slots to which a recheck may give other values behind the back of `column`.
+fn add_changing(recheck: &[Recheck], column: Slot, changing: &mut Slots) {
+    for step in recheck {
+        match step {
+            Recheck::Compute(slot, expr) if reads_any(expr, |read| changing.contains(&read)) => {
+                changing.insert(*slot);
+            }
+            Recheck::Optional { steps, slots } => {
+                add_changing(steps, column, changing);
+                // A column of this side becomes NULL together with its inputs.
+                if !slots.contains(&column) {
+                    changing.extend(slots);
+                }
+            }
+            Recheck::Compute(..) | Recheck::Test(_) => {}
+        }
+    }
+}
+
+fn depth(expr: &Expr) -> usize {
+    1 + expr.children().into_iter().map(depth).max().unwrap_or(0)
 }
 
 fn is_long(ty: &Type) -> bool {
@@ -222,7 +323,16 @@ fn add_slot(slots: &mut AllSlots, named_as: Slot, suffix: &str, ty: &Type) -> (S
 
 fn attempted(expr: Expr) -> Expr {
     let ty = expr.ty.clone();
-    Expr::new(ExprKind::Attempt(Box::new(expr)), ty)
+    let runs_statements = expr.any(&mut |part| match &part.kind {
+        ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
+        ExprKind::Subquery { .. } => true,
+        _ => false,
+    });
+    let kind = ExprKind::Attempt {
+        operand: Box::new(expr),
+        runs_statements,
+    };
+    Expr::new(kind, ty)
 }
 
 fn is_null(expr: Expr) -> Expr {
@@ -279,17 +389,30 @@ fn is_strict(expr: &Expr, nullable: &Slots) -> bool {
 }
 
 /// Makes what is done again after a wait for a lock agree with what `input` defers.
-fn adapt_recheck(recheck: &mut Vec<Recheck>, input: &mut Node, deferred: &mut Deferred) {
+/// The slots from `first_added` on are those of attempts.
+fn adapt_recheck(
+    recheck: &mut Vec<Recheck>,
+    input: &mut Node,
+    deferred: &mut Deferred,
+    first_added: Slot,
+) {
     // A recheck fills the right side of a left join with NULL, even if that join was planned as an inner one.
     for step in recheck.iter_mut() {
         if let Recheck::Optional { steps, slots } = step {
+            // The slots of an attempt stand for its column.
+            for (column, expr) in deferred.iter() {
+                if slots.contains(column) {
+                    let reads = expr.columns().into_iter();
+                    slots.extend(reads.filter(|read| *read >= first_added));
+                }
+            }
             let nullable: Slots = slots.iter().copied().collect();
             compute_some(input, deferred, |slot, expr| {
                 let is_affected =
                     nullable.contains(&slot) || reads_any(expr, |read| nullable.contains(&read));
                 is_affected && !is_strict(expr, &nullable)
             });
-            adapt_recheck(steps, input, deferred);
+            adapt_recheck(steps, input, deferred, first_added);
         }
     }
     // Nothing reads a deferred slot, and its expression may fail for this row.

@@ -72,7 +72,7 @@ impl Planner<'_> {
             } else if let Some(id) = pending.common_tables.pop() {
                 if plan.common_tables[id].is_none() {
                     let table = plan.common_tables[id].insert(self.common_table(id).clone());
-                    self.defer_within(&mut table.node, &mut plan.slots);
+                    self.defer_in_common_table(&mut table.node, &mut plan.slots);
                     share_out(&mut table.node, &mut plan.slots);
                     self.prune(
                         &mut table.node,

@@ -67,6 +67,11 @@ impl Context for Runner {
         self.call_function(call)
     }
 
+    fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {
+        let mark = self.mark();
+        work().inspect_err(|_| self.roll_back_to(&mark))
+    }
+
     fn host(&self) -> Option<&dyn Any> {
         Some(self)
     }

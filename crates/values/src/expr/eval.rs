@@ -70,7 +70,7 @@ impl Expr {
         match &self.kind {
             Column(column) if *column < row.len() => Ok(row[*column].clone()),
             Parameter(index) => context.parameter(*index),
-            Relabel(_) | Field { .. } | Case { .. } | Coalesce(_) | Attempt(_) => {
+            Relabel(_) | Field { .. } | Case { .. } | Coalesce(_) | Attempt { .. } => {
                 self.choose(row, context)
             }
             _ => self.eval(row, context),
@@ -82,10 +82,20 @@ impl Expr {
     fn choose(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
         match &self.kind {
             ExprKind::Relabel(operand) => operand.eval_lazily(row, context),
-            ExprKind::Attempt(operand) => match operand.eval_lazily(row, context) {
-                Err(error) if !ends_the_statement(&error) => Ok(Value::Null),
-                outcome => outcome,
-            },
+            ExprKind::Attempt {
+                operand,
+                runs_statements,
+            } => {
+                let work = || operand.eval_lazily(row, context);
+                let outcome = match runs_statements {
+                    true => context.undoing_on_error(&work),
+                    false => work(),
+                };
+                match outcome {
+                    Err(error) if !ends_the_statement(&error) => Ok(Value::Null),
+                    outcome => outcome,
+                }
+            }
             ExprKind::Field { record, index } => {
                 let mut record = record.borrow_lazily(row, context)?;
                 if let Value::Large(large) = &*record {
@@ -427,7 +437,7 @@ impl Expr {
             ExprKind::Case { .. }
             | ExprKind::Coalesce(_)
             | ExprKind::Field { .. }
-            | ExprKind::Attempt(_) => self.choose(row, context)?.loaded(context),
+            | ExprKind::Attempt { .. } => self.choose(row, context)?.loaded(context),
             ExprKind::Switch {
                 operand,
                 branches,

@@ -20,7 +20,7 @@ macro_rules! children {
                 children.extend(items)
             }
             Relabel(operand) | Not(operand) | Cast { operand, .. } | Is { operand, .. } => children.push(operand),
-            Field { record: operand, .. } | Attempt(operand) => children.push(operand),
+            Field { record: operand, .. } | Attempt { operand, .. } => children.push(operand),
             Compare { left, right, .. } | Distinct { left, right } | NullIf { left, right } => {
                 children.extend([& $($mutable)? **left, right])
             }
