@@ -5,11 +5,7 @@
 **Cause.** Rows were cast to the first one's type, or the other side's, as an assignment would.
 
 **Fix.** Rows with different field types, and arrays of them, are plain `record`. Rows that differ only in names are left as they are. A comparison
-allows only implicit casts and applies no modifier. A recursive term whose rows do not fit its seed's without loss fails with 42804, where PostgreSQL
-answers.
-
-UNION, INTERSECT and EXCEPT refuse to compare rows with unlike fields. DISTINCT and ORDER BY over such a mixture tell them apart by type,
-where PostgreSQL fails.
+allows only implicit casts and applies no modifier.
 
 **Tests.** The case of SQL-13, and the script `queries/anonymous_rows`.
 
@@ -19,5 +15,9 @@ where PostgreSQL fails.
 scale or integer width now share the wider type. A recursive term's rows were also still rounded to the seed's scale. See the script
 `queries/similar_anonymous_rows`.
 
-**Still open.** Rows with truly unlike fields are judged by their types before the query runs, where PostgreSQL judges each comparison. Values compare
-without a way to fail. The cases `unlike_anonymous_rows_are_told_apart` and `unlike_anonymous_rows_are_refused` are expected to fail.
+Rows with truly unlike fields were then judged by their types before the query ran. That refused unions which PostgreSQL answers, and let DISTINCT and ORDER BY
+tell `ROW(2)` from `ROW(2.0)`. They are now judged as PostgreSQL judges them, when they are used. A comparison fails with 42804 if it gets as far as the unlike
+fields, and reading a field fails if it has not the first row's type. A hash table over such rows also keeps its keys in order, to find the pairs that it would
+never compare. A recursive term with other rows than its seed is bound again. Fields that differ only as `integer` and `bigint`, or `text` and `varchar`, compare
+by value, where PostgreSQL fails. See the cases `unlike_anonymous_rows_are_told_apart` and `unlike_anonymous_rows_are_refused`, and the script
+`queries/unlike_anonymous_rows`. The ordered keys cost time and memory, but only for columns of plain `record`.

@@ -455,7 +455,6 @@ def large_view_column_is_computed_early(f):
             ("SELECT CASE WHEN kind = 0 THEN number END FROM numbers", "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-13")
 def unlike_anonymous_rows_are_told_apart(f):
     """DISTINCT and ORDER BY fail when they compare anonymous rows whose fields have different types."""
@@ -463,7 +462,6 @@ def unlike_anonymous_rows_are_told_apart(f):
     session(f, (f"SELECT DISTINCT * FROM {rows}", "ERROR 42804"), (f"SELECT * FROM {rows} ORDER BY 1", "ERROR 42804"))
 
 
-@expected_failure
 @case("wrong", "SQL-13")
 def unlike_anonymous_rows_are_refused(f):
     """Anonymous rows whose fields have different types can be mixed for as long as those fields are not compared or read."""

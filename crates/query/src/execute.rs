@@ -32,7 +32,7 @@ use std::sync::Arc;
 use siding_tables::{Oid, Snapshot};
 use siding_values::{Context, Expr, Result, Value, error, load_row};
 
-use buffer::{Buffer, Memory};
+use buffer::{Buffer, KeyTable, Memory};
 pub use effects::Loader;
 pub use measure::Measurements;
 
@@ -268,7 +268,7 @@ impl<'p> Shared<'p> {
                 *intersect,
                 *all,
                 slots,
-                memory,
+                KeyTable::comparing(slots.iter().map(|slot| &self.plan.slots[*slot].ty), memory),
             )),
             Step::Recursive {
                 all,

@@ -83,7 +83,6 @@ impl Binder<'_> {
             columns
                 .iter()
                 .try_for_each(|column| check_equality(&column.expr.ty))?;
-            check_rows_compare(&operands)?;
         }
         let mut inputs = Vec::new();
         for operand in operands {
@@ -322,48 +321,17 @@ pub fn shared_type<'a>(
 ) -> Result<Type> {
     let common = common_type(types.clone(), construct)?;
     if let Some(plain) = common.as_plain_record_for(types.clone()) {
-        // Unlike plain `record`, this lets the fields be read by name.
-        let widened = types.try_fold(common, |wide, ty| wide.widened_to_hold(ty));
-        return Ok(widened.unwrap_or(plain));
+        let widened = types.try_fold(common.clone(), |wide, ty| wide.widened_to_hold(ty));
+        return Ok(match widened {
+            Some(widened) => widened,
+            None if plain.is_array() => plain,
+            None => common.for_unlike_rows(),
+        });
     }
     Ok(match types.next() {
         Some(first) if first.is(&common) && types.all(|other| other == first) => first.clone(),
         _ => common.without_typmod(),
     })
-}
-
-/// Anonymous rows keep their own field types, so those must be alike if the rows are to be compared.
-fn check_rows_compare(operands: &[Output]) -> Result<()> {
-    let is_alike = |left: &Type, right: &Type| {
-        let is_string = |ty: &Type| ty.is(&Type::TEXT) || ty.is(&Type::VARCHAR) || ty.is_unknown();
-        left.is(right)
-            || (left.is_integer() && right.is_integer())
-            || (is_string(left) && is_string(right))
-    };
-    for operand in &operands[1..] {
-        for (first, other) in operands[0].columns.iter().zip(&operand.columns) {
-            let (first, other) = (&first.expr.ty, &other.expr.ty);
-            if !first.is(&Type::RECORD) {
-                continue;
-            }
-            for (left, right) in first
-                .fields()
-                .unwrap_or_default()
-                .iter()
-                .zip(other.fields().unwrap_or_default())
-            {
-                if !is_alike(left.ty.base(), right.ty.base()) {
-                    bail!(
-                        DATATYPE_MISMATCH,
-                        "cannot compare dissimilar column types {} and {}",
-                        left.ty,
-                        right.ty
-                    );
-                }
-            }
-        }
-    }
-    Ok(())
 }
 
 /// The slots of columns that are all in slots.

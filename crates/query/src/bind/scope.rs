@@ -535,7 +535,7 @@ impl Binder<'_> {
 
 /// The columns of `(record).*`.
 pub fn fields_of(record: Expr) -> Result<Vec<Column>> {
-    let Some(fields) = record.ty.fields() else {
+    let Some(fields) = record.ty.readable_fields() else {
         match record.ty.is_record() {
             true => bail!(WRONG_OBJECT_TYPE, "record type has not been registered"),
             false => bail!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use siding_syntax::ast::{self, DataStatement, QueryBody, SetOperator};
 use siding_syntax::visit::{Visitor, walk_source};
-use siding_values::{Coercion, Field, Result, Text, Type, bail, can_coerce};
+use siding_values::{Field, Result, Text, Type, bail};
 
 use super::call::check_equality;
 use super::query::{shared_type, slots_of};
@@ -163,6 +163,24 @@ impl Binder<'_> {
         }
     }
 
+    /// Lets the columns take any row in which a recursive term gives other rows than the seed. Says whether there were
+    /// such: then the term must be bound again, since it has taken its own rows for the seed's.
+    fn open_unlike_rows(&mut self, columns: &mut [Column], term: &Output) -> Result<bool> {
+        let is_open = |ty: &Type| {
+            let row = ty.element().unwrap_or_else(|| ty.clone());
+            row.is(&Type::RECORD) && row.fields().is_none()
+        };
+        let mut has_opened = false;
+        for (column, later) in columns.iter_mut().zip(&term.columns) {
+            let shared = shared_type([&column.expr.ty, &later.expr.ty].into_iter(), "UNION")?;
+            if shared.is(&column.expr.ty) && is_open(&shared) && !is_open(&column.expr.ty) {
+                *column = self.new_column("", &column.name, shared);
+                has_opened = true;
+            }
+        }
+        Ok(has_opened)
+    }
+
     fn recursive_union(
         &mut self,
         table: &ast::CommonTable,
@@ -189,10 +207,20 @@ impl Binder<'_> {
             self.drop_field_modifiers(column);
         }
         let own = self.levels[depth].named_queries.len() - 1;
-        let named = &mut self.levels[depth].named_queries[own];
-        (named.meaning, named.columns) = (Meaning::Work { generation }, columns.clone());
-        named.added = columns.len() - declared;
-        let mut term = self.query(last)?;
+        let bind_term = |binder: &mut Self, columns: &[Column]| {
+            let named = &mut binder.levels[depth].named_queries[own];
+            (named.meaning, named.columns) = (Meaning::Work { generation }, columns.to_vec());
+            (named.added, named.references) = (columns.len() - declared, 0);
+            binder.query(last)
+        };
+        let mut term = bind_term(self, &columns)?;
+        let recurses = self.levels[depth].named_queries[own].references > 0;
+        while recurses && self.open_unlike_rows(&mut columns[..declared], &term)? {
+            // This is a copy, like a view's second use, since nested recursions would double the work at each level.
+            let was_repeated = std::mem::replace(&mut self.in_repeated_view, true);
+            term = bind_term(self, &columns)?;
+            self.in_repeated_view = was_repeated;
+        }
         if self.levels[depth].named_queries[own].references == 0 && columns.len() == declared {
             seeds.push(term);
             return self.set_operation(SetOperator::Union, all, seeds);
@@ -379,20 +407,6 @@ fn check_term(term: &Output, columns: &[Column], generation: Slot, name: &str) -
             &seed.expr.ty,
             shared_type([&seed.expr.ty, &later.expr.ty].into_iter(), "UNION")?,
         );
-        // The term has been bound with the seed's fields, so its own rows must convert to those without loss.
-        // An integer that is too large for its field is an error.
-        let converts = |(wanted, found): (&Field, &Field)| {
-            can_coerce(&found.ty, &wanted.ty, Coercion::Implicit)
-                || (found.ty.is_integer() && wanted.ty.is_integer())
-        };
-        if let (Some(wanted), Some(found)) = (seed.fields(), later.expr.ty.fields())
-            && !wanted.iter().zip(found).all(converts)
-        {
-            bail!(
-                DATATYPE_MISMATCH,
-                "recursive query \"{name}\" column {number} has other fields in its recursive term"
-            );
-        }
         if !seed.is(&overall) || seed.typmod() != overall.typmod() {
             let (seed, overall) = (seed.full_name(), overall.full_name());
             bail!(

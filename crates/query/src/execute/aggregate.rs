@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use siding_tables::Snapshot;
 use siding_values::{Accumulator, Result, Value, load_row};
 
-use super::buffer::{Buffer, KeyTable, Memory, Reservation, restore, saved, size_of_row};
+use super::buffer::{
+    Buffer, KeyTable, Memory, Reservation, check_neighbours, restore, saved, size_of_row,
+};
 use super::sort::compare;
 use super::{Input, Operator, Run, evaluate_into, evaluate_lazily_into};
 use crate::plan::{Access, Aggregate, AggregateCall, Node, Slot, Step};
@@ -111,7 +113,23 @@ impl State {
         if let Some(held) = self.held.take() {
             let mut rows = held.all;
             rows.extend(held.distinct);
+            if call.distinct
+                && call
+                    .aggregate
+                    .arguments
+                    .iter()
+                    .any(|it| it.ty.may_have_unlike_rows())
+            {
+                check_neighbours(rows.iter().map(|row| &row[..]))?;
+            }
             rows.sort_by(|left, right| compare(&call.order, left, right));
+            if call
+                .order
+                .iter()
+                .any(|key| key.expr.ty.may_have_unlike_rows())
+            {
+                check_neighbours(rows.iter().map(|row| &row[..call.order.len()]))?;
+            }
             rows.iter().try_for_each(|row| {
                 call.aggregate
                     .add(&mut *self.accumulator, &row[call.order.len()..], run)
@@ -124,7 +142,7 @@ impl State {
 impl<'p> Grouping<'p> {
     pub fn new(input: Input<'p>, aggregate: &'p Aggregate, memory: &Memory) -> Self {
         let groups = |set: &Vec<usize>| Groups {
-            keys: KeyTable::new(set.len(), memory),
+            keys: KeyTable::comparing(set.iter().map(|key| &aggregate.keys[*key].1.ty), memory),
             dependents: Buffer::new(aggregate.dependents.len(), memory),
             states: Vec::new(),
         };

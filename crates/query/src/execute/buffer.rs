@@ -1,11 +1,13 @@
 //! Rows that are kept in memory, and charged to their statement's budget.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use siding_values::{Result, Value};
+use siding_values::{Expr, Result, Type, Value};
 
 pub use crate::memory::{Memory, Reservation};
 use crate::plan::Slot;
@@ -90,12 +92,78 @@ impl Buffer {
     }
 }
 
+/// Fails if it takes a comparison of unlike anonymous rows to tell two keys apart.
+pub fn check_comparable(left: &[Value], right: &[Value]) -> Result<()> {
+    for (left, right) in left.iter().zip(right) {
+        if left.try_cmp(right)?.is_ne() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// The same for any two of some sorted keys.
+pub fn check_neighbours<'a>(keys: impl Iterator<Item = &'a [Value]> + Clone) -> Result<()> {
+    for (key, next) in keys.clone().zip(keys.skip(1)) {
+        check_comparable(key, next)?;
+    }
+    Ok(())
+}
+
+/// Of two sides of an equality, the type that says less about the rows in it.
+pub fn looser<'a>(left: &'a Expr, right: &'a Expr) -> &'a Type {
+    if left.ty.may_have_unlike_rows() {
+        &left.ty
+    } else {
+        &right.ty
+    }
+}
+
+/// The keys of a hash table in order, if they may have unlike anonymous rows.
+///
+/// Hashing would take `ROW(2)` and `ROW(2.0)` for different without ever comparing them. Keys that cannot be compared
+/// are alike up to the fields at fault, so some two of them are neighbours here.
+#[derive(Default)]
+pub struct OrderedKeys(Option<BTreeSet<Vec<Value>>>);
+
+impl OrderedKeys {
+    pub fn new<'a>(mut types: impl Iterator<Item = &'a Type>) -> Self {
+        Self(types.any(Type::may_have_unlike_rows).then(BTreeSet::new))
+    }
+
+    /// Fails if a key cannot be compared with those so far.
+    #[inline]
+    pub fn check(&self, key: &[Value]) -> Result<()> {
+        let Some(keys) = &self.0 else {
+            return Ok(());
+        };
+        let before = keys
+            .range::<[Value], _>((Unbounded, Excluded(key)))
+            .next_back();
+        let after = keys.range::<[Value], _>((Included(key), Unbounded)).next();
+        for neighbour in before.into_iter().chain(after) {
+            check_comparable(neighbour, key)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn add(&mut self, key: &[Value]) -> Result<()> {
+        self.check(key)?;
+        if let Some(keys) = &mut self.0 {
+            keys.insert(key.to_vec());
+        }
+        Ok(())
+    }
+}
+
 /// Numbers the different keys that it is given, in the order of their first appearance. Nothing that can be seen from
 /// outside depends on the hash, so its seed may be random.
 pub struct KeyTable {
     keys: Buffer,
     numbers: HashTable<usize>,
     hasher: RandomState,
+    ordered: OrderedKeys,
 }
 
 impl KeyTable {
@@ -104,16 +172,28 @@ impl KeyTable {
             keys: Buffer::new(width, memory),
             numbers: HashTable::new(),
             hasher: RandomState::default(),
+            ordered: OrderedKeys::default(),
+        }
+    }
+
+    /// One for keys of these types, which SQL compares.
+    pub fn comparing<'a>(types: impl ExactSizeIterator<Item = &'a Type>, memory: &Memory) -> Self {
+        let table = Self::new(types.len(), memory);
+        Self {
+            ordered: OrderedKeys::new(types),
+            ..table
         }
     }
 
     #[inline]
-    pub fn find(&self, key: &[Value]) -> Option<usize> {
-        self.numbers
+    pub fn find(&self, key: &[Value]) -> Result<Option<usize>> {
+        self.ordered.check(key)?;
+        Ok(self
+            .numbers
             .find(self.hasher.hash_one(key), |number| {
                 self.keys.row(*number) == key
             })
-            .copied()
+            .copied())
     }
 
     /// The key's number, and whether it is new.
@@ -123,6 +203,7 @@ impl KeyTable {
             keys,
             numbers,
             hasher,
+            ordered,
         } = self;
         let rehash = |number: &usize| hasher.hash_one(keys.row(*number));
         match numbers.entry(
@@ -132,6 +213,7 @@ impl KeyTable {
         ) {
             Entry::Occupied(known) => Ok((*known.get(), false)),
             Entry::Vacant(place) => {
+                ordered.add(key)?;
                 place.insert(keys.len());
                 keys.push(key.iter().cloned())?;
                 Ok((keys.len() - 1, true))
@@ -154,6 +236,9 @@ impl KeyTable {
     pub fn clear(&mut self) {
         self.keys.clear();
         self.numbers.clear();
+        if let Some(keys) = &mut self.ordered.0 {
+            keys.clear();
+        }
     }
 }
 

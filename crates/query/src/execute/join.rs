@@ -9,7 +9,9 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use siding_values::{Context, Expr, Result, Value, error};
 
-use super::buffer::{Buffer, Memory, Reservation, is_unchanged, restore, saved, size_of_row};
+use super::buffer::{
+    Buffer, Memory, OrderedKeys, Reservation, is_unchanged, looser, restore, saved, size_of_row,
+};
 use super::memo::Memo;
 use super::{Input, Operator, Run, all_hold, evaluate_into};
 use crate::plan::{Join, JoinKind, Slot};
@@ -240,6 +242,7 @@ pub struct Hashed {
     following: Vec<u32>,
     chains: HashTable<Chain>,
     hasher: RandomState,
+    ordered: OrderedKeys,
     /// The values of the outer slots that it was built for.
     outer: Vec<Value>,
 }
@@ -321,6 +324,7 @@ impl<'p> HashJoin<'p> {
         let needs_one = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti)
             && self.join.conditions.is_empty();
         let (mut table, width) = (Hashed::default(), self.width());
+        table.ordered = OrderedKeys::new(self.hash.iter().map(|(left, right)| looser(left, right)));
         self.right.open(run, frame)?;
         while self.right.next(run, frame)? {
             evaluate_into(
@@ -334,6 +338,7 @@ impl<'p> HashJoin<'p> {
                 .filter(|row| *row != NONE);
             let row =
                 row.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "too many rows for a hash join"))?;
+            table.ordered.add(&self.key)?;
             let hash = table.hasher.hash_one(&self.key[..]) as u32;
             let is_same = |chain: &Chain| {
                 chain.hash == hash
@@ -400,6 +405,7 @@ impl<'p> HashJoin<'p> {
             frame,
             run,
         )?;
+        table.ordered.check(&self.key)?;
         let (hash, width) = (table.hasher.hash_one(&self.key[..]) as u32, self.width());
         let is_same = |chain: &Chain| {
             chain.hash == hash

@@ -20,7 +20,7 @@ impl<'p> Distinct<'p> {
             input,
             keys,
             adjacent,
-            seen: KeyTable::new(keys.len(), memory),
+            seen: KeyTable::comparing(keys.iter().map(|key| &key.ty), memory),
             key: Vec::new(),
         }
     }
@@ -93,7 +93,7 @@ impl<'p> Compare<'p> {
         intersect: bool,
         all: bool,
         slots: &'p [Slot],
-        memory: &Memory,
+        rows: KeyTable,
     ) -> Self {
         Self {
             left,
@@ -101,7 +101,7 @@ impl<'p> Compare<'p> {
             intersect,
             all,
             slots,
-            rows: KeyTable::new(slots.len(), memory),
+            rows,
             counts: Vec::new(),
             row: Vec::new(),
         }
@@ -137,7 +137,7 @@ impl<'p> Operator<'p> for Compare<'p> {
             self.read(run, frame)?;
             let known = self
                 .rows
-                .find(&self.row)
+                .find(&self.row)?
                 .filter(|number| self.counts[*number] > 0);
             match (known, self.all, self.intersect) {
                 (Some(number), true, _) => self.counts[number] -= 1,

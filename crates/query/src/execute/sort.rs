@@ -11,7 +11,7 @@ use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 
 use siding_values::{Result, Value, bail, row};
 
-use super::buffer::{Buffer, Memory, restore, saved};
+use super::buffer::{Buffer, Memory, check_comparable, check_neighbours, restore, saved};
 use super::{Input, Operator, Run, evaluate_into};
 use crate::plan::{Sort, SortKey};
 
@@ -37,6 +37,8 @@ pub fn compare(keys: &[SortKey], left: &[Value], right: &[Value]) -> Ordering {
 pub struct Sorting<'p> {
     input: Input<'p>,
     sort: &'p Sort,
+    /// How many of the keys must be checked for being comparable: none, unless they may have unlike anonymous rows.
+    checked: usize,
     run_bytes: usize,
     limit: usize,
     rows: Buffer,
@@ -51,9 +53,15 @@ pub struct Sorting<'p> {
 
 impl<'p> Sorting<'p> {
     pub fn new(input: Input<'p>, sort: &'p Sort, memory: &Memory) -> Self {
+        let is_open = |key: &SortKey| key.expr.ty.may_have_unlike_rows();
         Self {
             input,
             sort,
+            checked: sort
+                .keys
+                .iter()
+                .rposition(is_open)
+                .map_or(0, |last| last + 1),
             run_bytes: RUN_BYTES.min(memory.limit() / 4),
             limit: usize::MAX,
             rows: Buffer::new(sort.keys.len() + sort.carried.len(), memory),
@@ -81,6 +89,9 @@ impl<'p> Sorting<'p> {
         let (mut row, mut worst_wanted) = (Vec::new(), None::<Vec<Value>>);
         while self.ahead.is_none() && self.input.next(run, frame)? {
             evaluate_into(&mut row, keys.iter().map(|key| &key.expr), frame, run)?;
+            if let Some(worst) = &worst_wanted {
+                check_comparable(&row[..self.checked], worst)?;
+            }
             if *presorted > 0
                 && *stretch.get_or_insert_with(|| row[..*presorted].to_vec()) != row[..*presorted]
             {
@@ -99,7 +110,7 @@ impl<'p> Sorting<'p> {
         }
         self.is_exhausted = self.ahead.is_none();
         if self.runs.is_empty() {
-            self.order = self.sorted();
+            self.order = self.sorted()?;
             self.order.reverse();
         } else {
             self.write_run()?;
@@ -107,18 +118,21 @@ impl<'p> Sorting<'p> {
         Ok(())
     }
 
-    fn sorted(&self) -> Vec<usize> {
+    fn sorted(&self) -> Result<Vec<usize>> {
         let mut order: Vec<usize> = (0..self.rows.len()).collect();
         order.sort_by(|left, right| {
             compare(&self.sort.keys, self.rows.row(*left), self.rows.row(*right))
         });
+        if self.checked > 0 {
+            check_neighbours(order.iter().map(|row| &self.rows.row(*row)[..self.checked]))?;
+        }
         order.truncate(self.limit);
-        order
+        Ok(order)
     }
 
     /// Drops the rows that are past the limit, and gives the last that is not.
     fn keep_best(&mut self) -> Result<Option<Vec<Value>>> {
-        let (order, all) = (self.sorted(), self.rows.take());
+        let (order, all) = (self.sorted()?, self.rows.take());
         order
             .iter()
             .try_for_each(|position| self.rows.push(all.row(*position).iter().cloned()))?;
@@ -134,7 +148,7 @@ impl<'p> Sorting<'p> {
         }
         let (mut file, mut bytes) = (BufWriter::new(tempfile::tempfile()?), Vec::new());
         let mut lazy_values = VecDeque::new();
-        for (number, position) in self.sorted().into_iter().enumerate() {
+        for (number, position) in self.sorted()?.into_iter().enumerate() {
             let mut row = Cow::Borrowed(self.rows.row(position));
             for column in 0..row.len() {
                 if row[column].is_lazy() {
@@ -191,6 +205,9 @@ impl<'p> Operator<'p> for Sorting<'p> {
             } else if let Some(first) = self.runs.pop() {
                 restore(frame, carried, &first.row[keys.len()..]);
                 run.host.check_interrupt()?;
+                if let Some(second) = self.runs.last() {
+                    check_comparable(&first.row[..self.checked], &second.row)?;
+                }
                 return self.advance(first).map(|()| true);
             } else if self.is_exhausted {
                 return Ok(false);

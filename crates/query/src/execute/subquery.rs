@@ -5,7 +5,9 @@
 
 use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, Value, bail};
 
-use super::buffer::{Buffer, KeyTable, Reservation, is_unchanged, restore, saved, size_of_row};
+use super::buffer::{
+    Buffer, KeyTable, Reservation, is_unchanged, looser, restore, saved, size_of_row,
+};
 use super::{Input, Run, evaluate_into};
 use crate::plan::{Slot, Subquery, SubqueryKind, reads_any};
 
@@ -147,7 +149,7 @@ impl<'p> Runner<'p> {
                 &self.frame,
                 run,
             )?;
-            if hashed.keys.find(&hashed.key).is_some() {
+            if hashed.keys.find(&hashed.key)?.is_some() {
                 return Ok(Value::Bool(true));
             } else if !hashed.key.iter().any(Value::is_null) {
                 // Only a row with a NULL can still make the answer unknown, and with one column any such row does.
@@ -212,8 +214,11 @@ impl<'p> Kept<'p> {
         slots.retain(|slot| !subquery.operands.contains(slot) && !subquery.outer.contains(slot));
         let memory = &run.shared.memory;
         let mut rows = Buffer::new(slots.len(), memory);
-        let hashed = |pairs: Vec<_>| Hashed {
-            keys: KeyTable::new(pairs.len(), memory),
+        let hashed = |pairs: Vec<(&'p Expr, &'p Expr)>| Hashed {
+            keys: KeyTable::comparing(
+                pairs.iter().map(|(left, right)| looser(left, right)),
+                memory,
+            ),
             pairs,
             with_nulls: Vec::new(),
             key: Vec::new(),

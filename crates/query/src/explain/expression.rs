@@ -192,7 +192,7 @@ impl<'a> Printer<'a> {
                     print(record),
                     record
                         .ty
-                        .fields()
+                        .readable_fields()
                         .and_then(|fields| fields.get(*index))
                         .map_or("?", |it| &it.name)
                 )

@@ -416,7 +416,7 @@ impl Expr {
     }
 
     pub fn field(self, name: &str) -> Result<Self> {
-        let (ty, fields) = (&self.ty, self.ty.fields().unwrap_or_default());
+        let (ty, fields) = (&self.ty, self.ty.readable_fields().unwrap_or_default());
         match fields.iter().position(|field| field.name == name) {
             Some(index) => {
                 let ty = fields[index].ty.clone();

@@ -5,7 +5,9 @@ use std::cmp::Ordering;
 
 use super::{Comparison, Expr, ExprKind, LONG_LIST, Test, subscript};
 
-use crate::{Array, Body, Call, Context, Error, Function, Result, Rows, Value, bail, cast, oid};
+use crate::{
+    Array, Body, Call, Context, Error, Function, Record, Result, Rows, Type, Value, bail, cast, oid,
+};
 
 impl Expr {
     /// The value of the expression for one row. It is never [lazy](Value::is_lazy).
@@ -97,9 +99,13 @@ impl Expr {
                 }
             }
             ExprKind::Field { record, index } => {
+                let is_certain = record.ty.fields().is_some();
                 let mut record = record.borrow_lazily(row, context)?;
                 if let Value::Large(large) = &*record {
                     record = Cow::Owned(large.load(context)?);
+                }
+                if !is_certain && let Some(record) = record.as_record() {
+                    check_field(record, *index, &self.ty)?;
                 }
                 let field = record.as_record().and_then(|it| it.values.get(*index));
                 Ok(field.cloned().unwrap_or_default())
@@ -169,7 +175,7 @@ impl Expr {
             && let Some(left) = left.lend(row, context)
             && let Some(right) = right.lend(row, context)
         {
-            return Ok(compare(left, right).is_some_and(|ordering| comparison.holds(ordering)));
+            return Ok(compare(left, right)?.is_some_and(|ordering| comparison.holds(ordering)));
         }
         Ok(self.truth(row, context)? == Some(true))
     }
@@ -313,7 +319,7 @@ impl Expr {
                 if left.is_lazy() || right.is_lazy() {
                     return compare_lazy(*comparison, &left, &right, context);
                 }
-                compare(&left, &right).map(|ordering| comparison.holds(ordering))
+                compare(&left, &right)?.map(|ordering| comparison.holds(ordering))
             }
             ExprKind::And(items) => {
                 decide(false, items.iter().map(|item| item.truth(row, context)))?
@@ -335,7 +341,7 @@ impl Expr {
                 if left.is_lazy() || right.is_lazy() {
                     return Ok(Some(!left.equals(&right, context)?));
                 }
-                Some(left != right)
+                Some(left.try_cmp(&right)?.is_ne())
             }
             ExprKind::InList { operand, list } if operand.ty.is_record() => {
                 row_in_list(operand, list, row, context)?
@@ -345,7 +351,7 @@ impl Expr {
                 decide(
                     true,
                     list.iter().map(|item| {
-                        Ok(compare(&operand, &*item.borrow(row, context)?).map(Ordering::is_eq))
+                        Ok(compare(&operand, &*item.borrow(row, context)?)?.map(Ordering::is_eq))
                     }),
                 )?
             }
@@ -357,6 +363,9 @@ impl Expr {
             } => {
                 // Sorting pays only if the same array is searched for row after row.
                 let lasts = match &array.peel().kind {
+                    _ if array.ty.may_have_unlike_rows() || operand.ty.may_have_unlike_rows() => {
+                        false
+                    }
                     ExprKind::Subquery { arguments, .. } => arguments.is_empty(),
                     kind => matches!(
                         kind,
@@ -403,7 +412,7 @@ impl Expr {
     ) -> Result<Option<bool>> {
         match self.as_pair_comparison() {
             Some(comparison) => {
-                Ok(compare(first, second).map(|ordering| comparison.holds(ordering)))
+                Ok(compare(first, second)?.map(|ordering| comparison.holds(ordering)))
             }
             None => self.truth(&[first.clone(), second.clone()], context),
         }
@@ -426,13 +435,6 @@ impl Expr {
     #[inline(never)]
     fn eval_uncommon(&self, row: &[Value], context: &dyn Context) -> Result<Value> {
         let eval = |expr: &Expr| expr.eval(row, context);
-        let present = |items| {
-            Ok::<_, Error>(
-                eval_all(items, row, context)?
-                    .into_iter()
-                    .filter(|value| !value.is_null()),
-            )
-        };
         match &self.kind {
             ExprKind::Case { .. }
             | ExprKind::Coalesce(_)
@@ -455,11 +457,15 @@ impl Expr {
             }
             ExprKind::NullIf { left, right } => {
                 let (left, right) = (eval(left)?, eval(right)?);
-                Ok(if left == right { Value::Null } else { left })
+                Ok(if left.try_cmp(&right)?.is_eq() {
+                    Value::Null
+                } else {
+                    left
+                })
             }
             // Of equal values the first is kept, which shows when they are 1.0 and 1.00.
-            ExprKind::Greatest(items) => Ok(present(items)?.rev().max().unwrap_or_default()),
-            ExprKind::Least(items) => Ok(present(items)?.min().unwrap_or_default()),
+            ExprKind::Greatest(items) => best(eval_all(items, row, context)?, Ordering::Greater),
+            ExprKind::Least(items) => best(eval_all(items, row, context)?, Ordering::Less),
             ExprKind::Array(items) => match items.first().is_some_and(|item| item.ty.is_array()) {
                 true => Value::from(Array::stack(&eval_all(items, row, context)?)?).checked(),
                 false => Value::array(eval_all(items, row, context)?).checked(),
@@ -506,8 +512,43 @@ fn eval_all(items: &[Expr], row: &[Value], context: &dyn Context) -> Result<Vec<
 }
 
 #[inline]
-fn compare(left: &Value, right: &Value) -> Option<Ordering> {
-    (!left.is_null() && !right.is_null()).then(|| left.cmp(right))
+fn compare(left: &Value, right: &Value) -> Result<Option<Ordering>> {
+    if left.is_null() || right.is_null() {
+        return Ok(None);
+    }
+    left.try_cmp(right).map(Some)
+}
+
+/// Of some values the first that no other beats, by comparing with it as `better`. NULLs do not count.
+fn best(values: Vec<Value>, better: Ordering) -> Result<Value> {
+    let mut best = Value::Null;
+    for value in values {
+        if best.is_null() || compare(&value, &best)? == Some(better) {
+            best = value;
+        }
+    }
+    Ok(best)
+}
+
+/// Fails unless a row that may be of any kind has a field that can be read as `expected`.
+fn check_field(record: &Record, index: usize, expected: &Type) -> Result<()> {
+    let number = index + 1;
+    let Some(field) = record.fields().get(index) else {
+        bail!(DATATYPE_MISMATCH, "a row has no attribute {number}");
+    };
+    let (found, is_string) = (&field.ty, |ty: &Type| {
+        ty.is(&Type::TEXT) || ty.is(&Type::VARCHAR)
+    });
+    let fits = found.is(expected)
+        || cast::relabels(found, expected)
+        || (found.is_unknown() && is_string(expected));
+    if !fits && !record.values[index].is_null() {
+        bail!(
+            DATATYPE_MISMATCH,
+            "attribute {number} has type {found}, but the query expects {expected}"
+        );
+    }
+    Ok(())
 }
 
 /// `(a, b) IN ((c, d), ...)`, as `a = c AND b = d OR ...`. Each of `a` and `b` is evaluated when it is first needed.
@@ -533,7 +574,7 @@ fn row_in_list(
                 Some(own) => own,
                 None => known.insert(field(operand, position)?),
             };
-            Ok(compare(own, &field(item, position)?).map(Ordering::is_eq))
+            Ok(compare(own, &field(item, position)?)?.map(Ordering::is_eq))
         });
         decide(false, equalities)
     };
@@ -561,7 +602,7 @@ fn compare_lazy(
     Ok(match comparison {
         Comparison::Equal if is_known => Some(left.equals(right, context)?),
         Comparison::NotEqual if is_known => Some(!left.equals(right, context)?),
-        _ => compare(&left.load(context)?, &right.load(context)?).map(|it| comparison.holds(it)),
+        _ => compare(&left.load(context)?, &right.load(context)?)?.map(|it| comparison.holds(it)),
     })
 }
 

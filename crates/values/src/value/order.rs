@@ -3,12 +3,35 @@
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
-use crate::Value;
+use crate::{Record, Result, Type, Value, bail};
 
 /// Orders floats as PostgreSQL does: the zeros are equal, and NaN is above everything else.
 fn compare_floats(left: f64, right: f64) -> Ordering {
     left.partial_cmp(&right)
         .unwrap_or_else(|| left.is_nan().cmp(&right.is_nan()))
+}
+
+fn compare_anonymous_rows(left: &Record, right: &Record) -> Result<Ordering> {
+    for (index, (own, other)) in left.values.iter().zip(&right.values).enumerate() {
+        if !own.is_of_kind(other) {
+            bail!(
+                DATATYPE_MISMATCH,
+                "cannot compare dissimilar column types at record column {}",
+                index + 1
+            );
+        }
+        let ordering = own.try_cmp(other)?;
+        if ordering.is_ne() {
+            return Ok(ordering);
+        }
+    }
+    if left.values.len() != right.values.len() {
+        bail!(
+            DATATYPE_MISMATCH,
+            "cannot compare record types with different numbers of columns"
+        );
+    }
+    Ok(Ordering::Equal)
 }
 
 impl Value {
@@ -42,6 +65,50 @@ impl Value {
             (Self::Range(left), Self::Range(right)) => all(&left.to_parts(), &right.to_parts()),
             (Self::Large(large), other) | (other, Self::Large(large)) => large.is_identical(other),
             _ => self == other,
+        }
+    }
+
+    /// The same as `cmp`, but an error if the answer depends on fields of anonymous rows that are of different kinds.
+    ///
+    /// As in PostgreSQL, `ROW(1, 2)` is less than `ROW(2, 2.5)`, and cannot be compared with `ROW(1, 2.5)`.
+    #[inline]
+    pub fn try_cmp(&self, other: &Self) -> Result<Ordering> {
+        match self {
+            Self::Record(_) | Self::Array(_) => self.try_cmp_compound(other),
+            _ => Ok(self.cmp(other)),
+        }
+    }
+
+    #[inline(never)]
+    fn try_cmp_compound(&self, other: &Self) -> Result<Ordering> {
+        match (self, other) {
+            (Self::Record(left), Self::Record(right))
+                if left.ty.is(&Type::RECORD) || right.ty.is(&Type::RECORD) =>
+            {
+                return compare_anonymous_rows(left, right);
+            }
+            (Self::Array(left), Self::Array(right)) => {
+                for (left, right) in left.elements().iter().zip(right.elements()) {
+                    let may_be_row = matches!(left, Self::Record(_) | Self::Null);
+                    if !may_be_row || left.try_cmp(right)?.is_ne() {
+                        break;
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(self.cmp(other))
+    }
+
+    /// Whether two fields have one representation, as far as that shows.
+    fn is_of_kind(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Null | Self::Large(_), _) | (_, Self::Null | Self::Large(_)) => true,
+            (Self::Array(left), Self::Array(right)) => {
+                let mut pairs = left.elements().iter().zip(right.elements());
+                pairs.all(|(left, right)| left.is_of_kind(right))
+            }
+            _ => self.rank() == other.rank(),
         }
     }
 
