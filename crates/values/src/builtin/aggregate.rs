@@ -36,10 +36,10 @@ pub(super) fn declare(library: &mut Library) {
     library.aggregate("avg(float4) -> float8", || Box::new(Average::default()));
 
     library.aggregate(&format!("min(T) -> T for {ORDERED}"), || {
-        Fold::start(|least, next, _| Ok(better(least, next, Ordering::Less)))
+        Fold::start(|least, next, _| better(least, next, Ordering::Less))
     });
     library.aggregate(&format!("max(T) -> T for {ORDERED}"), || {
-        Fold::start(|most, next, _| Ok(better(most, next, Ordering::Greater)))
+        Fold::start(|most, next, _| better(most, next, Ordering::Greater))
     });
     library.aggregate("bool_and every(bool) -> bool", || {
         Fold::start(|all, next, _| Ok(all.min(next).clone()))
@@ -206,12 +206,12 @@ fn add(sum: &Value, next: &Value, ty: &Type) -> Result<Value> {
 }
 
 /// Which of two equal values is kept shows when they are 1.0 and 1.00. PostgreSQL keeps the later, but for `char`.
-fn better(best: &Value, next: &Value, wanted: Ordering) -> Value {
-    match next.cmp(best) {
+fn better(best: &Value, next: &Value, wanted: Ordering) -> Result<Value> {
+    Ok(match next.try_cmp(best)? {
         Ordering::Equal if !matches!(next, Value::Padded(_)) => next.clone(),
         ordering if ordering == wanted => next.clone(),
         _ => best.clone(),
-    }
+    })
 }
 
 fn bits(all: &Value, next: &Value, combine: fn(i64, i64) -> i64) -> Result<Value> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::format::join_texts;
 use crate::value::check_room;
-use crate::{Array, Call, Dimension, Library, Result, Rows, Type, Value, bail, error};
+use crate::{Array, Call, Dimension, Library, Result, Rows, Type, Value, bail, error, oid};
 
 pub(super) fn declare(library: &mut Library) {
     library.scalar("array_ndims(anyarray) -> int4", |call| {
@@ -31,16 +31,19 @@ pub(super) fn declare(library: &mut Library) {
     });
 
     library.scalar("@>(anyarray, anyarray) -> bool", |call| {
+        check_comparable(call, call.array(0), call.array(1).elements())?;
         Ok(found_in(call.array(1), call.array(0))
             .all(|found| found)
             .into())
     });
     library.scalar("<@(anyarray, anyarray) -> bool", |call| {
+        check_comparable(call, call.array(0), call.array(1).elements())?;
         Ok(found_in(call.array(0), call.array(1))
             .all(|found| found)
             .into())
     });
     library.scalar("&&(anyarray, anyarray) -> bool", |call| {
+        check_comparable(call, call.array(0), call.array(1).elements())?;
         Ok(found_in(call.array(0), call.array(1))
             .any(|found| found)
             .into())
@@ -92,7 +95,7 @@ pub(super) fn declare(library: &mut Library) {
         "array_replace(anycompatiblearray, anycompatible, anycompatible)",
         |call| {
             let replace = |element: &Value| {
-                Ok(if element == call.value(1) {
+                Ok(if element.try_cmp(call.value(1))?.is_eq() {
                     call.value(2)
                 } else {
                     element
@@ -152,6 +155,21 @@ fn found_in<'a>(wanted: &'a Array, array: &'a Array) -> impl Iterator<Item = boo
         .map(|element| !element.is_null() && array.search(element))
 }
 
+/// Fails if a call's first argument has anonymous rows that cannot be compared with those of its second.
+fn check_comparable(call: &Call, array: &Array, others: &[Value]) -> Result<()> {
+    let is_alike = call.ty(0) == call.ty(1) || call.ty(0).element().as_ref() == Some(call.ty(1));
+    if call.ty(0).oid() != oid::RECORD_ARRAY || (is_alike && !call.ty(0).may_have_unlike_rows()) {
+        return Ok(());
+    }
+    for other in others {
+        call.context.check_interrupt()?;
+        for element in array.elements() {
+            element.try_cmp(other)?;
+        }
+    }
+    Ok(())
+}
+
 /// The lower bound of an array that has one dimension at most.
 fn lower_bound(array: &Array) -> Option<i32> {
     match array.dimensions() {
@@ -183,6 +201,7 @@ fn positions(call: &Call) -> Result<Option<Vec<i64>>> {
             "searching for elements in multidimensional arrays is not supported"
         )
     })?;
+    check_comparable(call, array, std::slice::from_ref(call.value(1)))?;
     let numbered = (i64::from(lower)..).zip(array.elements());
     Ok(Some(
         numbered
@@ -285,6 +304,7 @@ fn remove(call: &Call) -> Result<Value> {
             "removing elements from multidimensional arrays is not supported"
         )
     })?;
+    check_comparable(call, array, std::slice::from_ref(call.value(1)))?;
     starting_at(
         lower,
         array

@@ -14,9 +14,20 @@ pub(super) struct Bindings {
 
 /// Fills `slot`, unless it holds another type.
 fn agree(slot: &mut Option<Type>, ty: &Type) -> Option<()> {
-    slot.get_or_insert_with(|| ty.without_typmod())
-        .is(ty)
-        .then_some(())
+    let known = slot.get_or_insert_with(|| ty.without_typmod());
+    known.is(ty).then(|| open_for(known, ty))
+}
+
+/// Makes an anonymous row, or an array of them, plain `record` if `other` has other fields, which would be forced into its own.
+fn open_for(ty: &mut Type, other: &Type) {
+    if other.is_unknown() || other == ty {
+        return;
+    }
+    if ty.is(&Type::RECORD) {
+        *ty = Type::RECORD;
+    } else if let Some(plain) = Type::from_oid(oid::RECORD_ARRAY).filter(|plain| ty.is(plain)) {
+        *ty = plain;
+    }
 }
 
 impl Bindings {
@@ -41,8 +52,16 @@ impl Bindings {
             }
         }
         if !compatibles.is_empty() {
-            bindings.compatible =
-                Some(common_type(&compatibles, "argument").ok()?.without_typmod());
+            let mut common = common_type(&compatibles, "argument").ok()?.without_typmod();
+            for ty in &compatibles {
+                open_for(&mut common, ty);
+            }
+            bindings.compatible = Some(common);
+        }
+        if let (Some(array), Some(element)) = (&mut bindings.array, &bindings.element)
+            && *element == Type::RECORD
+        {
+            *array = element.array().ok()?;
         }
         let element = bindings.element.as_ref();
         let allowed = (!needs_enum || element.is_some_and(|ty| ty.as_enum().is_some()))
