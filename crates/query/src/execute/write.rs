@@ -4,7 +4,7 @@ use std::cell::RefMut;
 use std::sync::Arc;
 
 use siding_tables::{Locked, LockedRow, RowId, RowLock, Table, Wait};
-use siding_values::{Result, Value, bail, error};
+use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error};
 
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
@@ -21,6 +21,8 @@ pub struct WriteRows<'p> {
     is_main: bool,
     /// The columns that RETURNING shows of a row that is deleted.
     returned: Vec<usize>,
+    /// Whether working out a row's new values can write rows too.
+    values_may_write: bool,
     /// By [`Event`], for those that the clauses have.
     writers: [Option<Writer>; 3],
     /// The new row, or the old one if it was deleted.
@@ -64,6 +66,7 @@ impl<'p> WriteRows<'p> {
             write,
             is_main,
             returned,
+            values_may_write: write.all_clauses().any(may_write_meanwhile),
             writers: [None, None, None],
             row: Vec::new(),
             overwritten: Overwritten::default(),
@@ -133,24 +136,29 @@ impl<'p> WriteRows<'p> {
                     still_qualifies(&write.recheck, run, frame, &mut self.overwritten)?,
                 )
             }
-            Locked::WrittenHere if write.command == Command::Merge => {
-                let error = error!(
-                    CARDINALITY_VIOLATION,
-                    "MERGE command cannot affect row a second time"
-                );
-                return Err(error.with_hint(
-                    "Ensure that not more than one source row matches any one target row.",
-                ));
-            }
-            Locked::WrittenHere => effects(run)
-                .check_written_here(id)
-                .map(|()| (None, false))?,
+            Locked::WrittenHere => self.check_may_skip(id, run).map(|()| (None, false))?,
             Locked::Deleted | Locked::Skipped => (None, false),
         };
         match self.clause(still_matches, run, frame)? {
             Some(clause) => self.act(&clause.action, row.map(Old::Stored), run, frame),
             None => Ok(false),
         }
+    }
+
+    /// A row that has been written since the statement began is left alone if the statement itself wrote it, but not in
+    /// a MERGE, nor if a function or a trigger did.
+    fn check_may_skip(&self, id: RowId, run: &Run) -> Result<()> {
+        effects(run).check_written_here(id)?;
+        if self.write.command == Command::Merge {
+            let error = error!(
+                CARDINALITY_VIOLATION,
+                "MERGE command cannot affect row a second time"
+            );
+            return Err(error.with_hint(
+                "Ensure that not more than one source row matches any one target row.",
+            ));
+        }
+        Ok(())
     }
 
     fn act(
@@ -175,6 +183,13 @@ impl<'p> WriteRows<'p> {
                 old.values().clone_into(&mut self.row);
                 for (position, value) in columns {
                     self.row[*position] = value.eval_lazily(frame, run)?;
+                }
+                if self.values_may_write
+                    && let (WriteTarget::Table(table), Old::Stored(old)) =
+                        (&self.write.target, &old)
+                    && let Locked::WrittenHere = lock(table, old.id, RowLock::NoKeyUpdate, run)?
+                {
+                    return self.check_may_skip(old.id, run).map(|()| false);
                 }
                 let writer = self.writer(Event::Update);
                 let is_done = match &old {
@@ -296,6 +311,22 @@ impl<'p> WriteRows<'p> {
         }
         Ok(())
     }
+}
+
+/// Whether an update evaluates something, once it has its row, that may call a function which writes or run a write in WITH.
+fn may_write_meanwhile(clause: &Clause) -> bool {
+    let Action::Update { shared, columns } = &clause.action else {
+        return false;
+    };
+    let mut may_write = |part: &Expr| match &part.kind {
+        ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
+        ExprKind::Subquery { .. } => true,
+        _ => false,
+    };
+    let values = shared.iter().chain(columns).map(|(_, value)| value);
+    values
+        .chain(&clause.condition)
+        .any(|expr| expr.any(&mut may_write))
 }
 
 fn lock(table: &Arc<Table>, id: RowId, mode: RowLock, run: &Run) -> Result<Locked> {
