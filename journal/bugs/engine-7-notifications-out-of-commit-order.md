@@ -5,9 +5,9 @@
 **Cause.** Notifications were sent after the commit had released its locks. A commit that answered 08007 sent none.
 
 **Fix.** A transaction that notifies holds a mutex from before its commit until it has delivered, as in PostgreSQL. Its deferred checks run before it
-takes the mutex. 08007 delivers too; that has no test.
+takes the mutex. 08007 delivers too.
 
-**Tests.** The case of ENGINE-7.
+**Tests.** The cases of ENGINE-7 and STRICT-12.
 
 **Cost.** Commits that notify no longer share an fsync, and one waits for another, which in strict mode includes the wait for peers. Other commits are
 not affected.

@@ -8,6 +8,6 @@ checks in ALTER TABLE and COPY, EXECUTE's arguments, deferred triggers, held cur
 **Fix.** Every statement, from a client or in a function, starts by forgetting it, and so does each deferred trigger. A running query carries its own
 snapshot and puts it in force for each row, so no caller has to remember to.
 
-**Tests.** The two cases of SQL-2, and the script `procedural/stable_snapshots`.
+**Tests.** The cases of SQL-2, and the script `procedural/stable_snapshots`.
 
 **Cost.** None.

@@ -546,3 +546,36 @@ def ntile_that_starts_with_null(f):
 def volatile_argument_and_order_of_an_aggregate_differ(f):
     """An aggregate that is ordered by its own volatile argument evaluates that once for each row."""
     session(f, "CREATE SEQUENCE s", ("SELECT array_agg(nextval('s') ORDER BY nextval('s')) FROM generate_series(1, 3)", "{1,2,3}"))
+
+
+@case("wrong", "SQL-2")
+def stable_function_in_a_suspended_portal_and_at_bind(f):
+    """A stable function sees its portal's snapshot after the portal was suspended, and a new one in a domain's check at Bind."""
+    def exchange(*messages):
+        wire.sendall(b"".join(kind + (len(body) + 4).to_bytes(4, "big") + body for kind, body in [*messages, (b"S", b"")]))
+        values = []
+        while True:
+            kind, length = replies.read(1), int.from_bytes(replies.read(4), "big")
+            body = replies.read(length - 4)
+            if kind in (b"Z", b""):
+                return values
+            if kind in (b"D", b"E"):
+                values.append(body[6:].decode())
+
+    node = f.add("node")
+    node.run(["CREATE TABLE t AS SELECT 1 AS id",
+              "CREATE FUNCTION rows() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'",
+              "CREATE DOMAIN current_count AS int CHECK (VALUE = rows())"])
+    plain = dict(host="127.0.0.1", port=node.port, user="siding", dbname="siding", password=PASSWORD, sslmode="disable")
+    with psycopg.connect(**plain, autocommit=True) as conn, socket.socket(fileno=os.dup(conn.pgconn.socket)) as wire:
+        script(f, conn, "BEGIN")
+        wire.settimeout(60)
+        replies = wire.makefile("rb")
+        one_row = (b"E", b"p\0" + (1).to_bytes(4, "big"))
+        got = exchange((b"P", b"\0SELECT rows() FROM generate_series(1, 3)\0\0\0"), (b"B", b"p\0" + bytes(7)), one_row)
+        for count in b"2", b"3":
+            node.run(["INSERT INTO t VALUES (1)"])
+            bind = (b"B", bytes(4) + b"\0\1" + (1).to_bytes(4, "big") + count + bytes(2))
+            got += exchange((b"P", b"\0SELECT $1::current_count\0\0\0"), bind, (b"E", bytes(5)), one_row)
+        f.expect(got == ["1", "2", "1", "3", "1"], f"snapshots: {got}")
+        replies.close()
