@@ -172,6 +172,8 @@ struct Running<'a> {
     accumulator: Box<dyn Accumulator>,
     /// The rows that it has had, unless they had a gap, and its result for them.
     covered: Option<(std::ops::Range<usize>, Value)>,
+    /// For each row, whether it passes the FILTER, once that is known. A row may be in as many frames as there are rows.
+    passes: Vec<Option<bool>>,
     values: Vec<Value>,
 }
 
@@ -181,6 +183,7 @@ impl<'a> Running<'a> {
             call,
             accumulator: call.function.start()?,
             covered: None,
+            passes: Vec::new(),
             values: Vec::new(),
         })
     }
@@ -202,10 +205,15 @@ impl<'a> Running<'a> {
             }
             _ => self.accumulator = self.call.function.start()?,
         }
+        self.passes.resize(partition.rows.len(), None);
         for row in parts.into_iter().flatten() {
+            if self.passes[row] == Some(false) {
+                continue;
+            }
             restore(frame, &partition.window.carried, partition.rows.row(row));
             if let Some(filter) = &self.call.filter
-                && !filter.test(frame, run)?
+                && self.passes[row].is_none()
+                && !*self.passes[row].insert(filter.test(frame, run)?)
             {
                 continue;
             }
