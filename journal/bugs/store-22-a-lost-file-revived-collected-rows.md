@@ -1,4 +1,4 @@
-# STORE-22: a salvage with no peer revived collected rows, and spread them
+# STORE-22 and STORE-23: a salvage with no peer revived collected rows, and spread them
 
 **How it showed.** The only depot lost the file with a delete of 100 rows that had been collected. After `siding salvage` they were back, and repair gave them to the tablet too. STORE-8 had left this.
 
@@ -11,7 +11,11 @@ The next peer then sends a live set, which removes the rows. The depot shows the
 
 **Cost.** After such a salvage, all that was written in that scope since the lost file is sent to every peer again.
 
-**What is left: STORE-23, open.** If no other node holds the scope, the rows stay. Nothing that is left tells them from the live rows beside them, so no fix is possible short of dropping those too.
-The case is `lost_file_revives_rows_that_no_other_node_had`. The fix also needs the list of files or its copy, to know what the lost file had.
+**STORE-23.** If no other node held the scope, the rows stayed, since nothing in the database told them from the live rows beside them. So there is now a witness outside it:
+a node notes the places of its tombstones in `rows/COLLECTED` before it collects them (`rocks/collected_places.rs`), and a salvage leaves out any uncovered row that the note names.
+The tests are `lost_file_revives_rows_that_no_other_node_had`, `a_lost_file_revives_no_collected_row_in_a_fleet_of_one`, and the sweep in `store/tests/store/damage.rs`, which excuses no revived row.
 
-The sweep in `store/tests/store/damage.rs` met STORE-23 once, when compaction had not yet merged its deletes with their rows. It now excuses revived rows only then, with no copy, and if a loss is listed.
+It costs a new file in the folder, and one more fsync for each 256 tombstones that are collected. The file is never pruned: it takes about 40 bytes for each scope and writer, and up to 2 for each place, less where they are neighbours.
+
+**What is left.** A delete that is lost before it has been collected is a lost write like any other. It is listed, and its row is back unless a peer had the delete.
+If the note is lost together with the file, then only a peer can remove the rows.

@@ -218,7 +218,6 @@ def lost_file_revives_collected_rows(f):
     lose_file_with_a_delete(f, depot)
 
 
-@expected_failure
 @case("wrong", "STORE-23")
 def lost_file_revives_rows_that_no_other_node_had(f):
     """The same in a fleet of one."""

@@ -1,5 +1,6 @@
 //! RocksDB: the layout of keys, its tuning, the WAL, compaction and the data directory.
 
+pub(crate) mod collected_places;
 pub(crate) mod damaged_database;
 pub(crate) mod data_directory;
 pub(crate) mod deferred_compaction;

@@ -15,6 +15,7 @@ use std::path::Path;
 use crate::bytes::Reader;
 use crate::packs::cursor::unpack_each;
 use crate::packs::{MARKER, Window};
+use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::keys;
 use crate::rocks::log_files::{
@@ -36,6 +37,7 @@ pub(crate) struct DamagedDatabase {
     knows_its_tables: bool,
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
     pub(crate) traceless_from: Option<u64>,
+    pub(crate) collected: CollectedPlaces,
 }
 
 impl DamagedDatabase {
@@ -47,6 +49,7 @@ impl DamagedDatabase {
             gaps: Vec::new(),
             knows_its_tables: false,
             traceless_from: None,
+            collected: CollectedPlaces::read(rows),
         };
         database.read_tables(rows)?;
         database.read_logs(rows)?;

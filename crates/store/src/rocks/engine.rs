@@ -18,6 +18,7 @@ use crate::cache::{ChangedKeys, ChangedRanges, Pages};
 use crate::packs::repack::{Backlog, LooseWrites};
 use crate::packs::{MARKER, Window};
 use crate::repair::salvage::LIMPING;
+use crate::rocks::collected_places::CollectionNote;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{
     Health, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
@@ -76,6 +77,7 @@ pub(crate) struct Engine {
     pub(crate) started_limping: bool,
     pub(crate) blobs: Arc<Blobs>,
     pub(crate) own_heads: Mutex<OwnHeads>,
+    pub(crate) collection_note: Mutex<CollectionNote>,
     watermark: Mutex<Watermark>,
     wal_padding: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
@@ -163,6 +165,7 @@ impl Engine {
             started_limping,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
             own_heads: Mutex::default(),
+            collection_note: Mutex::default(),
             watermark,
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),

@@ -1,0 +1,184 @@
+//! A note, outside the database, of the places of the tombstones that this node has collected.
+//!
+//! One file can have both a row's delete and its collection. If that file is lost, an older one shows the row as alive, and
+//! nothing in the database tells it from the rows beside it. This note does.
+//!
+//! ```text
+//! rows/COLLECTED   | length: varint | entry ... | checksum: 4 | ...
+//! entry            | scope: 8 | writer: 8 | horizon before: varint | unnamed up to: varint | positions: a Roaring bitmap |
+//! ```
+//!
+//! A place is noted just before its tombstone goes, so whatever the note names was deleted. It does not name the rows that a
+//! peer's live set has removed, nor those of a record that was lost. Either shows as a horizon beyond all that was noted before it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use roaring::RoaringTreemap;
+
+use crate::bytes::{Reader, put_sized, put_varint};
+use crate::rocks::data_directory::Folder;
+use crate::rocks::log_files::read_around_bad_sectors;
+use crate::{Document, Dot, Result, ScopeId, Seq, Snapshot, WriterId};
+
+const COLLECTED: &str = "COLLECTED";
+/// The records are joined into one when they have added this much, and as much as the last such one took.
+const GROWTH_BYTES_MIN: u64 = 16 << 10;
+
+type Lane = (ScopeId, WriterId);
+
+#[derive(Default)]
+pub(crate) struct CollectedPlaces(BTreeMap<Lane, Entry>);
+
+#[derive(Default)]
+struct Entry {
+    /// The lane's horizon before `positions` were collected.
+    horizon_before: Seq,
+    /// Rows up to this position may have gone that `positions` does not name.
+    unnamed_up_to: Seq,
+    positions: RoaringTreemap,
+}
+
+impl Entry {
+    fn horizon(&self) -> Seq {
+        let named = self.positions.max().unwrap_or(0);
+        named.max(self.horizon_before).max(self.unnamed_up_to)
+    }
+
+    fn follow_with(&mut self, later: Self) {
+        if later.horizon_before > self.horizon() {
+            self.unnamed_up_to = later.horizon_before;
+        }
+        self.unnamed_up_to = self.unnamed_up_to.max(later.unnamed_up_to);
+        self.positions |= later.positions;
+    }
+}
+
+impl CollectedPlaces {
+    /// Takes in a tombstone of `snapshot` that is about to be collected in `scope`.
+    pub(crate) fn add(
+        &mut self,
+        snapshot: &Snapshot,
+        scope: ScopeId,
+        tombstone: &Document,
+    ) -> Result<()> {
+        for cell in tombstone.fragment(scope) {
+            let Dot { writer, position } = cell.place;
+            // It is the place of no one row.
+            if position == 0 {
+                continue;
+            }
+            let entry = self.0.entry((scope, writer)).or_default();
+            if entry.positions.is_empty() {
+                let head = snapshot.head(scope, writer)?;
+                entry.horizon_before = head.map_or(0, |head| head.horizon.position);
+            }
+            entry.positions.insert(position);
+        }
+        Ok(())
+    }
+
+    /// What can be read of the note in `rows`.
+    pub(crate) fn read(rows: &Path) -> Self {
+        let bytes = read_around_bad_sectors(&rows.join(COLLECTED)).unwrap_or_default();
+        let (mut reader, mut note) = (Reader(&bytes), Self::default());
+        while !reader.is_empty() {
+            if note.read_record(&mut reader).is_none() {
+                for entry in note.0.values_mut() {
+                    entry.unnamed_up_to = entry.horizon();
+                }
+                break;
+            }
+        }
+        note
+    }
+
+    fn read_record(&mut self, reader: &mut Reader<'_>) -> Option<()> {
+        let mut entries = Reader(reader.sized()?);
+        if entries.is_empty() || crc32c::crc32c(entries.0).to_be_bytes() != reader.array()? {
+            return None;
+        }
+        while !entries.is_empty() {
+            let lane = (ScopeId(entries.u64()?), WriterId(entries.u64()?));
+            let entry = Entry {
+                horizon_before: entries.varint()?,
+                unnamed_up_to: entries.varint()?,
+                positions: RoaringTreemap::deserialize_from(&mut entries.0).ok()?,
+            };
+            self.0.entry(lane).or_default().follow_with(entry);
+        }
+        Some(())
+    }
+
+    fn into_record(self) -> Vec<u8> {
+        let (mut entries, mut record) = (Vec::new(), Vec::new());
+        for ((scope, writer), mut entry) in self.0 {
+            entries.extend([scope.0, writer.0].map(u64::to_be_bytes).concat());
+            put_varint(&mut entries, entry.horizon_before);
+            put_varint(&mut entries, entry.unnamed_up_to);
+            entry.positions.optimize();
+            entry
+                .positions
+                .serialize_into(&mut entries)
+                .expect("writing to memory cannot fail");
+        }
+        put_sized(&mut record, &entries);
+        record.extend(crc32c::crc32c(&entries).to_be_bytes());
+        record
+    }
+
+    /// Whether this is a form of a row from before it was collected.
+    pub(crate) fn names(&self, document: &Document) -> bool {
+        document.places().into_iter().any(|(scope, place)| {
+            let entry = self.0.get(&(scope, place.writer));
+            entry.is_some_and(|entry| entry.positions.contains(place.position))
+        })
+    }
+}
+
+/// Writes the note.
+#[derive(Default)]
+pub(crate) struct CollectionNote {
+    /// How many bytes may yet be appended. It starts at none, since a crash may have left half a record.
+    room: u64,
+}
+
+impl CollectionNote {
+    /// A failure costs only the precision of a later salvage, and collecting is what makes room on a full disk.
+    pub(crate) fn add(&mut self, folder: &Folder, places: CollectedPlaces) {
+        if places.0.is_empty() {
+            return;
+        }
+        let room = match self.room {
+            0 => write_anew(&folder.rows(), places),
+            room => append(&folder.rows(), places).map(|added| room.saturating_sub(added)),
+        };
+        self.room = room.unwrap_or(0);
+    }
+}
+
+/// Tells how many bytes that took.
+fn append(rows: &Path, places: CollectedPlaces) -> Result<u64> {
+    let record = places.into_record();
+    let mut file = File::options().append(true).open(rows.join(COLLECTED))?;
+    file.write_all(&record)?;
+    file.sync_data()?;
+    Ok(record.len() as u64)
+}
+
+/// Joins the note and `places` into one record. Tells how many bytes may be appended to it.
+fn write_anew(rows: &Path, places: CollectedPlaces) -> Result<u64> {
+    let mut note = CollectedPlaces::read(rows);
+    for (lane, entry) in places.0 {
+        note.0.entry(lane).or_default().follow_with(entry);
+    }
+    let (record, new) = (note.into_record(), rows.join("COLLECTED.new"));
+    let mut file = File::create(&new)?;
+    file.write_all(&record)?;
+    file.sync_data()?;
+    fs::rename(new, rows.join(COLLECTED))?;
+    File::open(rows)?.sync_all()?;
+    Ok(GROWTH_BYTES_MIN.max(record.len() as u64))
+}
