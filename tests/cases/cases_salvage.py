@@ -438,7 +438,6 @@ def mend_from_a_restored_depot(f):
     return depot
 
 
-@expected_failure
 @case("stuck", "STORE-40")
 def mate_waits_for_places_that_a_salvage_gave_up(f):
     """Nothing is lost, so the mate's work must reach the depot with no siding.release. CONTROL: nothing is collected."""
@@ -446,21 +445,34 @@ def mate_waits_for_places_that_a_salvage_gave_up(f):
     comes_to(f, "resumes", depot, "SELECT mm FROM readings WHERE id = -1", [("7",)], 20)
 
 
-@case("held")
-def release_ends_the_wait_for_places_that_a_salvage_gave_up(f):
-    """The way out of STORE-40."""
-    depot = mend_from_a_restored_depot(f)
-    has_arrived = lambda: depot.one("SELECT mm FROM readings WHERE id = -1") == 7  # noqa: E731
-    is_released = lambda: not depot.state("SELECT siding.release('mate')")  # noqa: E731
-    f.require(until(lambda: has_arrived() or is_released() and has_arrived(), 60, 1), f"released: {answer(depot, 'SELECT * FROM siding.peers')}")
-    f.sync()
-    f.agree(f.nodes, ["SELECT * FROM readings WHERE region = 1"])
-
-
-@expected_failure
 @case("wrong", "STORE-41")
 def mending_from_a_restored_depot_revives_a_collected_row(f):
-    """Only the damaged database still knows of the delete in scope 2. The row must stay deleted, or a loss be listed."""
+    """Only the damaged database still knows of the delete in scope 2. The row must stay deleted, and nothing be listed."""
     depot = mend_from_a_restored_depot(f)
-    is_right = lambda: not depot.rows("SELECT 1 FROM readings WHERE id = 20000") or listed(depot)  # noqa: E731
-    f.expect(until(is_right, 10, 0.5), "stays-deleted: the row is back, and nothing is listed")
+    comes_to(f, "stays-deleted", depot, "SELECT count(*), max(id) FROM readings", [("20001", "19999")], 10)
+    f.expect(not listed(depot), f"listed: {listed(depot)}")
+
+
+@by_hand("the other depot must come back within the ten seconds that the tablet waits")
+@case("wrong", "STORE-50")
+def mending_from_a_depot_that_is_catching_up_lists_a_false_loss(f):
+    """A tablet cannot read some rows that its restored depot lacks too. Another depot brings them three seconds later."""
+    founder = f.add("founder")
+    founder.run(READINGS)
+    depot = f.add("depot", [founder])
+    tablet = f.add("tablet", [depot], (1,))
+    f.settle()
+    back_up(f, depot)
+    founder.rows(insert(1, 20000))
+    f.sync()
+    tablet.stop()
+    depot.cut()
+    restore(f, depot)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_list(tablet)
+    tablet.start(wait=False)
+    time.sleep(3)
+    depot.heal()
+    is_mended(f, tablet)
+    f.expect("has_losses=false" in log(tablet), "listed-rightly: the salvage lists rows as lost that the founder has")
+    comes_to(f, "durable", tablet, "SELECT count(*) FROM readings", [("20000",)])

@@ -2,5 +2,6 @@
 
 pub(crate) mod check;
 pub(crate) mod losses;
+pub(crate) mod missed_deletes;
 pub(crate) mod reprieve;
 pub(crate) mod salvage;

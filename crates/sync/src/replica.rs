@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, NodeId, ScopeId, Store};
+use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Store};
 
 use crate::apply::readiness::Judge;
 use crate::apply::scheduler::{ApplyTurn, Scheduler};
@@ -407,6 +407,13 @@ impl Replica {
     pub fn awaited_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
         let scopes = BTreeSet::from_iter(self.awaited(peer).iter().map(|it| it.scope));
         Vec::from_iter(scopes)
+    }
+
+    /// [`Store::salvage`], which may change rows behind the heads.
+    pub fn salvage(&self, writable: &ScopeSet) -> siding_store::Result<()> {
+        let salvaged = self.store.salvage(writable);
+        self.chunks.clear(self.store.snapshot().sequence());
+        salvaged.map(drop)
     }
 
     /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use siding_store::{NodeId, ScopeSet, Store};
+use siding_store::{Dependency, NodeId, ScopeSet, Store};
 use siding_sync::Authority;
 use tokio::sync::watch;
 
@@ -43,6 +43,9 @@ const LONGEST_CALL: Duration = Duration::from_secs(2);
 const RETURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it waits for one that is connected and sends nothing, which may be stuck or lying.
 const STALL_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a damaged node waits for a copy that is older than its damaged database to catch up. It must be less than the
+/// silence after which the node gives its mending up.
+const OLD_COPY_PATIENCE: Duration = Duration::from_secs(10);
 /// So many bytes on a connection are progress. An idle one takes many minutes over them, and the slowest link seconds.
 const LEAST_PROGRESS_BYTES: u64 = 8 << 10;
 /// After this node has given a scope up, its sessions may take this long to show that their batches are held no more.
@@ -78,6 +81,8 @@ struct State {
     was_old: bool,
     /// When a damaged node first had a whole new copy.
     copied_at: Option<Instant>,
+    /// See [`Store::shared_before_damage`]. It is read once.
+    shared_before_damage: Option<Vec<Dependency>>,
     /// Why queries are not answered yet. Once this is `None`, it stays so.
     waiting: Option<String>,
     /// When catching up last got further, and the rows that had then come.
@@ -109,6 +114,7 @@ impl CatchUp {
             has_first_copy,
             was_old: false,
             copied_at: None,
+            shared_before_damage: None,
             waiting: Some("it is starting".to_owned()),
             advanced_at: None,
             rows_received: 0,
@@ -268,7 +274,8 @@ impl Node {
         let suppliers = self.suppliers(&mut state, &connections);
         let has_copy = !state.has_first_copy
             && self.has_whole_copy(&suppliers)?
-            && !self.awaits_better_copy(&mut state);
+            && !self.awaits_better_copy(&mut state)
+            && !self.awaits_newer_copy(&mut state)?;
         if has_copy && self.store.needs_salvage() {
             // In case the node stops before it has handed over what the salvage takes back.
             local::write(&self.store, local::JOINING, &true)?;
@@ -277,7 +284,7 @@ impl Node {
                 None => ScopeSet::only([]),
             };
             // Logins are turned away meanwhile, and should not have to wait to be told.
-            MutexGuard::unlocked(&mut state, || self.store.salvage(&writable))?;
+            MutexGuard::unlocked(&mut state, || self.replica.salvage(&writable))?;
             self.wakers.sessions.notify_one();
             self.wakers.deliveries.notify_one();
         }
@@ -429,6 +436,31 @@ impl Node {
         may_call
             || (is_sending && waited < STALL_PATIENCE)
             || (peers.dials.iter().any(is_absent) && waited < RETURN_PATIENCE)
+    }
+
+    /// The copy may be from a depot that was restored and has yet to catch up. A salvage would then list as lost what other
+    /// nodes have.
+    fn awaits_newer_copy(&self, state: &mut MutexGuard<'_, State>) -> Result<bool> {
+        let Some(copied_at) = state.copied_at.filter(|_| self.store.needs_salvage()) else {
+            return Ok(false);
+        };
+        if state.shared_before_damage.is_none() {
+            let shared = MutexGuard::unlocked(state, || self.store.shared_before_damage())?;
+            state.shared_before_damage = Some(shared);
+        }
+        if copied_at.elapsed() > OLD_COPY_PATIENCE {
+            return Ok(false);
+        }
+        let copy = self.store.snapshot();
+        for shared in state.shared_before_damage.iter().flatten() {
+            let covered = copy
+                .head(shared.scope, shared.writer)?
+                .map_or(0, |head| head.position);
+            if covered < shared.position && copy.holdings().contains(shared.scope) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn describe_join(&self) -> String {

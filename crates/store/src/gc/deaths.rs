@@ -49,6 +49,10 @@ impl DeathRecords {
         Ok(Self(rows.collect::<Result<_>>()?))
     }
 
+    pub(crate) fn of_sorted(rows: Vec<RowKey>) -> Self {
+        Self(rows.into_iter().map(|key| key.to_bytes()).collect())
+    }
+
     pub(crate) fn contains(&self, key: RowKey) -> bool {
         self.0.binary_search(&key.to_bytes()).is_ok()
     }

@@ -129,12 +129,28 @@ impl CollectedPlaces {
         record
     }
 
+    /// How far each lane is known to have been collected.
+    pub(crate) fn horizons(&self) -> impl Iterator<Item = (Lane, Seq)> {
+        self.0.iter().map(|(lane, entry)| (*lane, entry.horizon()))
+    }
+
+    /// Up to where rows may have gone that this does not name, in a lane that has come to `horizon`.
+    pub(crate) fn unnamed_up_to(&self, lane: Lane, horizon: Seq) -> Seq {
+        match self.0.get(&lane) {
+            Some(entry) if horizon <= entry.horizon() => entry.unnamed_up_to,
+            _ => horizon,
+        }
+    }
+
     /// Whether this is a form of a row from before it was collected.
     pub(crate) fn names(&self, document: &Document) -> bool {
-        document.places().into_iter().any(|(scope, place)| {
-            let entry = self.0.get(&(scope, place.writer));
-            entry.is_some_and(|entry| entry.positions.contains(place.position))
-        })
+        let mut places = document.places().into_iter();
+        places.any(|(scope, place)| self.has(scope, place))
+    }
+
+    pub(crate) fn has(&self, scope: ScopeId, place: Dot) -> bool {
+        let entry = self.0.get(&(scope, place.writer));
+        entry.is_some_and(|entry| entry.positions.contains(place.position))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::rocks::log_files::{
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
-use crate::{Fingerprint, Result};
+use crate::{Document, Fingerprint, Result};
 
 pub(crate) struct DamagedDatabase {
     /// In the order of their numbers. With each, the sequence number of all of its changes if they have only one.
@@ -168,6 +168,11 @@ impl DamagedDatabase {
         let stored = Shape::of(key).map_or(key, |shape| shape.bucket_of(key));
         let is_in_gap = |key: &[u8]| self.has_gap_between(key, key);
         is_in_gap(stored) || Window::of_row(key).is_some_and(|window| is_in_gap(window.key()))
+    }
+
+    /// Whether `document`, which a scan has found at `key`, shows only because the removal of its collected row is lost.
+    pub(crate) fn is_uncovered_and_collected(&self, key: &[u8], document: &Document) -> bool {
+        key[0] == keys::DOCUMENT && self.is_in_gap(key) && self.collected.names(document)
     }
 
     fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {

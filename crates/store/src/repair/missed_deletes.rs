@@ -1,0 +1,236 @@
+//! Taking from a new copy the rows that the damaged database had collected.
+//!
+//! The copy may be from a peer that has missed those deletes, such as a depot that was restored. A sound node would send that
+//! peer a [`LiveSet`]. So the salvage makes one of the damaged database. Each row of the copy has three witnesses there:
+//!
+//! ```text
+//! the note of collected places   names the row if this node collected it
+//! the row itself                 is there or not, unless it lies in a gap
+//! the item of its root           the same
+//! ```
+//!
+//! If the row and the item are both in a gap, the row is alive unless the note names it. That does not follow if the copy
+//! has missed deletes of which the note knows nothing, and then there can be no live set. Nor can there if a delete that was
+//! not yet collected may be lost.
+
+use std::collections::BTreeMap;
+
+use crate::gc::deaths::DeathRecords;
+use crate::read::ranges::{decode_head, head_key};
+use crate::read::snapshot::row_key;
+use crate::repair::salvage::Items;
+use crate::rocks::damaged_database::DamagedDatabase;
+use crate::rocks::keys;
+use crate::{
+    ColumnId, Document, Dot, DotSet, Horizon, LiveSet, Result, RowKey, ScopeId, Seq, Snapshot,
+    TableId, WriterId,
+};
+
+/// How far the damaged database had come in one lane.
+#[derive(Default)]
+pub(crate) struct Reach {
+    pub(crate) head: Seq,
+    pub(crate) horizon: Horizon,
+    pub(crate) latest: u64,
+    pub(crate) undecided: Vec<u64>,
+}
+
+/// What is to be done about the scopes in which a copy has missed collected deletes.
+#[derive(Default)]
+pub(crate) struct MissedDeletes {
+    pub(crate) live_sets: Vec<LiveSet>,
+    /// Those of which no live set can be made.
+    pub(crate) doubted: Vec<ScopeId>,
+}
+
+impl MissedDeletes {
+    pub(crate) fn find(
+        copy: &Snapshot,
+        old_database: &DamagedDatabase,
+        items: &Items,
+    ) -> Result<Self> {
+        let (mut missed, scopes) = (Self::default(), scopes_behind(copy, old_database)?);
+        if scopes.is_empty() {
+            return Ok(missed);
+        }
+        let witnesses = Witnesses {
+            copy,
+            old_database,
+            items,
+            places: places_of_rows(old_database, items)?,
+        };
+        let mut deaths = death_records(old_database)?;
+        for (scope, writers) in scopes {
+            let deaths = DeathRecords::of_sorted(deaths.remove(&scope).unwrap_or_default());
+            match witnesses.collected_places(scope, &writers, &deaths)? {
+                Some(gone) if !witnesses.may_have_lost_a_delete(scope, &writers)? => {
+                    let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
+                    missed.live_sets.push(live_set);
+                }
+                _ => missed.doubted.push(scope),
+            }
+        }
+        Ok(missed)
+    }
+}
+
+/// The copy's scopes in which it is short of a horizon, with the lanes of the damaged database there.
+fn scopes_behind(
+    copy: &Snapshot,
+    old_database: &DamagedDatabase,
+) -> Result<BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>> {
+    let mut all = BTreeMap::<ScopeId, BTreeMap<WriterId, Reach>>::new();
+    old_database.scan(keys::HEAD, |key, value| {
+        if let (Ok((scope, writer)), Ok((_, head))) = (head_key(key), decode_head(value)) {
+            let reach = Reach {
+                head: head.position,
+                horizon: head.horizon,
+                latest: head.latest,
+                undecided: head.undecided,
+            };
+            all.entry(scope).or_default().insert(writer, reach);
+        }
+        Ok(())
+    })?;
+    // The newest form of a head may be lost.
+    for ((scope, writer), horizon) in old_database.collected.horizons() {
+        if old_database.is_in_gap(&keys::head(scope, writer)) {
+            let reach = all.entry(scope).or_default().entry(writer).or_default();
+            reach.head = reach.head.max(horizon);
+            reach.horizon.position = reach.horizon.position.max(horizon);
+        }
+    }
+    let mut behind = BTreeMap::new();
+    for scope in copy.scopes()? {
+        let writers = all.remove(&scope).unwrap_or_default();
+        let mut is_behind = false;
+        for (writer, reach) in &writers {
+            is_behind |= covered(copy, scope, *writer)? < reach.horizon.position;
+        }
+        if is_behind {
+            behind.insert(scope, writers);
+        }
+    }
+    Ok(behind)
+}
+
+fn covered(copy: &Snapshot, scope: ScopeId, writer: WriterId) -> Result<Seq> {
+    Ok(copy.head(scope, writer)?.map_or(0, |head| head.position))
+}
+
+/// The places of all that can be read of rows, but for the old forms that damage has uncovered.
+fn places_of_rows(old_database: &DamagedDatabase, items: &Items) -> Result<DotSet> {
+    let mut places = DotSet::default();
+    for space in [keys::DOCUMENT, keys::GRAVE] {
+        old_database.scan_rows(space, |stored_key, value| {
+            let Ok(document) = Document::decode(value) else {
+                return Ok(());
+            };
+            if !old_database.is_uncovered_and_collected(stored_key, &document)
+                && !items.show_outdated(old_database, stored_key, &document)
+            {
+                for (scope, place) in document.places() {
+                    places.insert(scope, place);
+                }
+            }
+            Ok(())
+        })?;
+    }
+    Ok(places)
+}
+
+fn death_records(old_database: &DamagedDatabase) -> Result<BTreeMap<ScopeId, Vec<RowKey>>> {
+    let mut records = BTreeMap::<ScopeId, Vec<RowKey>>::new();
+    old_database.scan(keys::DEATH_RECORD, |key, _| {
+        if let (Some(scope), Ok(row)) = (key[1..].first_chunk(), row_key(key)) {
+            let scope = ScopeId(u64::from_be_bytes(*scope));
+            records.entry(scope).or_default().push(row);
+        }
+        Ok(())
+    })?;
+    Ok(records)
+}
+
+struct Witnesses<'a> {
+    copy: &'a Snapshot,
+    old_database: &'a DamagedDatabase,
+    items: &'a Items,
+    /// See [`places_of_rows`].
+    places: DotSet,
+}
+
+impl Witnesses<'_> {
+    /// Whether a place that the copy lacks may have had a tombstone that cannot be read. A head that covers it would keep every
+    /// peer from sending it.
+    fn may_have_lost_a_delete(
+        &self,
+        scope: ScopeId,
+        writers: &BTreeMap<WriterId, Reach>,
+    ) -> Result<bool> {
+        let (old_database, items) = (self.old_database, self.items);
+        if !old_database.has_gap_in(keys::GRAVE) {
+            return Ok(false);
+        }
+        for (writer, reach) in writers {
+            for before in covered(self.copy, scope, *writer)?..reach.head {
+                let place = Dot::new(*writer, before + 1);
+                let is_accounted_for =
+                    self.places.contains(scope, place) || old_database.collected.has(scope, place);
+                let may_have_item = items.present.contains(scope, place)
+                    || items.are_silent_on(old_database, scope, place);
+                if may_have_item && !is_accounted_for {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The places of the copy's items in `scope` whose rows the damaged database no longer had. `None` if that cannot be told.
+    fn collected_places(
+        &self,
+        scope: ScopeId,
+        writers: &BTreeMap<WriterId, Reach>,
+        deaths: &DeathRecords,
+    ) -> Result<Option<DotSet>> {
+        let (old_database, mut gone) = (self.old_database, DotSet::default());
+        let mut is_note_enough = true;
+        for (writer, reach) in writers {
+            let note = &old_database.collected;
+            let unnamed = note.unnamed_up_to((scope, *writer), reach.horizon.position);
+            is_note_enough &= unnamed <= covered(self.copy, scope, *writer)?;
+        }
+        for item in self.copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
+            let (place, key) = item?;
+            let is_in_gap = |space| old_database.is_in_gap(&keys::row(space, key));
+            let is_row_in_gap = is_in_gap(keys::DOCUMENT) || is_in_gap(keys::GRAVE);
+            let is_found = self.places.contains(scope, place);
+            if key.table < TableId::FIRST_USER || (is_found && !is_row_in_gap) {
+                continue;
+            }
+            let document = self.copy.document(key)?;
+            let root = document.cell_in(scope, ColumnId::LOCATION);
+            let root = root.map_or(place, |root| root.place);
+            let is_root_gone = is_row_in_gap
+                && !self.items.present.contains(scope, root)
+                && !self.items.are_silent_on(old_database, scope, root);
+            let is_gone = !is_row_in_gap || is_root_gone || old_database.collected.names(&document);
+            if is_gone && !is_found {
+                gone.insert(scope, place);
+            }
+            let is_in_doubt = if is_gone {
+                // Without its death record, a row that has moved would be taken for lost.
+                let may_lack_record = !deaths.contains(key)
+                    && old_database.is_in_gap(&keys::death_record(scope, key));
+                may_lack_record && document.has_moved() && !self.places.contains(scope, root)
+            } else {
+                !is_note_enough && old_database.is_in_gap(&keys::item(scope, root))
+            };
+            let reach = writers.get(&root.writer);
+            if is_in_doubt && reach.is_some_and(|it| root.position <= it.horizon.position) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(gone))
+    }
+}

@@ -1,0 +1,21 @@
+# STORE-40, STORE-41 and STORE-50: mending from a restored depot
+
+**How it showed.** The fault run with seed 72013 never converged. A damaged tablet took its new copy from a depot that had just been restored.
+
+- STORE-40: from then on the depots held back its mate's batches, waiting for a place that no node would ever reach.
+- STORE-41: a row that all had deleted and collected was back, with nothing listed, if no other node held its scope.
+- STORE-50: the salvage listed rows as lost that the other depots had.
+
+**Cause.** The restored depot had missed deletes that the tablet had collected. A sound tablet would have sent it a live set, but the salvage could make none.
+So it left out all heads of those scopes, and saved their cells under new places. The mate still had the tablet's signed head in one scope, which needed the old place in the other.
+And the salvage took the first whole copy, however old.
+
+**Fix.**
+
+- The salvage makes a live set of the damaged database (`repair/missed_deletes.rs`), and keeps the heads and places. Where a row and its item are both unreadable, the note of collected places decides (STORE-23).
+- If rows are unreadable and the copy is short of what the damaged database had from other nodes, the node waits up to 10 s for it to catch up.
+
+**Tests.** `mate_waits_for_places_that_a_salvage_gave_up`, `mending_from_a_restored_depot_revives_a_collected_row`, `mending_from_a_depot_that_is_catching_up_lists_a_false_loss` (by hand),
+and `salvage_removes_*` and `salvage_does_not_vouch_for_a_row_whose_delete_is_lost` in `store/tests/store/damage.rs`.
+
+**Cost.** Logins are refused for up to 10 s longer. The damaged files are read through once more, and their rows once again if the copy has missed deletes.
