@@ -13,9 +13,10 @@ And the salvage took the first whole copy, however old.
 **Fix.**
 
 - The salvage makes a live set of the damaged database (`repair/missed_deletes.rs`), and keeps the heads and places. Where a row and its item are both unreadable, the note of collected places decides (STORE-23).
+- Where no live set can be made, the heads are left out as before, and the rows that the note names are deleted anew.
 - If rows are unreadable and the copy is short of what the damaged database had from other nodes, the node waits up to 10 s for it to catch up.
 
 **Tests.** `mate_waits_for_places_that_a_salvage_gave_up`, `mending_from_a_restored_depot_revives_a_collected_row`, `mending_from_a_depot_that_is_catching_up_lists_a_false_loss` (by hand),
-and `salvage_removes_*` and `salvage_does_not_vouch_for_a_row_whose_delete_is_lost` in `store/tests/store/damage.rs`.
+and `whatever_is_damaged_a_restored_depot_brings_no_deleted_row_back`, `salvage_removes_*` and `salvage_does_not_vouch_for_a_row_whose_delete_is_lost` in `store/tests/store/damage.rs`.
 
 **Cost.** Logins are refused for up to 10 s longer. The damaged files are read through once more, and their rows once again if the copy has missed deletes.

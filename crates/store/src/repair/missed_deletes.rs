@@ -11,9 +11,9 @@
 //!
 //! If the row and the item are both in a gap, the row is alive unless the note names it. That does not follow if the copy
 //! has missed deletes of which the note knows nothing, and then there can be no live set. Nor can there if a delete that was
-//! not yet collected may be lost.
+//! not yet collected may be lost. The rows that the note names are then deleted anew.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::gc::deaths::DeathRecords;
 use crate::read::ranges::{decode_head, head_key};
@@ -23,7 +23,7 @@ use crate::rocks::damaged_database::DamagedDatabase;
 use crate::rocks::keys;
 use crate::{
     ColumnId, Document, Dot, DotSet, Horizon, LiveSet, Result, RowKey, ScopeId, Seq, Snapshot,
-    TableId, WriterId,
+    TableId, WriteSet, WriterId,
 };
 
 /// How far the damaged database had come in one lane.
@@ -40,7 +40,7 @@ pub(crate) struct Reach {
 pub(crate) struct MissedDeletes {
     pub(crate) live_sets: Vec<LiveSet>,
     /// Those of which no live set can be made.
-    pub(crate) doubted: Vec<ScopeId>,
+    pub(crate) doubted: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
 }
 
 impl MissedDeletes {
@@ -67,10 +67,40 @@ impl MissedDeletes {
                     let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
                     missed.live_sets.push(live_set);
                 }
-                _ => missed.doubted.push(scope),
+                _ => _ = missed.doubted.insert(scope, writers),
             }
         }
         Ok(missed)
+    }
+
+    /// Where there is no live set, deletes anew the rows of the copy that this node is known to have collected.
+    pub(crate) fn delete_again(
+        &self,
+        copy: &Snapshot,
+        old_database: &DamagedDatabase,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        for (&scope, writers) in &self.doubted {
+            let mut deleted = BTreeSet::new();
+            for item in copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
+                let (place, key) = item?;
+                if !old_database.collected.has(scope, place) || !deleted.insert(key) {
+                    continue;
+                }
+                let mut seen = copy.document(key)?;
+                if !seen.is_visible() || seen.scope() != Some(scope) {
+                    continue;
+                }
+                // What has been written to the row since it came back is listed as lost to the delete.
+                seen.retain(|cell| {
+                    let reach = writers.get(&cell.place.writer);
+                    let is_covered = reach.is_some_and(|it| cell.place.position <= it.head);
+                    is_covered || cell.scope != scope || !cell.column.is_user()
+                });
+                draft.delete(key, &seen, &copy.schema().key_columns(key.table))?;
+            }
+        }
+        Ok(())
     }
 }
 
