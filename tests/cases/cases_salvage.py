@@ -382,20 +382,31 @@ def mending_fills_holes_whose_entry_was_dismissed(f):
     comes_to(f, "durable", mend_from_a_salvaged_peer(f, is_dismissed=True), "SELECT count(*) FROM readings", [("20000",)])
 
 
-@expected_failure
 @case("loss", "STORE-20")
 def mending_copies_holes_after_a_missed_collection(f):
     """A damaged depot has missed one collected delete, and mends from a salvaged one. The rows that only it can read must stay."""
     comes_to(f, "durable", mend_from_a_salvaged_peer(f, misses_a_delete=True), "SELECT count(*) FROM readings", [("20000",)], 5)
 
 
-@expected_failure
 @case("wrong", "STORE-20")
 def rows_that_came_back_stay_listed_as_lost(f):
     """A second depot brings back every row that a salvage had lost. It must no longer list them as lost."""
     other = mend_from_a_salvaged_peer(f)
     f.require(other.one("SELECT count(*) FROM readings") == 20000, "set-up: rows are missing")
     comes_to(f, "listed-rightly", other, "SELECT kind FROM siding.conflicts", [], 5)
+
+
+@case("wrong", "STORE-20")
+def rows_that_repair_brought_back_stay_listed_as_lost(f):
+    """A depot is salvaged by itself, and a sound tablet gives its rows back. Neither may go on listing them as lost."""
+    depot, tablet = f.pair(*READINGS, insert(1, 20000))
+    depot.stop()
+    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 10)
+    f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
+    depot.start()
+    comes_to(f, "durable", depot, "SELECT count(*) FROM readings", [("20000",)])
+    for node in depot, tablet:
+        comes_to(f, "listed-rightly", node, "SELECT kind FROM siding.conflicts", [])
 
 
 @expected_failure

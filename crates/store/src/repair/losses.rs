@@ -1,21 +1,32 @@
 //! The list of what salvages could not save. It is rows like any others, so the whole fleet sees it.
 //!
 //! ```text
-//! row: named after the node, its replacement and the table     LOSS: a `Loss`
+//! row: named after the node, its replacement and the table     LOSS        a `Loss`
+//!                                                              PLACES      those of its writes, unless they are too many
+//!                                                              FOUND       present once a node has had some of them again
+//!                                                              RECOVERED   the same for all of them
 //! ```
 //!
-//! As with lost blobs, any member can write an entry, so the list is only ever shown.
+//! As with lost blobs, any member can write an entry. So the list is only shown, and tells a salvage which rows to keep.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Location, NodeId, Result, RowId, RowKey, Snapshot, Store, TableId};
+use crate::{
+    ColumnId, Document, Dot, DotSet, Location, NodeId, Result, RowId, RowKey, ScopeId, Snapshot,
+    Store, TableId,
+};
 
 const LOSSES: TableId = TableId(25);
 const LOSS: ColumnId = ColumnId::FIRST_USER;
+const PLACES: ColumnId = ColumnId(LOSS.0 + 1);
+const FOUND: ColumnId = ColumnId(LOSS.0 + 2);
+const RECOVERED: ColumnId = ColumnId(LOSS.0 + 3);
 /// An entry names this many of its rows at most, since every node keeps it.
 const NAMED_ROWS_MAX: usize = 1000;
+/// The same for its ranges of places, which take a few bytes each.
+const NAMED_RANGES_MAX: usize = 20_000;
 
 /// Writes that a node's damaged database had, that no peer could supply and that could not be read. The transactions
 /// that they belonged to may be shown in part.
@@ -33,15 +44,23 @@ pub struct Loss {
 
 /// What one salvage has missed so far.
 #[derive(Default)]
-pub(crate) struct Losses(BTreeMap<Option<TableId>, (u64, Vec<RowId>)>);
+pub(crate) struct Losses(BTreeMap<Option<TableId>, Missed>);
+
+#[derive(Default)]
+struct Missed {
+    count: u64,
+    rows: Vec<RowId>,
+    places: DotSet,
+}
 
 impl Losses {
     /// Takes in that a write to this row is lost.
-    pub(crate) fn add_row(&mut self, key: RowKey) {
-        let (count, rows) = self.0.entry(Some(key.table)).or_default();
-        *count += 1;
-        if rows.len() < NAMED_ROWS_MAX && !rows.contains(&key.row) {
-            rows.push(key.row);
+    pub(crate) fn add_row(&mut self, key: RowKey, scope: ScopeId, place: Dot) {
+        let missed = self.0.entry(Some(key.table)).or_default();
+        missed.count += 1;
+        missed.places.insert(scope, place);
+        if missed.rows.len() < NAMED_ROWS_MAX && !missed.rows.contains(&key.row) {
+            missed.rows.push(key.row);
         }
     }
 
@@ -51,7 +70,7 @@ impl Losses {
     }
 
     pub(crate) fn count(&self) -> u64 {
-        self.0.values().map(|(count, _)| count).sum()
+        self.0.values().map(|missed| missed.count).sum()
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -60,40 +79,109 @@ impl Losses {
 }
 
 impl Snapshot {
-    /// What salvages anywhere in the fleet have lost, each with the id of its entry.
+    /// What salvages anywhere in the fleet have lost and no node has had again, each with the id of its entry.
     pub fn losses(&self) -> Result<Vec<(RowId, Loss)>> {
+        let entries = self.loss_entries()?.into_iter();
+        Ok(entries.map(|(key, _, loss)| (key.row, loss)).collect())
+    }
+
+    /// Whether any salvage has ever left a hole, which the node that made it may have still.
+    pub(crate) fn has_had_losses(&self) -> bool {
+        self.row_count(LOSSES) > 0
+    }
+
+    /// The places of those [`Self::losses`] of which nothing has been found. Nobody can have deleted their rows since.
+    pub(crate) fn lost_places(&self) -> Result<DotSet> {
+        let mut all = DotSet::default();
+        for (_, entry, _) in self.loss_entries()? {
+            if entry.cell(FOUND).is_none() {
+                all.insert_all(&places_in(&entry));
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether any of `places` has an item, and whether all have.
+    fn has_items_at(&self, places: &DotSet) -> Result<(bool, bool)> {
+        let (mut has_any, mut has_all) = (false, true);
+        for ((scope, writer), from, to) in places.ranges() {
+            let mut count = 0;
+            for item in self.item_keys(scope, Dot::new(writer, from + 1)..=Dot::new(writer, to)) {
+                item?;
+                count += 1;
+            }
+            has_any |= count > 0;
+            has_all &= count == to - from;
+        }
+        Ok((has_any, has_any && has_all))
+    }
+
+    fn loss_entries(&self) -> Result<Vec<(RowKey, Document, Loss)>> {
         let mut losses = Vec::new();
         for row in self.rows(LOSSES).documents() {
             let (key, document) = row?;
             let loss = document
                 .value(LOSS)
+                .filter(|_| document.cell(RECOVERED).is_none())
                 .and_then(|it| postcard::from_bytes(it).ok());
-            losses.extend(loss.map(|loss| (key.row, loss)));
+            losses.extend(loss.map(|loss| (key, document, loss)));
         }
         Ok(losses)
     }
 }
 
+fn places_in(entry: &Document) -> DotSet {
+    let places = entry
+        .value(PLACES)
+        .and_then(|it| postcard::from_bytes(it).ok());
+    places.unwrap_or_default()
+}
+
 impl Store {
+    /// Takes off the list those of the `chosen` losses of which every write is here.
+    pub(crate) fn unlist_recovered(&self, chosen: impl Fn(&Loss) -> bool) -> Result<()> {
+        let snapshot = self.snapshot();
+        for (key, entry, loss) in snapshot.loss_entries()? {
+            if !chosen(&loss) {
+                continue;
+            }
+            let (has_any, has_all) = snapshot.has_items_at(&places_in(&entry))?;
+            if has_all || (has_any && entry.cell(FOUND).is_none()) {
+                let column = if has_all { RECOVERED } else { FOUND };
+                let mut write_set = self.draft(&snapshot);
+                write_set.skip_gate();
+                write_set.update(key, &entry, Location::GLOBAL, [(column, [1])])?;
+                self.commit(write_set)?;
+            }
+        }
+        Ok(())
+    }
+
     /// A salvage that is cut short and begun again lists nothing twice.
     pub(crate) fn list_losses(&self, losses: &Losses) -> Result<()> {
         let snapshot = self.snapshot();
         let (node, replacement) = (self.node(), snapshot.replacement()?);
         let mut write_set = self.draft(&snapshot);
         write_set.skip_gate();
-        for (table, (count, rows)) in &losses.0 {
+        for (table, missed) in &losses.0 {
             let name = postcard::to_stdvec(&(node, replacement, table)).expect("ids serialise");
             let key = RowKey::new(LOSSES, RowId::named(&[b"loss", &name]));
             let loss = Loss {
                 node,
                 found_at: (self.options().clock)(),
                 table: *table,
-                count: *count,
-                rows: rows.clone(),
+                count: missed.count,
+                rows: missed.rows.clone(),
             };
             if snapshot.document(key)?.is_empty() {
-                let loss = postcard::to_stdvec(&loss).expect("losses serialise");
-                write_set.insert(key, Location::GLOBAL, [(LOSS, &loss[..])])?;
+                let mut cells = vec![(LOSS, postcard::to_stdvec(&loss).expect("losses serialise"))];
+                if missed.places.range_count() <= NAMED_RANGES_MAX {
+                    cells.push((
+                        PLACES,
+                        postcard::to_stdvec(&missed.places).expect("places serialise"),
+                    ));
+                }
+                write_set.insert(key, Location::GLOBAL, cells)?;
             }
         }
         self.commit(write_set).map(drop)
