@@ -54,8 +54,8 @@ in the folder. Reading the code with that in mind found these, and 984 seeds of 
 | With one table cut short, the salvage of a 65 MB depot refused logins for 129 s. It looked up each key that the table hid, and each look-up tried to open it. | It looks up only those that the new copy lacks. A smaller case, of 300,000 rows, went from 5-6 s to 2 on a busy machine. |
 | A node was killed during a flush, when it has two logs, and the older was deleted. The newer reached the watermark, so it opened with a hole and served it. The fault run found this in one run of 110. | Each write adds one to a sum and states the total, and the two must agree at the start. The watermark has that total in place of RocksDB's sequence number, which an ingested file could also have raised past a lost log. |
 
-**The watermark** is a file of 28 bytes that says how far the log and the list had got. Syncing it would double the cost of a commit.
-It need not be synced, because it is written after what it names. RocksDB's own `track_and_verify_wals` was only read about: it covers logs
+**The watermark** is a file of 28 bytes that says how far the log and the list had got. Syncing it can double the cost of a commit.
+It was not synced at first, because it is written after what it names, and is now ([STORE-21](bugs/store-21-power-cut-hid-a-damaged-last-record.md)). RocksDB's own `track_and_verify_wals` was only read about: it covers logs
 that are closed, and the one that matters is open.
 
 **Finding damage sooner.** A database of up to 64 MB is read through at every start. A larger one waits for a query, a compaction or the

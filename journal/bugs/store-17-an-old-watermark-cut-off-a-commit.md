@@ -11,6 +11,4 @@ So it did if the commit's record in the list of files was damaged, which STORE-4
 
 **Cost.** Two more fsyncs for each ingested commit or merge. The watermark has one more byte. If the power goes just after a failed fsync, the node may take that for damage, and need a peer's copy.
 
-**What is left: STORE-21, open.** If the power goes before the kernel has written the watermark out, and the last record of the log is damaged too, that commit is lost and nothing is listed.
-It looks exactly like a write that the power cut interrupted. Only a second fsync for every small commit could tell the two apart, and that was not tried.
-The case is `power_cut_hides_damage_to_the_end_of_the_log`.
+Small commits were left to [STORE-21](store-21-power-cut-hid-a-damaged-last-record.md).

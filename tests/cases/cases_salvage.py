@@ -127,7 +127,7 @@ int fdatasync(int fd) { return sync_and_copy(SYS_fdatasync, fd); }
 """
 
 
-def power_cut_spoils_last_record(f, rows, file_of):
+def power_cut_spoils_last_record(f, rows, file_of, unsynced=()):
     depot, tablet = f.pair(*READINGS)
     tablet.stop()
     watermark, synced = tablet.dir / "rows" / "WATERMARK", f.dir / "synced"
@@ -136,8 +136,11 @@ def power_cut_spoils_last_record(f, rows, file_of):
     tablet.cut()
     tablet.start()
     file = file_of(tablet)
+    notes = {name: (tablet.dir / "rows" / name).read_bytes() for name in unsynced}
     tablet.rows(insert(1, rows))
     tablet.kill()
+    for name, earlier in notes.items():
+        (tablet.dir / "rows" / name).write_bytes(earlier)
     shutil.copy(synced, watermark)
     # The commit's record is the largest of the last few. Whatever the node wrote by itself afterwards is lost too.
     start, end = max(records(file)[-3:], key=lambda record: record[1] - record[0])
@@ -155,11 +158,16 @@ def power_cut_hides_damage_to_the_list_of_files(f):
     power_cut_spoils_last_record(f, 5000, manifest)
 
 
-@expected_failure
 @case("loss", "STORE-21")
 def power_cut_hides_damage_to_the_end_of_the_log(f):
     """The same with a commit of 50 rows, and its record in the log. The loss must be listed."""
     power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")))
+
+
+@case("loss", "STORE-21")
+def power_cut_takes_the_note_of_own_heads_back_too(f):
+    """The same, and the note of how far the node's own writers had come is out of date."""
+    power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")), ["OWN-HEADS"])
 
 
 @case("loss", "STORE-20")

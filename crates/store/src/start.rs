@@ -131,7 +131,8 @@ pub(crate) fn load(
         }
     })?;
     if engine.read_only.is_none() {
-        *engine.own_heads.lock() = OwnHeads::create(&engine.folder.rows(), own_heads);
+        *engine.own_heads.lock() =
+            OwnHeads::create(&engine.folder.rows(), engine.logged_writes(), own_heads);
     }
     Ok(Loaded {
         key: node_key,

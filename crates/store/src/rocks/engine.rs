@@ -243,7 +243,9 @@ impl Engine {
         written?;
         self.backlog.add(&writes.loose, Size::Small);
         self.logged_writes.store(number, Ordering::Relaxed);
+        self.own_heads.lock().note_write(number);
         self.raise_watermark(number);
+        self.watermark.lock().sync();
         if number.is_multiple_of(ROOM_LOOK_INTERVAL) {
             self.look_at_room();
         }
@@ -277,6 +279,10 @@ impl Engine {
         self.change(DB::flush)?;
         *self.wal_padding.lock() = WalPadding::default();
         Ok(())
+    }
+
+    pub(crate) fn logged_writes(&self) -> u64 {
+        self.logged_writes.load(Ordering::Relaxed)
     }
 
     pub(crate) fn raise_watermark(&self, writes: u64) {

@@ -7,7 +7,8 @@
 //! rows/OWN-HEADS   | scope: 8 | writer: 8 | position: 8 | checksum: 4 | ...
 //! ```
 //!
-//! Like the watermark it is never synced, and only ever names what is on disk already. Each start writes it anew.
+//! It only ever names what is on disk already, and each start writes it anew. It is never synced. So its first record names no
+//! writer, and counts the writes to the log instead. If the watermark has more, a power cut has left the note out of date.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -15,12 +16,15 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::bytes::Reader;
+use crate::rocks::watermark::Level;
 use crate::{ScopeId, Seq, WriterId};
 
 pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
 const RECORD_BYTES: usize = 28;
 
 type Lane = (ScopeId, WriterId);
+
+const WRITES: Lane = (ScopeId::GLOBAL, WriterId::MIN);
 
 #[derive(Default)]
 pub(crate) struct OwnHeads {
@@ -31,17 +35,25 @@ pub(crate) struct OwnHeads {
 
 impl OwnHeads {
     /// Replaces the note in `rows`. A failure costs only the precision of a later salvage, so it is not reported.
-    pub(crate) fn create(rows: &Path, heads: impl IntoIterator<Item = (Lane, Seq)>) -> Self {
+    pub(crate) fn create(
+        rows: &Path,
+        writes: u64,
+        heads: impl IntoIterator<Item = (Lane, Seq)>,
+    ) -> Self {
         let mut note = Self {
             file: File::create(rows.join(OWN_HEADS)).ok(),
             records: HashMap::new(),
         };
-        // The first record names no writer. It tells a note with no heads from one that has been emptied.
-        note.raise((ScopeId::GLOBAL, WriterId::MIN), 0);
+        note.note_write(writes);
         for (lane, position) in heads {
             note.raise(lane, position);
         }
         note
+    }
+
+    /// The log has had this many writes.
+    pub(crate) fn note_write(&mut self, writes: u64) {
+        self.raise(WRITES, writes);
     }
 
     pub(crate) fn raise(&mut self, lane: Lane, position: Seq) {
@@ -57,7 +69,7 @@ impl OwnHeads {
         }
     }
 
-    /// What the note in `rows` says, unless it is damaged too.
+    /// What the note in `rows` says, unless it is damaged too, or out of date.
     pub(crate) fn read(rows: &Path) -> Option<Vec<(Lane, Seq)>> {
         let bytes = fs::read(rows.join(OWN_HEADS))
             .ok()
@@ -69,6 +81,9 @@ impl OwnHeads {
             let is_sound = crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum);
             is_sound.then_some((lane, reader.u64()?))
         };
-        bytes.chunks(RECORD_BYTES).map(decode).collect()
+        let records: Option<Vec<_>> = bytes.chunks(RECORD_BYTES).map(decode).collect();
+        let mut heads = records?;
+        let (_, writes) = heads.remove(0);
+        (writes >= Level::read(rows).writes).then_some(heads)
     }
 }

@@ -7,8 +7,9 @@
 //! rows/WATERMARK   | writes to the log: 8 | the list's number: 8 | the list's length: 8 | is ingesting: 1 | checksum: 4 |
 //! ```
 //!
-//! The file is synced only after an ingestion, which makes it cheap. It only ever names what is on disk already, so an older form of it is
-//! just as true, and one that cannot be read proves nothing.
+//! The file is synced before a write is acknowledged, or a power cut could leave a damaged last record looking like an
+//! interrupted one. It only ever names what is on disk already, so an older form of it is just as true, and one that cannot be
+//! read proves nothing.
 //!
 //! The list is also copied, as far as the watermark, to `rows/SPARE-LIST`. Only the list says in which order ingested files
 //! apply, and a salvage needs that order to tell a deleted row from a live one.
@@ -108,6 +109,13 @@ impl Watermark {
         self.files = self.record().ok();
     }
 
+    /// Makes what has been raised outlast a power cut.
+    pub(crate) fn sync(&self) {
+        if let Some(files) = &self.files {
+            _ = files.own.sync_data();
+        }
+    }
+
     /// Files are about to be ingested.
     pub(crate) fn begin_ingestion(&mut self) {
         // Otherwise the list may end with the edit of one that failed.
@@ -125,8 +133,8 @@ impl Watermark {
         self.raise(0);
         if let Some(files) = &self.files {
             _ = files.spare_list.sync_data();
-            _ = files.own.sync_data();
         }
+        self.sync();
     }
 
     fn record(&mut self) -> io::Result<Files> {
