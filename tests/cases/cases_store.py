@@ -403,6 +403,19 @@ def compaction_of_a_small_database_goes_on_in_less_room_than_it_takes(f):
     outgrow_disk(f, free_share=0.8)
 
 
+@case("stuck", "STORE-51")
+def first_large_commit_is_compacted_into_hundreds_of_files(f):
+    """A new node takes 130 MB in one commit. Each file stays open, so their number must not grow with the database."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, a text, b text)", "CREATE INDEX ON t (a)", "INSERT INTO t VALUES (0, 'a', 'b')",
+               "INSERT INTO t SELECT i, md5(i::text), md5((i + 1)::text) || md5((i * 3)::text) FROM generate_series(1, 1000000) i"])
+    files = lambda: {path.name for path in (depot.dir / "rows").glob("*.sst")}  # noqa: E731
+    oldest = min(files())
+    if not until(lambda: oldest not in files(), 120):
+        raise Skip("nothing was compacted")
+    f.expect(len(files()) < 80, f"few-files: there are {len(files())}")
+
+
 def outgrow_disk(f, free_share):
     depot = f.add("depot", flags=["--cache-mb", "64"])
     depot.run(READINGS + ["CREATE INDEX ON readings (note)"])

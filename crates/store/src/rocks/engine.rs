@@ -21,7 +21,7 @@ use crate::repair::salvage::LIMPING;
 use crate::rocks::collected_places::CollectionNote;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{
-    Health, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
+    Health, bytes_in, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
 };
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::own_heads::OwnHeads;
@@ -260,6 +260,10 @@ impl Engine {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
+        // A compaction may begin at once, and keeps the size of file that it began with.
+        let mut room = room_for(self.db.path());
+        room.used += bytes_in(files.iter().map(|file| file.path.to_path_buf()));
+        self.fit_files_to(room);
         self.watermark.lock().begin_ingestion();
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
@@ -313,16 +317,7 @@ impl Engine {
         if self.is_levelled || self.health.is_damaged() {
             return;
         }
-        if self
-            .file_bytes
-            .fetch_max(room.file_bytes(), Ordering::Relaxed)
-            < room.file_bytes()
-        {
-            // This fails only on a bad disk.
-            _ = self
-                .db
-                .set_options(&[("target_file_size_base", &room.file_bytes().to_string())]);
-        }
+        self.fit_files_to(room);
         // Once a compaction has filled the disk, RocksDB waits for enough room to try that very one again.
         let is_stuck = || {
             let failures = self.db.property_int_value("rocksdb.background-errors");
@@ -349,6 +344,17 @@ impl Engine {
             || (room.is_tight() && is_stuck())
         {
             self.health.note_outgrown_disk();
+        }
+    }
+
+    /// Has compaction make larger files, if the database has grown into them.
+    fn fit_files_to(&self, room: Room) {
+        let bytes = room.file_bytes();
+        if !self.is_levelled && self.file_bytes.fetch_max(bytes, Ordering::Relaxed) < bytes {
+            // This fails only on a bad disk.
+            _ = self
+                .db
+                .set_options(&[("target_file_size_base", &bytes.to_string())]);
         }
     }
 

@@ -308,7 +308,7 @@ fn free_bytes(path: &Path) -> Option<u64> {
     Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-fn bytes_in(files: impl IntoIterator<Item = PathBuf>) -> u64 {
+pub(crate) fn bytes_in(files: impl IntoIterator<Item = PathBuf>) -> u64 {
     files
         .into_iter()
         .filter_map(|file| fs::metadata(file).ok())
