@@ -10,11 +10,13 @@ scope, and one behind its mate: the last two lost the value on real nodes. Now a
 acknowledges no batch of the value's author, and states no heads to it, until it has the bytes or the author has said that it lacks them too.
 And a new scope rule does not erase such a value's cell in the global scope, which would have the author delete it.
 
-**Tests.** The three `PHOTO-29` cases, and `a_depot_confirms_nothing_to_an_author_before_it_has_asked_for_a_value_that_it_lacks`.
+Three remainders were fixed later:
 
-**Cost, and what is left.** A new local record. The author's later commits wait for the value, as they do for any ordinary one. An author that has lost
-the value too, and reaches a depot only through a mate, says "not yet" until the value is overwritten or it meets a depot. A seed carries no such
-records, so a depot that is seeded from one that lacks the value relies on its question alone. A value that was missing when its table got
-a scope rule still goes to every node, until its row is deleted.
-`author_behind_a_mate_waits_for_a_value_that_nobody_has` and `value_that_was_missing_at_scoping_goes_to_every_tablet` are expected to fail.
-So is `author_drops_a_scope_whose_value_a_seeded_depot_lacks`: that question does not hold back an author that has lost the scope, whose `reached_depot()` is true too early.
+- A seed carried no such records, so a depot that was seeded from one that lacked the value let its author go. A restore now records every ordinary value that the folder lacks.
+- An author that had lost the value too, and reached a depot only through a mate, was never confirmed. It now signs that it lacks the value, and the mate passes that back (also PHOTO-40).
+- The spared cell stayed in the global scope, so the value went to every tablet. A depot now sends it to no node outside the row's scope, and erases the cell once it has the bytes (`sync/src/blobs/spared.rs`).
+
+**Tests.** The `PHOTO-29` cases, and `a_depot_confirms_nothing_to_an_author_before_it_has_asked_for_a_value_that_it_lacks`.
+
+**Cost, and what is left.** Two new local records, a new message (`Denial`), and a new field in `Ask`. The author's later commits wait for the value, as they do for any ordinary one.
+Until a depot has the bytes, a tablet that got the value while its table had no scope can still pass it to a mate, as it can any of those values before it hears of the rule.

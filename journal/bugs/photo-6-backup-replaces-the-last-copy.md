@@ -9,8 +9,9 @@ restore said nothing.
 backups. If the node should have it, peers are asked next. If it is still missing, the file records that, the command exits with 1, and the restore
 warns. An earlier file that cannot be searched, since it has another format, is not replaced then.
 
-**Tests.** The three `PHOTO-6` cases.
+A keeper could still not tell an attachment whose file was deleted by hand from one that had yet to come, and only warned. It now records each attachment that it has had.
 
-**Cost, and what is left.** The backup format has a new record. Backups fail until a lost value is found or overwritten. A keeper cannot tell an
-attachment whose file was deleted from one that has yet to come, unless it wrote it or has backed it up before; it then only warns.
-`first_backup_without_a_deleted_attachment_succeeds` is expected to fail.
+**Tests.** The four `PHOTO-6` cases.
+
+**Cost, and what is left.** The backup format has a new record. Backups fail until a lost value is found or overwritten. A keeper has a local record for each attachment,
+and looks each up once after a start. A file that is deleted between its arrival and a crash before its record is written, some milliseconds later, counts as yet to come.

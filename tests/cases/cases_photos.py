@@ -1187,7 +1187,6 @@ def whole_rows_of_subqueries_compare_as_null(f):
     f.expect((found := answer(depot, f"SELECT a = b FROM {rows} a, {rows} b")) == [("t",)], f"same-answer: {found}")
 
 
-@expected_failure
 @case("promise", "PHOTO-6")
 def first_backup_without_a_deleted_attachment_succeeds(f):
     """The file of a tablet's photograph is deleted on the depot before any backup has it. The backup must have it, or fail."""
@@ -1201,7 +1200,6 @@ def first_backup_without_a_deleted_attachment_succeeds(f):
     depot.kill()
 
 
-@expected_failure
 @case("hole", "PHOTO-29")
 def value_that_was_missing_at_scoping_goes_to_every_tablet(f):
     """A table gets its scope while the depot lacks one row's value. Once it has that, a new tablet of another region must not be sent it."""
@@ -1215,7 +1213,6 @@ def value_that_was_missing_at_scoping_goes_to_every_tablet(f):
     f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
 
 
-@expected_failure
 @case("stuck", "PHOTO-29")
 def author_behind_a_mate_waits_for_a_value_that_nobody_has(f):
     """A value is lost on every node. Its author, which hears of the depot only through a mate, must learn that all else has arrived."""
@@ -1227,8 +1224,6 @@ def author_behind_a_mate_waits_for_a_value_that_nobody_has(f):
         node.kill()
 
 
-@expected_failure
-@by_hand("the depot's question for the value races with its acknowledgement")
 @case("loss", "PHOTO-29")
 def author_drops_a_scope_whose_value_a_seeded_depot_lacks(f):
     """A depot is seeded from one that lacks a value, whose author has lost the scope. reached_depot() must wait for the only sound copy."""
@@ -1247,3 +1242,45 @@ def author_drops_a_scope_whose_value_a_seeded_depot_lacks(f):
     author.kill()
     f.expect((found := read(second, 1)) == digest(1, MB), f"reached_depot: it was true, and the depot gives {found}")
     second.kill()
+
+
+@case("hole", "PHOTO-29")
+def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
+    """The same for a tablet that is connected when the value comes. The depot is restarted meanwhile, and the value's own region does get it."""
+    depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    mate.stop()
+    depot.rows(SCOPE)
+    stranger, crew = f.add("stranger", [depot], (3,), PROMPT), f.add("crew", [depot], (2,), PROMPT)
+    f.sync(stranger, crew)
+    depot.kill()
+    depot.start()
+    author.start()
+    f.require(until(lambda: delivered(author) and read(depot, 1) == digest(1, MB), 90), f"set-up: {errors(author)}")
+    f.expect(until(lambda: not files(author), 90), "withdrawn: a tablet of region 1 keeps the value of region 2")
+    f.sync(stranger, crew)
+    f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
+    f.expect((found := read(crew, 1)) == digest(1, MB), f"kept: a tablet of region 2 gives {found}")
+
+
+@case("promise", "PHOTO-40")
+def lost_attachment_of_an_author_behind_a_mate_is_never_listed(f):
+    """The only copy of a photograph is deleted on a tablet that reaches the depot through a mate. The depot must list it as lost."""
+    depot = f.add("depot", flags=PROMPT)
+    depot.run([TABLE, SCOPE, ATTACH])
+    mate = f.add("mate", [depot], (1,), PROMPT, start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    author = f.add("author", [mate], (1,), PROMPT, start=False)
+    author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    author.start()
+    f.settle()
+    depot.stop()
+    take(author, [1])
+    f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
+    author.stop()
+    files(author)[0].unlink()
+    author.start()
+    depot.start()
+    f.expect(until(lambda: listed(depot), 120, 0.5), "listed: the depot lists nothing")
+    for node in f.nodes:
+        node.kill()

@@ -40,6 +40,8 @@ pub use network::{CopyProgress, Network};
 pub use peer::pace::Transfer;
 pub use peer::report::PeerReport;
 pub use peer::schedule::SyncMode;
-pub use siding_sync::blobs::{Exchange, Undelivered, forget_backups, note_backed_up};
+pub use siding_sync::blobs::{
+    Exchange, Undelivered, excuse_missing, forget_backups, note_backed_up,
+};
 pub use siding_sync::strict::Strict;
 pub use strict::InDoubt;

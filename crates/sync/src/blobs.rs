@@ -36,6 +36,7 @@ mod offers;
 mod records;
 mod reference;
 mod searches;
+mod spared;
 mod tend;
 mod wants;
 mod window;
@@ -50,6 +51,7 @@ use siding_store::{BlobId, BlobPin, Blobs, NodeId, References, Store};
 
 pub use channel::{BlobChannel, LastSlice};
 pub use custody::Undelivered;
+pub use excused::excuse_missing;
 pub use fetch::{Failure, Fetch, Patience, Stalled};
 pub use message::MAX_BLOB_FRAME_BYTES;
 pub(crate) use message::check_frame;
@@ -142,6 +144,8 @@ enum Event {
     Withdrawn,
     /// The blob has failed a check.
     Damaged(BlobId),
+    /// The collector has found that no row refers to the blob any more.
+    Unneeded(BlobId),
     /// A client used the blob at this time, in microseconds since 1970.
     Used(BlobId, u64),
     /// The rows that the blob came for will not be applied.

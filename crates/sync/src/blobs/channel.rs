@@ -9,9 +9,10 @@ use siding_store::{BLOB_BLOCK_BYTES, BlobId, BlobSlice, NodeId, ScopeSet, Snapsh
 use super::fetch::{Fetch, Priority, Purpose};
 use super::link::{Link, LinkId, Relayed};
 use super::message::{
-    Ask, Control, Data, MAX_HOPS, MAX_READ_BYTES, News, Read, Reply, Role, decode, encode,
+    Ask, Control, Data, Denial, MAX_HOPS, MAX_READ_BYTES, News, Read, Reply, Role, decode, encode,
 };
 use super::reference::{Reference, may_read};
+use super::spared::is_withheld;
 use super::wants::{Answer, MAX_READS, Waiter};
 use super::{Event, Exchange, Wake};
 use crate::error::{Error, Result};
@@ -134,6 +135,7 @@ impl BlobChannel {
             Control::Read(read) => self.queue(read)?,
             Control::Offer(offer) => self.exchange.state.lock().receive_offer(self.id, offer),
             Control::Receipt(receipt) => self.exchange.receive_receipt(receipt)?,
+            Control::Denial(denial) => self.receive_denial(denial),
         }
         if self.exchange.state.lock().link(self.id).unsent.len() > MAX_UNSENT {
             return Err(Error::Malformed("it asks and does not listen"));
@@ -147,7 +149,11 @@ impl BlobChannel {
         let snapshot = self.exchange.store.snapshot();
         let is_allowed = self.may_read(blob, &snapshot, &Vec::new)?;
         let reference = Reference::find(&snapshot, blob)?;
+        let denial = self.denial(&ask, &snapshot, is_allowed)?;
         let mut state = self.exchange.state.lock();
+        if let Some(denial) = denial {
+            state.link(self.id).send(Control::Denial(denial));
+        }
         if let Some(keeper) = ask.keeper.filter(|_| is_allowed) {
             state.note_lack(blob, keeper);
             let is_own = |it: &&Reference| !it.is_attachment && it.author == Some(state.node);
@@ -169,6 +175,36 @@ impl BlobChannel {
             state.link(self.id).send(Control::Lacks { blob, search });
         }
         Ok(())
+    }
+
+    /// This node's signed answer, if it is asked as the author of a blob that it lacks.
+    fn denial(&self, ask: &Ask, snapshot: &Snapshot, is_allowed: bool) -> Result<Option<Denial>> {
+        let store = &self.exchange.store;
+        if ask.author != Some(store.node()) || store.blobs().has(&ask.blob) {
+            return Ok(None);
+        }
+        // A peer must not be able to test guesses at a value of another scope. A row that has left
+        // this node has none to guess at.
+        let may_tell = is_allowed || snapshot.document(ask.blob.row)?.is_empty();
+        Ok(may_tell.then(|| Denial::new(store, ask.blob, ask.search)))
+    }
+
+    /// One that is not as it should be is ignored: the peer may only have passed it on.
+    fn receive_denial(&self, denial: Denial) {
+        let mut state = self.exchange.state.lock();
+        state.pass_back(denial, self.id);
+        let want = state.wants.get(&denial.blob);
+        let asked = want.filter(|want| want.search == denial.search);
+        let author = asked.and_then(|want| want.author);
+        drop(state);
+        if !author.is_some_and(|author| denial.is_by(author, self.exchange.store.fleet())) {
+            return;
+        }
+        let mut state = self.exchange.state.lock();
+        if let Some(want) = state.wants.get_mut(&denial.blob) {
+            want.denied_search = Some(denial.search);
+            (state.wake_tender)();
+        }
     }
 
     fn queue(&self, read: Read) -> Result<()> {
@@ -245,6 +281,20 @@ impl BlobChannel {
         let pin = blobs.pin(id);
         let snapshot = self.exchange.store.snapshot();
         if !self.may_read(id, &snapshot, unacknowledged)? {
+            let scopes = self.exchange.scopes_of(&self.peer);
+            let mut sent = unacknowledged();
+            sent.push(snapshot);
+            for snapshot in &sent {
+                // The peer's rows must not wait for a value that it will never be sent.
+                if is_withheld(snapshot, id, &scopes)? {
+                    self.exchange
+                        .state
+                        .lock()
+                        .link(self.id)
+                        .tell(id, News::Lost);
+                    return Ok(Reply::Fetching);
+                }
+            }
             return Ok(Reply::Lacks);
         }
         if let Some(slice) = blobs.read_slice(&id, read.offset, read.length)? {

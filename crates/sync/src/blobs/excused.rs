@@ -5,14 +5,26 @@
 //! hand the scope over and delete the file. So this node confirms nothing to the author until it has
 //! the bytes, or the author has said that it lacks them too.
 
-use siding_store::{BlobId, NodeId, Snapshot};
+use siding_store::{BlobId, NodeId, Snapshot, Store};
 
-use super::records::{self, EXCUSED};
+use super::records::{self, EXCUSED, Writes};
 use super::reference::Reference;
 use super::tend::Chores;
 use super::wants::Answer;
 use super::{Exchange, State};
 use crate::error::Result;
+
+/// Records the ordinary values that a folder lacks, once it has been made from a backup or a seed.
+pub fn excuse_missing(store: &Store) -> Result<()> {
+    let mut writes = Writes::default();
+    for blob in store.snapshot().blobs(None) {
+        let (id, is_attachment) = blob?;
+        if !is_attachment && !store.blobs().has(&id) {
+            writes.put(records::key(EXCUSED, id), &());
+        }
+    }
+    writes.commit(store)
+}
 
 impl Exchange {
     /// Reads the records. It must be done before any peer is answered.
@@ -46,6 +58,18 @@ impl Exchange {
             found.map_or(true, |found| found.is_some_and(is_authors))
                 && !self.store.blobs().has(&id)
         })
+    }
+
+    /// Asks at once for the values that are awaited of `author`, which has just been heard of
+    /// through another node. Questions that were in vain are otherwise repeated minutes apart.
+    pub fn ask_for_values_of(&self, author: NodeId) {
+        let state = self.state.lock();
+        let awaited = state.excused.iter().filter(|(_, it)| **it == Some(author));
+        let ids = Vec::from_iter(awaited.map(|(id, _)| *id));
+        drop(state);
+        for id in ids {
+            self.state.lock().repeat_question(id);
+        }
     }
 
     /// Forgets those that have come, that their authors lack, or that no row needs any more. Those
@@ -100,9 +124,10 @@ impl Exchange {
 impl State {
     fn is_denied_by_author(&self, id: BlobId) -> bool {
         self.wants.get(&id).is_some_and(|want| {
-            want.answers.iter().any(|(link, answer)| {
-                *answer == Answer::Lacks && want.author == Some(self.links[link].peer)
-            })
+            want.has_signed_denial()
+                || want.answers.iter().any(|(link, answer)| {
+                    *answer == Answer::Lacks && want.author == Some(self.links[link].peer)
+                })
         })
     }
 }

@@ -67,7 +67,7 @@ impl Exchange {
             };
             let is_denied_by_all = depots.iter().all(has_denied);
             let has_asked_enough = is_denied_by_all || want.hopeless_reviews >= PATIENCE_REVIEWS;
-            if (is_gone || is_denied_by_author(want))
+            if (is_gone || is_denied_by_author(want) || want.has_signed_denial())
                 && has_asked_enough
                 && !want.has_live_supplier(&state.links)
             {

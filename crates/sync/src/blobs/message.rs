@@ -48,6 +48,7 @@ pub(super) enum Control {
     Read(Read),
     Offer(Offer),
     Receipt(Receipt),
+    Denial(Denial),
 }
 
 /// Can you supply this blob?
@@ -60,6 +61,41 @@ pub(super) struct Ask {
     pub is_background: bool,
     /// The node that first asked, if it is a keeper. The author takes its receipt back.
     pub keeper: Option<NodeId>,
+    /// The node that wrote the blob, if the first asker knows. It sends a [`Denial`] if it lacks it.
+    pub author: Option<NodeId>,
+}
+
+/// An author's word that it lacks a blob. It goes back the way that the [`Ask`] came, and is signed
+/// so that a node on that way cannot have the only copy given up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Denial {
+    pub blob: BlobId,
+    /// Of the question, so that it cannot be passed off as the answer to a later one.
+    pub search: u64,
+    signature: Signature,
+}
+
+impl Denial {
+    pub(super) fn new(store: &Store, blob: BlobId, search: u64) -> Self {
+        let message = Self::message(store.fleet(), blob, search);
+        Self {
+            blob,
+            search,
+            signature: store.key().sign(&message),
+        }
+    }
+
+    pub(super) fn is_by(&self, author: NodeId, fleet: FleetId) -> bool {
+        let message = Self::message(fleet, self.blob, self.search);
+        self.signature.is_by(author, &message)
+    }
+
+    fn message(fleet: FleetId, blob: BlobId, search: u64) -> [u8; 32] {
+        blake3::derive_key(
+            "siding large value denial",
+            &encode(&(fleet.0, blob, search)),
+        )
+    }
 }
 
 /// Asks for one slice. Each gets one [`Data::Reply`].

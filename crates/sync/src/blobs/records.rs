@@ -4,7 +4,9 @@
 //! blobs/custody/ | blob     Record     how far an attachment has come, on a node that is no keeper
 //! blobs/arrived/ | blob     Arrival    it came before its row, and stays until that is applied
 //! blobs/excused/ | blob     -          its row was applied without it, and its author may have it
+//! blobs/spared/  | blob     -          a cell in the global scope is to be erased once it has come
 //! blobs/held/ | blob | holder  -        a strict writer's prepared transaction refers to it
+//! blobs/stored/  | blob     -          this keeper has had the attachment, so it is a fault if it lacks it
 //! blobs/backup/  | blob     Version    the last backup has it, and this write of it
 //! blobs/backups             u64        counts the backups
 //! ```
@@ -28,7 +30,9 @@ use crate::error::Result;
 pub(super) const CUSTODY: &[u8] = b"blobs/custody/";
 pub(super) const ARRIVED: &[u8] = b"blobs/arrived/";
 pub(super) const EXCUSED: &[u8] = b"blobs/excused/";
+pub(super) const SPARED: &[u8] = b"blobs/spared/";
 pub(super) const HELD: &[u8] = b"blobs/held/";
+pub(super) const STORED: &[u8] = b"blobs/stored/";
 pub(super) const BACKUP: &[u8] = b"blobs/backup/";
 pub(super) const BACKUPS: &[u8] = b"blobs/backups";
 
@@ -163,6 +167,10 @@ impl Writes {
 
     pub(super) fn delete(&mut self, key: Vec<u8>) {
         self.0.insert(key, None);
+    }
+
+    pub(super) fn will_put(&self, key: &[u8]) -> bool {
+        self.0.get(key).is_some_and(Option::is_some)
     }
 
     /// Commits those that change anything. After an error, the rest are still to be written.

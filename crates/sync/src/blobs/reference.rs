@@ -4,6 +4,7 @@ use siding_store::{
     BlobId, Cell, ColumnId, Dependency, Item, NodeId, ScopeId, ScopeSet, Snapshot, TableId, Version,
 };
 
+use super::spared::is_withheld;
 use crate::error::Result;
 
 /// The cells of a row that refer to one blob, taken together.
@@ -101,6 +102,9 @@ pub(crate) fn may_withdraw(item: &Item) -> bool {
 pub(super) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Result<bool> {
     if *scopes == ScopeSet::Everything {
         return Ok(true);
+    }
+    if is_withheld(snapshot, id, scopes)? {
+        return Ok(false);
     }
     let document = snapshot.document(id.row)?;
     let refers = |cell: &Cell, is_attachment| {

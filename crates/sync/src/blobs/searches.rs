@@ -10,7 +10,7 @@ use siding_store::BlobId;
 
 use super::State;
 use super::link::{Link, LinkId};
-use super::message::{Ask, Control};
+use super::message::{Ask, Control, Denial};
 use super::reference::Reference;
 
 /// How many of one peer's questions may be under way. A depot that is told no asks again later.
@@ -19,6 +19,8 @@ const MAX_SEARCHES: usize = 4096;
 pub(super) struct Search {
     blob: BlobId,
     awaited: BTreeSet<LinkId>,
+    /// The links whose denials have been passed back. Each gets one turn.
+    deniers: BTreeSet<LinkId>,
 }
 
 impl State {
@@ -59,7 +61,11 @@ impl State {
             self.link(asker).send(Control::Lacks { blob, search });
             return;
         }
-        let pending = Search { blob, awaited };
+        let pending = Search {
+            blob,
+            awaited,
+            deniers: BTreeSet::new(),
+        };
         self.link(asker).searches.insert(search, pending);
     }
 
@@ -71,6 +77,19 @@ impl State {
             if asker.searches.extract_if(.., is_answered).count() > 0 {
                 let is_here = false;
                 asker.send(Control::Has { blob, is_here });
+            }
+        }
+    }
+
+    /// Sends a denial that came on `link` to the peer whose question it answers.
+    pub(super) fn pass_back(&mut self, denial: Denial, link: LinkId) {
+        for asker in self.links.values_mut() {
+            if let Some(search) = asker.searches.get_mut(&denial.search)
+                && search.blob == denial.blob
+                && search.awaited.contains(&link)
+                && search.deniers.insert(link)
+            {
+                asker.send(Control::Denial(denial));
             }
         }
     }

@@ -7,13 +7,14 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use siding_store::{BlobId, BlobPin, NodeId, ScopeSet, Snapshot};
+use siding_store::{BlobId, BlobPin, NodeId, ScopeId, ScopeSet, Snapshot};
 
 use super::fetch::Priority;
 use super::message::{Control, Role};
-use super::records::{self, ARRIVED, Arrival, BACKUPS, CUSTODY, Record, Stage, Writes};
+use super::records::{
+    self, ARRIVED, Arrival, BACKUPS, CUSTODY, Record, SPARED, STORED, Stage, Writes,
+};
 use super::reference::Reference;
-use super::wants::Answer;
 use super::{Event, Exchange};
 use crate::error::Result;
 
@@ -42,6 +43,8 @@ pub(super) struct Chores {
     /// Whether the store was last seen to await a salvage, which makes keep files.
     awaits_salvage: bool,
     pub writes: Writes,
+    /// The blobs whose cells in the global scope are to be erased: see `spared.rs`.
+    pub spared: BTreeSet<BlobId>,
     reviewed_at: Option<Instant>,
     reviews: u32,
     /// The count of backups when the offers were last answered.
@@ -117,6 +120,7 @@ impl Exchange {
             || may_offer_in_vain
             || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
         drop(state);
+        self.erase_spared(&mut chores)?;
         self.save_custody(&mut chores.writes)?;
 
         Ok(if chores.scan != Scan::Done {
@@ -202,7 +206,9 @@ impl Exchange {
                 }
                 Event::Copied(id, keeper) => self.examine(chores, id, Cause::Copied(keeper))?,
                 Event::Withdrawn => self.examine_unreferenced(chores)?,
-                Event::Damaged(id) => self.examine(chores, id, Cause::Other)?,
+                Event::Damaged(id) | Event::Unneeded(id) => {
+                    self.examine(chores, id, Cause::Other)?
+                }
                 Event::Used(id, used_at) => {
                     let custody = &mut self.state.lock().custody;
                     if let Some(record) = custody.get(id) {
@@ -262,6 +268,7 @@ impl Exchange {
             Scan::Due => {
                 chores.first_skipped = None;
                 chores.has_shed = false;
+                chores.spared.extend(records::list(&snapshot, SPARED)?);
                 let mut recorded = records::list(&snapshot, CUSTODY)?;
                 recorded.extend(records::list(&snapshot, ARRIVED)?);
                 recorded.extend(self.store.blobs().kept()?);
@@ -286,6 +293,9 @@ impl Exchange {
                     let belongs_here = is_keeper || !is_attachment;
                     if self.store.blobs().has(&id) != belongs_here {
                         self.examine(chores, id, Cause::Other)?;
+                    } else if is_keeper && is_attachment {
+                        // It may have come with a seed, or just before a crash.
+                        chores.writes.put(records::key(STORED, id), &());
                     }
                 }
                 Ok(Scan::Done)
@@ -303,11 +313,18 @@ impl Exchange {
         let stored = self.stored_record(&snapshot, id)?;
         if reference.is_none() {
             self.keep_if_withdrawn(&snapshot, id, stored)?;
+        } else if reference.is_some_and(|it| it.scopes.contains(&ScopeId::GLOBAL)) {
+            self.note_if_spared(chores, &snapshot, id)?;
         }
 
         let mut state = self.state.lock();
         let is_here = state.blobs.has(&id);
         let is_keeper = state.role.is_keeper;
+        if !is_keeper || reference.is_none() {
+            chores.writes.delete(records::key(STORED, id));
+        } else if is_here && reference.is_some_and(|it| it.is_attachment) {
+            chores.writes.put(records::key(STORED, id), &());
+        }
         let known = state.custody.get(id).or(stored);
         let record = match reference {
             _ if chores.is_dropping && known.is_some_and(|it| it.dropped_at.is_some()) => known,
@@ -590,23 +607,13 @@ impl Exchange {
     fn ask_again(&self, hopeless: &[BlobId]) {
         let state = &mut *self.state.lock();
         for id in hopeless {
-            let search = state.next_number();
-            let Some(want) = state.wants.get_mut(id) else {
+            let Some(want) = state.wants.get(id) else {
                 continue;
             };
             let reviews = want.hopeless_reviews;
-            let is_due = reviews.is_power_of_two() || reviews.is_multiple_of(LONGEST_REST_REVIEWS);
-            if !is_due || want.has_live_supplier(&state.links) {
-                continue;
+            if reviews.is_power_of_two() || reviews.is_multiple_of(LONGEST_REST_REVIEWS) {
+                state.repeat_question(*id);
             }
-            want.search = search;
-            want.answers.retain(|link, answer| {
-                let will_tell = state.role.is_keeper && state.links[link].role.is_keeper;
-                // A silent peer's answer would be to the old question, and would not count.
-                let is_stale = matches!(answer, Answer::Lacks | Answer::Awaited);
-                !is_stale || (will_tell && *answer == Answer::Lacks)
-            });
-            state.advance(*id);
         }
     }
 }

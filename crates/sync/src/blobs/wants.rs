@@ -36,6 +36,8 @@ pub(super) struct Want {
     pub is_author_gone: bool,
     /// The id of this node's latest question.
     pub search: u64,
+    /// The question to which the author has signed that it lacks the blob.
+    pub denied_search: Option<u64>,
     pub answers: BTreeMap<LinkId, Answer>,
     claim: Option<LinkId>,
     /// Where the claimant's next read begins.
@@ -85,6 +87,11 @@ impl Want {
     /// Whether a row here has referred to the blob while it was wanted.
     pub(super) fn had_row(&self) -> bool {
         !self.scopes.is_empty()
+    }
+
+    /// Whether the author has answered the latest question by signing that it lacks the blob.
+    pub(super) fn has_signed_denial(&self) -> bool {
+        self.denied_search == Some(self.search)
     }
 
     /// Whether rows of `peer` wait for it, and count towards its quota.
@@ -208,6 +215,7 @@ impl State {
             author: None,
             is_author_gone: false,
             search: number,
+            denied_search: None,
             answers: BTreeMap::new(),
             claim: None,
             requested: 0,
@@ -283,6 +291,7 @@ impl State {
                     hops_left: MAX_HOPS,
                     is_background,
                     keeper: self.role.is_keeper.then_some(self.node),
+                    author: want.author,
                 }));
             }
         }
@@ -362,6 +371,25 @@ impl State {
                 (self.wake_tender)();
             }
         }
+    }
+
+    /// Asks the peers for a blob once more, unless one of them may yet supply it.
+    pub(super) fn repeat_question(&mut self, id: BlobId) {
+        let search = self.next_number();
+        let Some(want) = self.wants.get_mut(&id) else {
+            return;
+        };
+        if want.has_live_supplier(&self.links) {
+            return;
+        }
+        want.search = search;
+        want.answers.retain(|link, answer| {
+            let will_tell = self.role.is_keeper && self.links[link].role.is_keeper;
+            // A silent peer's answer would be to the old question, and would not count.
+            let is_stale = matches!(answer, Answer::Lacks | Answer::Awaited);
+            !is_stale || (will_tell && *answer == Answer::Lacks)
+        });
+        self.advance(id);
     }
 
     pub(super) fn ask_new_link(&mut self, link: LinkId) {
