@@ -6,9 +6,11 @@
 
 **Fix.** A transaction that gives a row a unique key depends on the deletes and updates that the peer lacks and that may have freed it. One that deletes or renumbers a parent depends on those of the child table (`store/src/write/vacancies.rs`).
 
-**Tests.** The cases `overtaking_lists_conflicts_that_never_were` and `only_work_that_relies_on_a_held_change_waits`.
+At first a deleted row's key was compared by its bytes, so `1.0` did not wait for the delete of `1.00`. Keys are now compared as an index compares them.
+And a key on a generated column, which has no cell, waited for no update. It now waits for those of any column.
 
-**What is left.** A deleted row's key is compared by its bytes, so `1.0` does not wait for the delete of `1.00`. A delete that the tablet has already collected is not seen.
-The open case is `respelled_key_overtakes_its_delete`.
+**Tests.** The four `SYNC-12` cases.
+
+**What is left.** A delete that the tablet has already collected is not seen. No case has shown that, and no fix has been tried.
 
 **Cost.** Only a deleted row's primary key is still known, so for other unique keys and for parents any held delete in that table, or update of those columns, makes the transaction wait. Each search reads the held rows of those tables.

@@ -624,7 +624,6 @@ def gained_region_brings_half_a_transaction_of_moved_rows(f):
     f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 60), f"whole: the reader shows {reader.rows(query)}")
 
 
-@expected_failure
 @case("wrong", "SYNC-12")
 def respelled_key_overtakes_its_delete(f):
     """A held-back transaction has deleted key 1.00, and a tablet inserts 1.0. The depot must list no duplicate."""
@@ -702,3 +701,22 @@ def halves_at_two_regional_depots_never_meet(f):
         tablet.rows(f"UPDATE defects SET note = 'mended'; INSERT INTO defects VALUES ({region + 2}, {region + 2 * (not CONTROL)}, 'new')")
         tablet.heal()
     comes_to(f, "converges", east, "SELECT note FROM defects WHERE id <= 2", [("mended",), ("mended",)], 30)
+
+
+@case("wrong", "SYNC-12")
+def generated_key_overtakes_the_update_that_freed_it(f):
+    """A held transaction renames a site whose unique code is generated from its name. The tablet uses the old name again, and must wait."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS,
+                    "CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL, name text, code text GENERATED ALWAYS AS (upper(name)) STORED UNIQUE)",
+                    "SELECT siding.set_scope_column('sites', 'region')", "INSERT INTO sites VALUES (1, 1, 'x')")
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    leave(mate, depot)
+    mate.run(["BEGIN", "DELETE FROM defects", "UPDATE sites SET name = 'z'", "COMMIT"])
+    f.require(until(lambda: answer(tablet, "SELECT id FROM defects") == [], 30), "set-up: the tablet did not get its half")
+    tablet.run(["INSERT INTO sites VALUES (2, 1, 'x')", "INSERT INTO defects VALUES (7, 1, 'unrelated')"])
+    comes_to(f, "overtakes", depot, "SELECT note FROM defects WHERE id = 7", [("unrelated",)])
+    f.expect((found := depot.rows("SELECT id FROM sites")) == [(1,)], f"no-false-conflict: the depot has the sites {found}")
+    mate.heal()
+    comes_to(f, "converges", depot, "SELECT code FROM sites ORDER BY id", [("Z",), ("X",)])

@@ -53,6 +53,12 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// A form of a cell's value that is the same for all values which an index takes to be equal, such
+    /// as `1.0` and `1.00`. `None` if there is no telling.
+    fn comparable(&self, _table: TableId, _column: ColumnId, value: &[u8]) -> Option<Vec<u8>> {
+        Some(value.to_vec())
+    }
+
     /// The foreign keys that point to `table`.
     fn referrers(&self, _table: TableId) -> Vec<Referrer> {
         Vec::new()

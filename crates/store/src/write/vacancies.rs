@@ -47,7 +47,8 @@ impl<'a> Vacancies<'a> {
         rows: &[(RowKey, Document)],
         places: &mut BTreeMap<Place, bool>,
     ) -> Result<()> {
-        let (schema, peer) = (self.snapshot.schema(), self.peer);
+        let (snapshot, peer) = (self.snapshot, self.peer);
+        let schema = snapshot.schema();
         let mut require = |found: &[Place]| {
             for place in found {
                 places.entry(*place).or_insert(true);
@@ -64,7 +65,11 @@ impl<'a> Vacancies<'a> {
                 let departures = self.departures(table, &columns)?;
                 require(&departures.others);
                 for row in arriving {
-                    if let Some(deletes) = departures.by_key.get(&key_values(row, &columns)) {
+                    let Some(key) = key_values(snapshot, table, row, &columns) else {
+                        departures.by_key.values().for_each(|it| require(it));
+                        break;
+                    };
+                    if let Some(deletes) = departures.by_key.get(&key) {
                         require(deletes);
                     }
                 }
@@ -120,8 +125,11 @@ fn find(
         }
         let inserted = row.cell(ColumnId::LOCATION).map(|root| root.version);
         let is_unchanged = |column: &ColumnId| row.cell(*column).map(|it| it.version) == inserted;
-        if keeps_values && columns.iter().all(is_unchanged) {
-            let deletes = departures.by_key.entry(key_values(&row, columns));
+        if keeps_values
+            && columns.iter().all(is_unchanged)
+            && let Some(key) = key_values(snapshot, table, &row, columns)
+        {
+            let deletes = departures.by_key.entry(key);
             deletes.or_default().extend(places);
         } else {
             departures.others.extend(places);
@@ -161,7 +169,20 @@ fn leavings(row: &Document, columns: &[ColumnId], peer: &PeerView<'_>) -> Vec<Pl
     places
 }
 
-fn key_values(row: &Document, columns: &[ColumnId]) -> KeyValues {
-    let values = columns.iter().map(|column| row.value(*column));
-    values.map(|it| it.unwrap_or_default().to_vec()).collect()
+/// `None` if the row's key cannot be compared with others.
+fn key_values(
+    snapshot: &Snapshot,
+    table: TableId,
+    row: &Document,
+    columns: &[ColumnId],
+) -> Option<KeyValues> {
+    let mut values = Vec::new();
+    for &column in columns {
+        values.push(
+            snapshot
+                .schema()
+                .comparable(table, column, row.value(column)?)?,
+        );
+    }
+    Some(values)
 }
