@@ -9,11 +9,14 @@ were in the other's inbox. And a batch that a regional depot held back could be 
 batch with some of it passes that batch on as it came, with the staged ones that it needs and its large values. The receiver checks it like a relay and applies it by the usual
 rule. `siding.release` on a depot also covers what it has so heard that the named node's batches wait for.
 
-**Tests.** The cases `mates_at_two_depots_hold_each_other`, `halves_at_two_depots_never_meet` and `regional_depot_cannot_be_released`, `passing.rs` in sync's tests,
+At first a batch went only to a peer that held all of its scopes, so two regional depots that overlap needed a depot between them. A node that does not hold everything
+now leaves out the scopes that the peer lacks (`session/narrowing.rs`), and lends only the large values of the rows that are left.
+
+**Tests.** The cases `mates_at_two_depots_hold_each_other`, `halves_at_two_regional_depots_never_meet`, `halves_at_two_depots_never_meet` and `regional_depot_cannot_be_released`, `passing.rs` in sync's tests,
 and the simulation's scattered fleets.
 
-**What is left.** A batch goes only to a peer that holds all of its scopes, so two regional depots that overlap need a depot between them. One that is being passed on starts again
+**What is left.** A batch that is being passed on starts again
 if its link breaks. The node that holds a batch must be in contact, directly or not, when it is released. A stolen tablet can add, within its own scopes, to what a release of another name gives up.
-The first has the open case `halves_at_two_regional_depots_never_meet`.
 
 **Cost.** The protocol has a new message, `Awaits`, and manifests a new flag. A small batch's frame is kept in memory until it is applied. Halves meet about 4 s later for each hop between them.
+A narrowed batch is encoded anew.

@@ -51,7 +51,8 @@ impl Job {
     /// Whether it takes about as long as a commit, rather than tens of milliseconds.
     pub fn is_small(&self) -> bool {
         match &self.work {
-            Work::Heading(..) | Work::Made(..) | Work::Replay(_) | Work::Pass(_) => true,
+            Work::Heading(..) | Work::Made(..) | Work::Replay(_) => true,
+            Work::Pass(passing) => !passing.is_narrowed(),
             Work::Rows(cut) => cut.is_small(),
             Work::Early(..) => false,
         }

@@ -13,7 +13,8 @@
 //! A node also tells its other peers what it has heard, so the two need not be neighbours. A depot
 //! so learns what any node waits for, and `siding.release` can give that up.
 //!
-//! A batch is *passed on* just as it came, and is checked like a relayed one. It left out what its
+//! A batch is *passed on* just as it came, but for the scopes that the peer lacks (`narrowing.rs`),
+//! and is checked like a relayed one. It left out what its
 //! first receiver had, so it follows that node's own batches, and names the staged ones that it
 //! needs. From there on it is a transfer like any other, and `apply/readiness.rs` alone says when it
 //! is applied. Nothing waits behind it, and no other batch leaves out what it has.
@@ -23,7 +24,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{Error as StoreError, NodeId, ScopeSet, Seq};
+use parking_lot::Mutex;
+use siding_store::{BlobId, Error as StoreError, NodeId, ScopeSet, Seq};
 
 use crate::apply::merge::check_rights;
 use crate::apply::readiness::{Judge, catalog_of};
@@ -36,6 +38,7 @@ use crate::proto::message::Want;
 use crate::reconcile::sets::is_within;
 use crate::replica::Replica;
 use crate::replica::wants::Moment;
+use crate::session::narrowing::{Narrowing, narrow_cursor};
 use crate::staging::files::OpenFile;
 use crate::staging::transfer::{Transfer, TransferId};
 use crate::staging::view::InboxView;
@@ -150,7 +153,7 @@ impl Passer {
         let mut parcels = Vec::new();
         for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
             if transfer.peer != self.peer && self.passed.insert(transfer.id) {
-                parcels.push(Parcel::new(transfer, &view)?);
+                parcels.push(Parcel::new(transfer, &view, scopes)?);
             }
         }
         self.passed.retain(|id| view.transfers.get(*id).is_some());
@@ -187,14 +190,19 @@ fn choose<'a>(
     let is_wanted = |transfer: &Transfer| {
         let is_stuck = transfer.is_held_back() || transfer.is_interrupted();
         let has_some = |want: &Want| brings(transfer, want.span.lane, want.span.from, want.span.to);
-        is_stuck && wants.iter().any(has_some)
+        let mut wants = wants
+            .iter()
+            .filter(|want| scopes.contains(want.span.lane.0));
+        is_stuck && wants.any(has_some)
     };
+    // Any peer can pass a depot all of a batch, so a depot has no need to pass parts of one back.
+    let may_narrow = *view.snapshot.holdings() != ScopeSet::Everything;
     let mut candidates = Vec::new();
     for transfer in view.transfers.iter() {
         let manifest = &transfer.manifest;
         let is_snapshot = !manifest.is_repair() && !manifest.overtakes;
         let is_shared = manifest.spans.iter().all(|it| scopes.contains(it.lane.0));
-        if is_snapshot && is_shared && !transfer.is_applying() {
+        if is_snapshot && (is_shared || may_narrow) && !transfer.is_applying() {
             candidates.push(transfer);
         }
     }
@@ -216,7 +224,7 @@ fn choose<'a>(
         for head in found.iter().flat_map(|it| it.basis()) {
             let lane = (head.scope, head.writer);
             let applied = view.applied(lane)?;
-            if applied < head.position {
+            if scopes.contains(head.scope) && applied < head.position {
                 let (_, to) = needed.entry(lane).or_insert((applied, 0));
                 *to = head.position.max(*to);
             }
@@ -246,31 +254,42 @@ pub(crate) struct Parcel {
     sequence: u64,
     id: TransferId,
     manifest: Manifest,
+    /// `None` if the peer is sent all of the transfer.
+    narrowing: Option<Narrowing>,
 }
 
 impl Parcel {
-    fn new(transfer: &Transfer, view: &InboxView) -> Result<Self> {
+    fn new(transfer: &Transfer, view: &InboxView, scopes: &ScopeSet) -> Result<Self> {
         let mut conditions = Vec::new();
         let earlier = view.transfers.heads_before(transfer);
         for head in earlier.iter().chain(transfer.conditions.iter()) {
-            if view.applied((head.scope, head.writer))? < head.position {
+            if scopes.contains(head.scope)
+                && view.applied((head.scope, head.writer))? < head.position
+            {
                 conditions.push(*head);
             }
         }
+        let whole = &transfer.manifest;
+        let mut spans = whole.spans.clone();
+        spans.retain(|span| scopes.contains(span.lane.0));
+        let is_narrowed = spans.len() < whole.spans.len();
+        let reach = narrow_cursor(whole, scopes, transfer.cursor);
+        let is_complete = transfer.has_last_frame || (is_narrowed && reach.span == spans.len());
         let passed_on = PassedOn {
             sender: transfer.first_sender(),
             conditions,
-            reach: (!transfer.has_last_frame).then_some(transfer.cursor),
+            reach: (!is_complete).then_some(reach),
         };
         Ok(Self {
             sequence: view.snapshot.sequence(),
             id: transfer.id,
             manifest: Manifest {
-                spans: transfer.manifest.spans.clone(),
+                spans,
                 is_relayed: true,
                 passed_on: Some(passed_on),
                 ..Manifest::default()
             },
+            narrowing: is_narrowed.then(|| Narrowing::new(whole.clone(), scopes.clone())),
         })
     }
 }
@@ -280,7 +299,7 @@ impl Parcel {
 pub(crate) struct Parcels {
     pub queue: VecDeque<Parcel>,
     /// They let the peer fetch the large values of those that were sent, while those are staged here.
-    loans: Vec<(TransferId, Loan)>,
+    loans: Arc<Mutex<Vec<(TransferId, Loan)>>>,
 }
 
 impl Parcels {
@@ -295,7 +314,9 @@ impl Parcels {
             let inbox = replica.inbox.lock();
             let transfers = inbox.transfers.clone();
             drop(inbox);
-            self.loans.retain(|(id, _)| transfers.get(*id).is_some());
+            self.loans
+                .lock()
+                .retain(|(id, _)| transfers.get(*id).is_some());
             // If it is gone, it has been applied and goes as this node's own, or it will come again.
             let Some(transfer) = transfers.get(parcel.id) else {
                 continue;
@@ -307,16 +328,24 @@ impl Parcels {
                     Err(_) => continue,
                 },
             };
-            let fetches = transfer.requirements.blobs.iter();
-            let blobs = Vec::from_iter(fetches.flat_map(|fetch| fetch.ids()));
-            if !blobs.is_empty() {
-                let loan = replica.blobs.lend(&blobs, peer);
-                self.loans.push((parcel.id, loan));
+            let (exchange, loans) = (replica.blobs.clone(), self.loans.clone());
+            let lend = move |blobs: &[BlobId]| {
+                if !blobs.is_empty() {
+                    let loan = exchange.lend(blobs, peer);
+                    loans.lock().push((parcel.id, loan));
+                }
+            };
+            if parcel.narrowing.is_none() {
+                let fetches = transfer.requirements.blobs.iter();
+                lend(&Vec::from_iter(fetches.flat_map(|fetch| fetch.ids())));
             }
             return Some(Passing {
-                heading: Some(Frame::heading(round, &parcel.manifest)),
+                made: VecDeque::from([Frame::heading(round, &parcel.manifest)]),
+                is_all_made: false,
                 manifest: parcel.manifest,
                 frames,
+                narrowing: parcel.narrowing,
+                lend: Box::new(lend),
             });
         }
         None
@@ -325,10 +354,16 @@ impl Parcels {
 
 /// The frames of a parcel that are yet to be sent.
 pub(crate) struct Passing {
-    heading: Option<Bytes>,
+    made: VecDeque<Bytes>,
+    is_all_made: bool,
     manifest: Manifest,
     frames: Frames,
+    narrowing: Option<Narrowing>,
+    /// A narrowed parcel lends only the large values of the rows that are left in it.
+    lend: Lend,
 }
+
+type Lend = Box<dyn Fn(&[BlobId]) + Send + Sync>;
 
 enum Frames {
     Kept(Bytes),
@@ -339,16 +374,35 @@ enum Frames {
 impl Passing {
     /// The next frame, and the rest if there are more.
     pub(crate) fn next(mut self: Box<Self>) -> Result<(Bytes, Option<Box<Self>>)> {
-        if let Some(heading) = self.heading.take() {
-            return Ok((heading, Some(self)));
+        if self.made.is_empty() {
+            self.make_frames()?;
         }
+        let bytes = self.made.pop_front().expect("a frame has been made");
+        let has_more = !self.made.is_empty() || !self.is_all_made;
+        Ok((bytes, has_more.then_some(self)))
+    }
+
+    /// Whether its rows are encoded anew.
+    pub(crate) fn is_narrowed(&self) -> bool {
+        self.narrowing.is_some()
+    }
+
+    /// Makes what is to be sent of the transfer's next frame.
+    fn make_frames(&mut self) -> Result<()> {
         let bytes = match &mut self.frames {
             Frames::Kept(frame) => frame.clone(),
             Frames::Staged(offset, file) => file.read_frame(offset)?.into(),
         };
         let damaged = |_| StoreError::Damaged("a staging file has changed".into());
         let frame = Frame::decode(&bytes).map_err(damaged)?;
-        let is_last = frame.reach.is_none() || self.manifest.stops_at(frame.reach);
+        if let Some(narrowing) = &mut self.narrowing {
+            let narrowed = narrowing.next(&self.manifest, frame).map_err(damaged)?;
+            (self.lend)(&narrowed.blobs);
+            self.made = narrowed.frames;
+            self.is_all_made = narrowed.is_last;
+            return Ok(());
+        }
+        self.is_all_made = frame.reach.is_none() || self.manifest.stops_at(frame.reach);
         let bytes = Frame::encode(
             None,
             &frame.live_sets,
@@ -356,6 +410,7 @@ impl Passing {
             &frame.heads,
             frame.chunk,
         );
-        Ok((bytes, (!is_last).then_some(self)))
+        self.made.push_back(bytes);
+        Ok(())
     }
 }

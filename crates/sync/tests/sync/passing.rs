@@ -101,3 +101,56 @@ fn a_depot_releases_what_a_node_two_hops_away_holds_back() {
             .is_empty()
     );
 }
+
+/// Nodes 2 and 3 overlap, and each holds back a tablet's half of node 4's transaction.
+fn overlapping_hubs(tuning: Tuning, rows: usize) -> Fleet {
+    let mut fleet = Fleet::new(tuning, &["ac", "bd", "abc", "abd", "all"]);
+    fleet.insert(4, "ab", rows);
+    for (tablet, scopes) in [(0, "ac*"), (1, "bd*")] {
+        fleet.sync(tablet, 4);
+        fleet.insert(tablet, scopes, rows);
+    }
+    fleet
+}
+
+#[test]
+fn halves_meet_at_hubs_that_each_lack_a_scope_of_the_others_batch() {
+    for (tuning, rows) in [(Tuning::REAL, 1), (Tuning::SMALL, 1), (Tuning::SMALL, 700)] {
+        let mut fleet = overlapping_hubs(tuning, rows);
+        let shared = fleet.photograph(0, 'a', &noise(1, 100_000), false);
+        let private = fleet.photograph(0, 'c', &noise(2, 100_000), false);
+        fleet.sync(0, 2);
+        fleet.sync(1, 3);
+        fleet.connect(2, 3);
+        wait(&mut fleet, 20);
+        // The transaction's two parts, three of one tablet's, and the two of the other's that it holds.
+        let rows = 7 * rows as u64;
+        assert_eq!((fleet.rows(2), fleet.rows(3)), (rows, rows));
+        assert!(fleet.has(3, shared) && !fleet.has(3, private));
+        assert!(fleet.staging_files(2).is_empty() && fleet.staging_files(3).is_empty());
+    }
+}
+
+#[test]
+fn halves_meet_at_such_hubs_wherever_their_first_transfers_broke() {
+    for broken_at in [100, 400, 700, 1000] {
+        let mut fleet = overlapping_hubs(Tuning::SMALL, 300);
+        for tablet in [0, 1] {
+            let link = fleet.connect(tablet, tablet + 2);
+            while fleet.status(link, 1).rows_received < broken_at {
+                for step in crate::link::Step::SYNC {
+                    for end in [0, 1] {
+                        let now = fleet.now;
+                        fleet.link(link).step(end, step, now).unwrap();
+                    }
+                }
+            }
+            fleet.restart(tablet);
+            fleet.sync(tablet, tablet + 2);
+            fleet.restart(tablet + 2);
+        }
+        fleet.connect(2, 3);
+        wait(&mut fleet, 20);
+        assert_eq!((fleet.rows(2), fleet.rows(3)), (2100, 2100));
+    }
+}

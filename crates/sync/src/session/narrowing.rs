@@ -1,0 +1,147 @@
+//! Cutting a staged batch down to the scopes that a peer holds, so that it can be passed on.
+//!
+//! Two regional depots overlap, and each holds back a batch that also has a region which the other
+//! lacks. A snapshot without some of its scopes is what any node with fewer scopes is sent, so the
+//! spans, heads, live sets and rows of those scopes are simply left out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use siding_store::{BlobId, Head, LiveSet, ScopeSet};
+
+use crate::error::{Error, Result};
+use crate::proto::chunk::{self, Builder};
+use crate::proto::frame::{Frame, LiveSetPiece};
+use crate::proto::manifest::{Cursor, Manifest};
+
+/// Where `cursor` of the `whole` batch is once only the spans in `scopes` are left.
+pub(super) fn narrow_cursor(whole: &Manifest, scopes: &ScopeSet, cursor: Cursor) -> Cursor {
+    let before = whole.spans.iter().take(cursor.span);
+    let current = whole.spans.get(cursor.span);
+    let is_kept = current.is_some_and(|span| scopes.contains(span.lane.0));
+    Cursor {
+        span: before.filter(|span| scopes.contains(span.lane.0)).count(),
+        positions: if is_kept { cursor.positions } else { 0 },
+    }
+}
+
+/// Turns the frames of one batch into those of the narrower one, in order.
+pub(super) struct Narrowing {
+    whole: Arc<Manifest>,
+    scopes: ScopeSet,
+    /// How far the whole batch has been read, and how far the narrower one has been written.
+    read: Cursor,
+    written: Cursor,
+    /// The start of a live set whose scope cannot be told yet.
+    live_set_start: Vec<u8>,
+    /// Whether the live set that goes on in the next frame is kept, once that is known.
+    keeps_live_set: Option<bool>,
+    /// The heads of the spans that are yet to be begun.
+    heads: VecDeque<Head>,
+}
+
+/// What is left of one frame.
+#[derive(Default)]
+pub(super) struct Narrowed {
+    /// At least one.
+    pub frames: VecDeque<Bytes>,
+    /// The ordinary large values that their rows refer to.
+    pub blobs: Vec<BlobId>,
+    /// Whether the narrower batch ends with them.
+    pub is_last: bool,
+}
+
+impl Narrowing {
+    pub(super) fn new(whole: Arc<Manifest>, scopes: ScopeSet) -> Self {
+        Self {
+            whole,
+            scopes,
+            read: Cursor::default(),
+            written: Cursor::default(),
+            live_set_start: Vec::new(),
+            keeps_live_set: None,
+            heads: VecDeque::new(),
+        }
+    }
+
+    /// `narrow` is the manifest that the peer was sent.
+    pub(super) fn next(&mut self, narrow: &Manifest, frame: Frame) -> Result<Narrowed> {
+        let end = frame.reach.unwrap_or(self.whole.end());
+        for (span, head) in self.whole.begun_between(self.read, end).zip(frame.heads) {
+            if self.scopes.contains(span.lane.0) {
+                self.heads.push_back(head);
+            }
+        }
+        self.read = end;
+
+        let mut narrowed = Narrowed::default();
+        for piece in frame.live_sets {
+            if let Some(bytes) = self.kept_part(piece) {
+                let pieces = [LiveSetPiece {
+                    bytes: &bytes,
+                    ..piece
+                }];
+                let frame = Frame::encode(None, &pieces, Some(self.written), &[], &[]);
+                narrowed.frames.push_back(frame);
+            }
+        }
+        let mut builder = Builder::default();
+        if !frame.chunk.is_empty() {
+            chunk::decode(frame.chunk, |item| {
+                let Some(index) = narrow.find((item.scope, item.place.writer)) else {
+                    return Ok(());
+                };
+                // The batch's maker may have packed its chunks more tightly than this node does.
+                if builder.len() > 0 && !builder.has_room_for(&item) {
+                    let before = narrow.cursor_at(index, item.place.position - 1);
+                    let full = std::mem::take(&mut builder);
+                    narrowed.frames.push_back(self.write(narrow, before, full)?);
+                }
+                for cell in &item.cells {
+                    if let Some((id, false)) = cell.blob(item.key) {
+                        narrowed.blobs.push(id);
+                    }
+                }
+                builder.push(&item);
+                Ok(())
+            })?;
+        }
+        let end = narrow_cursor(&self.whole, &self.scopes, end);
+        narrowed.frames.push_back(self.write(narrow, end, builder)?);
+        narrowed.is_last = end == narrow.end() || narrow.stops_at(Some(end));
+        Ok(narrowed)
+    }
+
+    /// What is to be sent for a piece of a live set, if that is of a scope which is kept.
+    fn kept_part(&mut self, piece: LiveSetPiece) -> Option<Vec<u8>> {
+        self.live_set_start.extend_from_slice(piece.bytes);
+        if self.keeps_live_set.is_none() {
+            let scope = LiveSet::scope_of_encoded(&self.live_set_start)?;
+            self.keeps_live_set = Some(self.scopes.contains(scope));
+        }
+        let bytes = std::mem::take(&mut self.live_set_start);
+        let is_kept = self.keeps_live_set == Some(true);
+        if !piece.has_more {
+            self.keeps_live_set = None;
+        }
+        is_kept.then_some(bytes)
+    }
+
+    /// The frame that takes the narrower batch to `end`, with these rows.
+    fn write(&mut self, narrow: &Manifest, end: Cursor, rows: Builder) -> Result<Bytes> {
+        let begun = narrow.begun_between(self.written, end).count();
+        if begun > self.heads.len() {
+            return Err(Error::Malformed("it does not fit its batch"));
+        }
+        let heads = Vec::from_iter(self.heads.drain(..begun));
+        let chunk = if rows.len() == 0 {
+            Vec::new()
+        } else {
+            rows.finish()?
+        };
+        self.written = end;
+        let reach = (end != narrow.end()).then_some(end);
+        Ok(Frame::encode(None, &[], reach, &heads, &chunk))
+    }
+}
