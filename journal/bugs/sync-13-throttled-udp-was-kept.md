@@ -6,9 +6,11 @@
 
 **Fix.** When a large batch has moved at under 40 kB/s for 8 s and has far to go, the caller connects by TCP. It stays there until the batch has crossed if that is twice as fast, and otherwise returns after 8 s and does not try again for half an hour.
 
-**Test.** The case `throttled_udp_is_kept_beside_open_tcp`.
+At first only rows counted. Each read of a large value now says how much is to follow, so both ends know of such a backlog too.
 
-**What is left.** Attachments, and a stream of small commits, do not set it off. Nor does UDP that is policed to more than that speed.
-The open case is `throttled_udp_is_kept_for_attachments`.
+**Tests.** The three `SYNC-13` cases.
+
+**What is left.** A stream of small commits does not set it off until it has piled up into a large batch. Nor does UDP that is policed to more than that speed.
 
 **Cost.** On a link that is slow for both, a long transfer pays for two handshakes and what was in flight, once in half an hour.
+That now holds for photographs too. `Read` has a new field in the peers' protocol.

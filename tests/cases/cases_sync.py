@@ -668,8 +668,6 @@ def emptied_depot_waits_for_a_dead_one(f):
         a.kill()
 
 
-@by_hand("it takes over a minute")
-@expected_failure
 @case("promise", "SYNC-13")
 def throttled_udp_is_kept_for_attachments(f):
     """A network polices UDP to 32 kbit/s and leaves TCP alone. A photograph that TCP carries in a second must not take twelve minutes."""
@@ -680,7 +678,6 @@ def throttled_udp_is_kept_for_attachments(f):
     comes_to(f, "delivers", tablet, "SELECT siding.reached_depot()", [("t",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-1")
 def halves_at_two_regional_depots_never_meet(f):
     """Two regional depots that overlap each hold a tablet's half of one transaction, and reach no depot. They must join the halves."""
@@ -720,3 +717,13 @@ def generated_key_overtakes_the_update_that_freed_it(f):
     f.expect((found := depot.rows("SELECT id FROM sites")) == [(1,)], f"no-false-conflict: the depot has the sites {found}")
     mate.heal()
     comes_to(f, "converges", depot, "SELECT code FROM sites ORDER BY id", [("Z",), ("X",)])
+
+
+@case("promise", "SYNC-13")
+def throttled_udp_is_kept_for_values_that_come_down(f):
+    """The same network as for the photograph that goes up. A tablet is sent ordinary large values, whose few rows cross at once."""
+    depot, tablet = f.pair("CREATE TABLE photos (id int PRIMARY KEY, jpeg bytea)")
+    with_tcp(f, tablet, depot)
+    tablet.heal(Profile(0.032, 20, 0, 400))
+    depot.rows("INSERT INTO photos VALUES (1, %s), (2, %s)", [os.urandom(1_500_000), os.urandom(1_500_000)])
+    comes_to(f, "converges", tablet, "SELECT count(*) FROM photos", [("2",)], 120)

@@ -57,26 +57,32 @@ pub(crate) async fn serve(
     theirs: &mut BlobLanes<FrameReader>,
 ) -> Ending {
     tokio::select! {
-        ending = send_control(&connection.blobs, &mut ours.control) => ending,
-        ending = hear_control(&connection.blobs, &mut theirs.control) => ending,
+        ending = send_control(connection, &mut ours.control) => ending,
+        ending = hear_control(connection, &mut theirs.control) => ending,
         ending = send_data(node, connection, &mut ours.data) => ending,
         ending = hear_data(node, connection, &mut theirs.data) => ending,
     }
 }
 
-async fn send_control(blobs: &Lane, lane: &mut FrameWriter) -> Ending {
+async fn send_control(connection: &Connection, lane: &mut FrameWriter) -> Ending {
+    let blobs = &connection.blobs;
     loop {
         match briefly(|| Ok::<_, Trouble>(blobs.channel.next_control(Instant::now())))? {
-            Some(frame) => lane.write(frame).await?,
+            Some(frame) => {
+                connection.paces.note_values(blobs.channel.take_backlogs());
+                lane.write(frame).await?
+            }
             None => blobs.wakers[0].notified().await,
         }
     }
 }
 
-async fn hear_control(blobs: &Lane, lane: &mut FrameReader) -> Ending {
+async fn hear_control(connection: &Connection, lane: &mut FrameReader) -> Ending {
+    let blobs = &connection.blobs;
     loop {
         let frame = lane.read(MAX_BLOB_FRAME_BYTES).await?;
         briefly(|| blobs.channel.receive_control(&frame))?;
+        connection.paces.note_values(blobs.channel.take_backlogs());
         // A peer that never paused could otherwise keep this thread from the other loops.
         tokio::task::yield_now().await;
     }

@@ -162,11 +162,18 @@ impl Paths {
             return self.leave_trickle(connection).await;
         }
         if let Some(crawl) = crawl {
-            let speed = speed_of(line).await;
-            let mut transfers = connection.paces.transfers().into_iter().flatten();
+            let (speed, paces) = (speed_of(connection).await, &connection.paces);
             if speed >= CLEARLY_FASTER * crawl {
-                connection.paces.until_busy(false).await;
-            } else if transfers.any(|transfer| transfer.done < transfer.total) {
+                let watch = async {
+                    loop {
+                        speed_of(connection).await;
+                    }
+                };
+                tokio::select! {
+                    () = paces.until_busy(false) => {}
+                    () = watch => {}
+                }
+            } else if paces.has_rows_left() || paces.value_bytes_left() > 0 {
                 self.next_trial = Instant::now() + PAUSE_AFTER_SLOW_TCP;
             }
         }
@@ -178,11 +185,12 @@ impl Paths {
         loop {
             connection.paces.until_busy(true).await;
             sleep_until(self.next_trial).await;
-            let speed = speed_of(&connection.line).await;
+            let speed = speed_of(connection).await;
             let mut transfers = connection.paces.transfers().into_iter().flatten();
             let is_long = transfers
                 .any(|it| it.done < it.total && it.time_left.is_none_or(|left| left > LONG_WAY));
-            if !is_long || !CRAWL.contains(&speed) {
+            let has_many_values = connection.paces.value_bytes_left() > speed * LONG_WAY.as_secs();
+            if !(is_long || has_many_values) || !CRAWL.contains(&speed) {
                 continue;
             }
             let bytes = self.node.peers.lock().dials[self.index].bytes.clone();
@@ -343,14 +351,19 @@ impl Paths {
 }
 
 /// The bytes that `line` carries in a second, in both directions, over the next few.
-async fn speed_of(line: &Line) -> u64 {
+async fn speed_of(connection: &Connection) -> u64 {
     let carried = || {
-        let reading = line.reading();
+        let reading = connection.line.reading();
         reading.bytes_sent + reading.bytes_received
     };
     let before = carried();
     sleep(SAMPLE).await;
-    carried().saturating_sub(before) / SAMPLE.as_secs()
+    let speed = carried().saturating_sub(before) / SAMPLE.as_secs();
+    if speed < CRAWL.start {
+        // Nothing says when large values have come by another way, or are no longer wanted.
+        connection.paces.note_values([Some(0); 2]);
+    }
+    speed
 }
 
 /// The time from the start of a try that has cost so many bytes to the start of the next.

@@ -27,7 +27,9 @@ pub(crate) struct Paces {
     receiving: Mutex<Pace>,
     /// What the peer is to be told.
     arrived: watch::Sender<Option<Progress>>,
-    /// Whether a transfer has rows left to cross, in either direction.
+    /// The bytes of large values that were last known to be left to send, and to receive.
+    values: Mutex<[u64; 2]>,
+    /// Whether rows or large values are left to cross, in either direction.
     is_busy: watch::Sender<bool>,
 }
 
@@ -42,13 +44,35 @@ impl Paces {
     }
 
     fn note_backlog(&self) {
-        let mut transfers = self.transfers().into_iter().flatten();
-        let is_busy = transfers.any(|transfer| transfer.done < transfer.total);
-        self.is_busy
-            .send_if_modified(|known| std::mem::replace(known, is_busy) != is_busy);
+        self.is_busy.send_if_modified(|known| {
+            let is_busy = self.has_rows_left() || self.value_bytes_left() > 0;
+            std::mem::replace(known, is_busy) != is_busy
+        });
     }
 
-    /// Waits until there is a transfer with rows left to cross, or until there is none.
+    pub fn has_rows_left(&self) -> bool {
+        let mut transfers = self.transfers().into_iter().flatten();
+        transfers.any(|transfer| transfer.done < transfer.total)
+    }
+
+    /// Takes in how much of large values is left to send and to receive, where that is news.
+    pub fn note_values(&self, backlogs: [Option<u64>; 2]) {
+        if backlogs == [None; 2] {
+            return;
+        }
+        for (known, bytes) in self.values.lock().iter_mut().zip(backlogs) {
+            *known = bytes.unwrap_or(*known);
+        }
+        self.note_backlog();
+    }
+
+    /// In the direction that has more.
+    pub fn value_bytes_left(&self) -> u64 {
+        let [to_send, to_receive] = *self.values.lock();
+        to_send.max(to_receive)
+    }
+
+    /// Waits until rows or large values are left to cross, or until none are.
     pub async fn until_busy(&self, is_busy: bool) {
         _ = self.is_busy.subscribe().wait_for(|it| *it == is_busy).await;
     }

@@ -221,6 +221,7 @@ impl BlobChannel {
         if link.urgent_requests.len() + link.background_requests.len() >= MAX_READS {
             return Err(Error::Malformed("it asks and does not listen"));
         }
+        link.backlogs[0] = Some(read.bytes_to_follow);
         if read.is_background {
             link.background_requests.push_back(read);
         } else {
@@ -228,6 +229,12 @@ impl BlobChannel {
         }
         (link.wake)();
         Ok(())
+    }
+
+    /// About how many bytes are still to be sent, and how many to be received, for each direction
+    /// that has had a read since the last call.
+    pub fn take_backlogs(&self) -> [Option<u64>; 2] {
+        std::mem::take(&mut self.exchange.state.lock().link(self.id).backlogs)
     }
 
     /// Whether [`Session::next_blob_data`](crate::Session::next_blob_data) may have a frame. It

@@ -36,6 +36,8 @@ pub(super) struct Link {
     pub is_out_of_credit: bool,
     pub unsent: VecDeque<Control>,
     pub wake: Wake,
+    /// See [`BlobChannel::take_backlogs`](super::BlobChannel::take_backlogs).
+    pub backlogs: [Option<u64>; 2],
 
     // As the one who asks.
     /// The blobs that the peer can supply, in the order in which to read them.
@@ -89,6 +91,7 @@ impl Link {
             is_out_of_credit: false,
             unsent: VecDeque::new(),
             wake,
+            backlogs: [None; 2],
             queue: BTreeSet::new(),
             reads: BTreeMap::new(),
             reads_sent: 0,

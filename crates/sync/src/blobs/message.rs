@@ -107,6 +107,8 @@ pub(super) struct Read {
     pub offset: u64,
     pub length: u64,
     pub is_background: bool,
+    /// About how much more the asker means to read on this connection.
+    pub bytes_to_follow: u64,
 }
 
 /// An attachment that a node keeps until others have it.

@@ -14,11 +14,13 @@ use siding_store::{BLOB_BLOCK_BYTES, BlobId, BlobPin, NodeId, ScopeId};
 use super::State;
 use super::fetch::{Failure, Fetch, Priority, Purpose};
 use super::link::{Link, LinkId};
-use super::message::{Ask, Control, MAX_HOPS, News, Read};
+use super::message::{Ask, Control, MAX_HOPS, News, Offer, Read};
 use super::reference::Reference;
 
 /// So many reads may be outstanding on a link, however small they are.
 pub(super) const MAX_READS: usize = 512;
+/// So many of a link's queue are enough to tell whether it has a long way to go.
+const BACKLOG_BLOBS_MAX: usize = 256;
 
 pub(super) struct Want {
     _pin: BlobPin,
@@ -38,6 +40,8 @@ pub(super) struct Want {
     pub search: u64,
     /// The question to which the author has signed that it lacks the blob.
     pub denied_search: Option<u64>,
+    /// Whether a question has been in vain, and was repeated.
+    is_asked_again: bool,
     pub answers: BTreeMap<LinkId, Answer>,
     claim: Option<LinkId>,
     /// Where the claimant's next read begins.
@@ -154,11 +158,21 @@ impl Want {
         }
     }
 
+    /// Whether the peer has passed on an offer of it, and has then not supplied it. Only a question
+    /// brings its author's denial.
+    fn doubts_offer(&self, id: BlobId, link: &Link) -> bool {
+        let is_passed_on = |offer: &Offer| offer.hops_left < MAX_HOPS;
+        self.is_asked_again && link.offers.has(id) && link.offers.of(id).all(is_passed_on)
+    }
+
     /// What is known of a peer without asking it.
     fn foresee(&self, id: BlobId, link: &Link) -> Option<Answer> {
         let sends_rows = |fetch: &Arc<Fetch>| fetch.purpose == Purpose::RowsOf(link.peer);
         if self.fetches().iter().any(sends_rows) {
             return Some(Answer::Has { is_here: true });
+        }
+        if self.doubts_offer(id, link) {
+            return None;
         }
         let hops_left = link.offers.of(id).map(|offer| offer.hops_left).max()?;
         let is_here = hops_left == MAX_HOPS;
@@ -216,6 +230,7 @@ impl State {
             is_author_gone: false,
             search: number,
             denied_search: None,
+            is_asked_again: false,
             answers: BTreeMap::new(),
             claim: None,
             requested: 0,
@@ -283,7 +298,9 @@ impl State {
         if !want.answers.contains_key(&link_id) {
             if let Some(answer) = want.foresee(id, link) {
                 want.answers.insert(link_id, answer);
-            } else if want.is_worth_asking(link_id, link) && !(is_background && link.is_silent) {
+            } else if (want.is_worth_asking(link_id, link) || want.doubts_offer(id, link))
+                && !(is_background && link.is_silent)
+            {
                 want.answers.insert(link_id, Answer::Awaited);
                 link.send(Control::Ask(Ask {
                     blob: id,
@@ -383,6 +400,7 @@ impl State {
             return;
         }
         want.search = search;
+        want.is_asked_again = true;
         want.answers.retain(|link, answer| {
             let will_tell = self.role.is_keeper && self.links[link].role.is_keeper;
             // A silent peer's answer would be to the old question, and would not count.
@@ -454,12 +472,17 @@ impl State {
                 continue;
             }
             link.reads_sent += 1;
+            let queued = link.queue.iter().take(BACKLOG_BLOBS_MAX);
+            let queued_bytes: u64 = queued.map(|(.., id)| u64::from(id.length)).sum();
+            let bytes_to_follow = queued_bytes - want.requested - length;
+            link.backlogs[1] = Some(bytes_to_follow);
             let read = Read {
                 number: link.reads_sent,
                 blob: id,
                 offset: want.requested,
                 length,
                 is_background: priority == Priority::Background,
+                bytes_to_follow,
             };
             want.requested += length;
             if link.reads.is_empty() {
