@@ -9,10 +9,18 @@ ordinary values than `--staging-mb` was refused whole, again and again (PHOTO-12
 say so in `siding.peers`, and sync goes on by itself when the debt is paid. Values are charged as they arrive and are not staging space. When a peer's debt reaches `--staging-mb` they come only as fast as the quota refills, so
 one batch still cannot fill the disk. A first copy's are free.
 
-**Tests.** The cases `quota_stops_downloads_too`, `quota_cuts_off_a_batch_before_its_values_come` and `values_beyond_the_staging_limit_never_arrive`, `a_tablet_that_is_over_its_quota_receives_and_goes_on_by_itself`,
+A depot's own batches do not count towards `--staging-mb` at all. They did at first, so that no node could join a fleet that had more rows than that.
+The limit gave no protection there, since a depot has no quota.
+
+**Tests.** The cases `quota_stops_downloads_too`, `depots_rows_beyond_the_staging_limit_never_arrive`, `quota_cuts_off_a_batch_before_its_values_come` and `values_beyond_the_staging_limit_never_arrive`, `a_tablet_that_is_over_its_quota_receives_and_goes_on_by_itself`,
 and `only_a_tablets_large_values_are_limited_and_none_for_ever`.
 
-**What is left.** A backlog whose rows alone are larger than `--staging-mb` is still refused, with an error on both sides, until that option is raised.
-The open case is `rows_beyond_the_staging_limit_never_arrive`.
+**What is left.** A backlog of a tablet or a regional depot whose rows alone are larger than `--staging-mb` (16 GB) is still refused, with an error on both sides, until that option is raised.
+Nothing is lost. The open case is `rows_beyond_the_staging_limit_never_arrive`. Three ways were worked through, and none was built:
 
-**Cost.** A round's terms have a new field. Values of a batch that is never applied are bounded by the quota, and no longer by the staging space alone.
+- To cut the backlog at a commit is not sound in general. There is no log, so a commit that updates one counter row beside its own rows has lost that cell to the last such commit, and shows whole
+  only with all of them. Such a backlog must be staged whole, and the receiver cannot tell it from a thief's. So no fix can both deliver every backlog and keep `--staging-mb` as a bound.
+- To send separable transactions ahead, as overtaking does, would pass the case. But it needs their footprints, of which only the newest 16 MB are kept, so it would not help at 16 GB.
+- To let the batch grow as fast as the quota is paid off would deliver it in days, and give a thief no more than now. But `--staging-mb` would no longer bound the staging space, which three tests and the documents promise.
+
+**Cost.** A round's terms have a new field. Values of a batch that is never applied are bounded by the quota, and no longer by the staging space alone. A depot's batches are bounded only by the disk.

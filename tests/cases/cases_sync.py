@@ -727,3 +727,13 @@ def throttled_udp_is_kept_for_values_that_come_down(f):
     tablet.heal(Profile(0.032, 20, 0, 400))
     depot.rows("INSERT INTO photos VALUES (1, %s), (2, %s)", [os.urandom(1_500_000), os.urandom(1_500_000)])
     comes_to(f, "converges", tablet, "SELECT count(*) FROM photos", [("2",)], 120)
+
+
+@case("stuck", "SYNC-15")
+def depots_rows_beyond_the_staging_limit_never_arrive(f):
+    """A fleet has more rows than a new depot's --staging-mb. It must get its first copy, and a backlog of the same size."""
+    depot = founder(f, *DEFECTS, bulk(1, 100_000))
+    second = f.add("second", [depot], flags=["--staging-mb", "1"])
+    comes_to(f, "joins", second, "SELECT count(*) FROM defects", [("100000",)])
+    depot.rows("UPDATE defects SET note = md5(id::text)")
+    comes_to(f, "converges", second, "SELECT count(*) FROM defects WHERE note = md5(id::text)", [("100000",)])

@@ -535,10 +535,12 @@ impl Inbox {
     fn check_bytes(&self, peer: NodeId, limit: u64) -> Result<()> {
         let (mut memory, mut bytes) = (0, 0);
         for transfer in self.transfers.iter().filter(|it| is_waiting_of(peer, it)) {
-            // A depot's heads are the fleet's, and a first copy has as many of them as there are.
-            if !transfer.is_from_depot || transfer.manifest.is_relayed {
-                memory += transfer.memory;
+            // The limits are against thieves. A depot's heads and rows are the fleet's, and a first
+            // copy has as many of them as there are.
+            if transfer.is_from_depot && !transfer.manifest.is_relayed {
+                continue;
             }
+            memory += transfer.memory;
             bytes += (transfer.bytes + transfer.partial_bytes as u64).max(LEAST_BYTES);
         }
         if memory > MAX_MEMORY_PER_PEER {
