@@ -240,7 +240,10 @@ impl State {
         });
         if let Some(reference) = reference {
             want.scopes.clone_from(&reference.scopes);
-            want.author = reference.author;
+            if std::mem::replace(&mut want.author, reference.author) != reference.author {
+                // Another node has written the same bytes since.
+                want.denied_search = None;
+            }
         }
         want
     }
