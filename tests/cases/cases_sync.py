@@ -737,3 +737,26 @@ def depots_rows_beyond_the_staging_limit_never_arrive(f):
     comes_to(f, "joins", second, "SELECT count(*) FROM defects", [("100000",)])
     depot.rows("UPDATE defects SET note = md5(id::text)")
     comes_to(f, "converges", second, "SELECT count(*) FROM defects WHERE note = md5(id::text)", [("100000",)])
+
+
+@expected_failure
+@case("wrong", "SYNC-12")
+def key_overtakes_its_collected_delete(f):
+    """A depot is restored to before a delete that the tablet has collected. The tablet uses the key again, and the depot must show no duplicate."""
+    flags = ["--collect-every-ms", "100"]
+    depot = founder(f, *DEFECTS, TWO_DEFECTS, "CREATE TABLE visits (region int NOT NULL)", "SELECT siding.set_scope_column('visits', 'region')", flags=flags)
+    tablet, other = f.add("tablet", [depot], (1,), flags), f.add("other", [depot], (2,), flags)
+    f.settle()
+    back_up(f, depot)
+    depot.rows("DELETE FROM defects")
+    f.settle()
+    f.require(until(lambda: not any(node.rows("SELECT * FROM siding.collection") for node in f.nodes), 90), "set-up: the rows were not collected")
+    leave(other, depot)
+    leave(tablet, depot)
+    restore(f, depot)
+    tablet.run(["INSERT INTO defects VALUES (1, 1, 'again')", "INSERT INTO visits VALUES (1)"])
+    tablet.heal()
+    f.require(until(lambda: answer(depot, "SELECT region FROM visits") == [("1",)], 90), f"set-up: nothing overtook; {errors(tablet)}")
+    f.expect(len(found := depot.rows("SELECT note FROM defects WHERE id = 1")) == 1, f"no-false-conflict: the depot has {found} under one key")
+    for node in f.nodes:
+        node.kill()
