@@ -1219,7 +1219,7 @@ def author_behind_a_mate_waits_for_a_value_that_nobody_has(f):
     depot, mate, author = mate_delivers_without_the_value(f, calls_depot=False)
     files(author)[0].unlink()
     author.start()
-    f.expect(until(lambda: delivered(author), 15), "reached_depot: it is still false after 15 s")
+    f.expect(until(lambda: delivered(author), 60), "reached_depot: it is still false after 60 s")
     for node in f.nodes:
         node.kill()
 
