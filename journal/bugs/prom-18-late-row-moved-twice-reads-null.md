@@ -1,11 +1,13 @@
-# PROM-18: a late row that two nodes move is shown with a NULL key (open)
+# PROM-18: a late row that two nodes moved was shown with a NULL key
 
 **How it showed.** A table had been given its scopes, and a late row arrived in the global scope. A depot moved it to region 3, while a tablet moved it to region 1. The tablet then showed the
 row with NULL in its key and its other columns, until a node that holds both regions had heard of both moves. Seed 1039 of `record.py`, and probably 1035. 737ac3f has it too.
 
 **Cause.** The depot's `withdrawal` (`tables/src/scopes.rs`) erases the values in the global scope, and keeps them as conversions in region 3. The erasures reach every node, and beat the tablet's
-copies in region 1. The tablet's move wins, so it shows the row, and it lacks region 3. PROM-14 has the same erasure at its root.
+copies in region 1. The tablet's move wins, so it shows the row, and it lacks region 3.
 
-**To try.** Let a withdrawal's erasure count only in the global scope, or erase only once every node has heard of the move.
+**Fix.** A withdrawal's erasure is marked (`Cell::withdrawal`). While the row lives, it hides nothing in its other fragments and is not forwarded. The erasures of a delete or of a dropped column count as before.
 
-**Test.** The case `late_row_that_two_nodes_move_reads_null`.
+**Tests.** The case `late_row_that_two_nodes_move_reads_null`, and `a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it`, where the depot has a later edit than the tablet.
+
+**Cost.** One byte for each column in the stub of a row that a fleet has given a scope. It is a change of format: older stubs have no mark, and behave as they did.

@@ -559,7 +559,6 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
 
 
-@expected_failure
 @case("wrong", "PROM-18")
 def late_row_that_two_nodes_move_reads_null(f):
     """B2, B10: a depot puts a late row of a newly scoped table into region 3, while a tablet moves it to region 1. The tablet must not show it with a NULL key."""

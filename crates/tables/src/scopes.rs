@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use siding_store::{Cell, CellValue, ColumnId, Document, Location, RowId, RowKey, ScopeId};
+use siding_store::{Cell, ColumnId, Document, Location, RowId, RowKey, ScopeId};
 use siding_values::{Error, NoSession, Result, SqlState, Type, Value, bail, error};
 
 use crate::catalog::{Catalog, Oid, ScopeRule, Table};
@@ -163,12 +163,7 @@ pub(crate) fn withdrawal(
     for cell in seen.columns().filter(|cell| leaves && !cell.erased) {
         let is_missing = matches!(cell.blob(key), Some((id, false)) if !table.blobs().has(&id));
         if !is_missing {
-            cells.push(Cell {
-                scope: ScopeId::GLOBAL,
-                erased: true,
-                value: CellValue::new(),
-                ..cell.clone()
-            });
+            cells.push(cell.withdrawal());
         }
         cells.extend(is_copied(cell.column).then(|| Cell {
             scope: to,

@@ -22,6 +22,9 @@ use crate::{CellSignature, ColumnId, Dot, Location, RowKey, ScopeId, Version};
 /// A cell's value. The store never looks inside those of users' columns.
 pub type CellValue = SmallVec<[u8; 32]>;
 
+/// The value of a [withdrawal](Cell::withdrawal). It reads as NULL, and yields to any key that a delete keeps.
+const WITHDRAWN: &[u8] = &[0];
+
 /// One last-writer-wins register.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cell {
@@ -56,6 +59,17 @@ impl Cell {
             value,
             seal: None,
             ..*self
+        }
+    }
+
+    /// What takes this write's value out of the global scope, when its row is given another.
+    ///
+    /// Unlike other erasures, it says nothing of the write in the row's other fragments. Another node may be moving the row
+    /// to a scope of its own, with a copy that is all it has.
+    pub fn withdrawal(&self) -> Self {
+        Self {
+            value: CellValue::from_slice(WITHDRAWN),
+            ..self.erasure(ScopeId::GLOBAL, &[])
         }
     }
 
@@ -229,8 +243,26 @@ impl Document {
     fn greatest_cell(&self, column: ColumnId) -> Option<&Cell> {
         let candidates = self
             .fragments()
-            .filter_map(|fragment| find(fragment, column));
+            .filter_map(|fragment| find(fragment, column))
+            .filter(|cell| self.counts_in_other_fragments(cell));
         candidates.reduce(|best, cell| if cell.beats(best) { cell } else { best })
+    }
+
+    /// Whether `cell` is a [withdrawal](Cell::withdrawal) of one of this row's values, or a copy of one.
+    pub fn is_withdrawal(&self, cell: &Cell) -> bool {
+        cell.erased
+            && cell.column.is_user()
+            && cell.value[..] == *WITHDRAWN
+            && self
+                .cell_in(ScopeId::GLOBAL, ColumnId::RELOCATION)
+                .is_some()
+    }
+
+    /// A withdrawal does only once the row is deleted. A node that lacks the scope where the delete erased the values would
+    /// otherwise take its own copies for late writes.
+    fn counts_in_other_fragments(&self, cell: &Cell) -> bool {
+        let is_deleted = |fragment| find(fragment, ColumnId::DELETED).is_some();
+        !self.is_withdrawal(cell) || self.fragments().any(is_deleted)
     }
 
     /// The value that queries see for `column`, if it was ever written.
@@ -253,7 +285,10 @@ impl Document {
     /// The greatest cell of each column but the links, in the order of the columns.
     pub(crate) fn winners(&self) -> Vec<&Cell> {
         let mut winners = Vec::<&Cell>::new();
-        for cell in self.cells.iter().filter(|cell| !cell.column.is_link()) {
+        for cell in &self.cells {
+            if cell.column.is_link() || !self.counts_in_other_fragments(cell) {
+                continue;
+            }
             match winners.binary_search_by_key(&cell.column, |winner| winner.column) {
                 Ok(index) if cell.beats(winners[index]) => winners[index] = cell,
                 Ok(_) => {}

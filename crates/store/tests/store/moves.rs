@@ -49,6 +49,46 @@ fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
     }
 }
 
+/// The tablet has missed the last edit, so the depot withdraws a write that is newer than its own copy.
+#[test]
+fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
+    let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A]), 512));
+    let key = depot.insert(Location::GLOBAL, 1)[0];
+    depot.set(&[key], LEFT, 1);
+    depot.set(&[key], RIGHT, 1);
+    tablet.pull(&depot);
+    depot.set(&[key], LEFT, 2);
+    depot.commit(|draft, now| {
+        let seen = now.document(key).unwrap();
+        let moved = draft.update::<&[u8]>(key, &seen, Location::of(B), []);
+        moved.unwrap();
+        let mut cells = Vec::new();
+        for cell in seen.columns() {
+            cells.push(cell.withdrawal());
+            cells.push(Cell {
+                scope: B,
+                version: cell.version.converted(),
+                ..cell.clone()
+            });
+        }
+        draft.adopt(key, Document::from_cells(cells)).unwrap();
+    });
+    // The tablet's move must be the later one.
+    let rival = depot.store.snapshot().document(key).unwrap();
+    let rival = rival.location_cell().unwrap().version;
+    while system_clock() <= rival.time.micros + 2000 {
+        std::thread::yield_now();
+    }
+    tablet.relocate(key, Location::of(A));
+
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows(), [(key, (A, 1, 1))].into());
+    depot.pull(&tablet);
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows(), [(key, (A, 2, 1))].into());
+    [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
 #[test]
 fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A, B]), 512));

@@ -292,7 +292,8 @@ impl<'a> Describer<'a> {
             cell.erased || late.contains(&cell.column) || key_cells.contains(&cell.column)
         };
         let shown = document.columns().filter(|cell| {
-            cell.column != ColumnId::YIELDED && !cell.value.is_empty() && is_shown(cell)
+            let has_value = !cell.value.is_empty() && !document.is_withdrawal(cell);
+            cell.column != ColumnId::YIELDED && has_value && is_shown(cell)
         });
         // Of two cells with one name, the later write is shown.
         let mut shown = Vec::from_iter(shown);
