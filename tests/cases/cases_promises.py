@@ -408,7 +408,6 @@ def resumed_batch_behind_a_large_value_spins(f):
     f.expect(rounds < 200, f"rounds: the tablet opened {rounds}")
 
 
-@expected_failure
 @case("wrong", "PROM-12")
 def late_child_leaves_a_parent_that_has_come_back(f):
     """B2, D24: a parent leaves a region and comes back. A depot that knows only of the first move must not take a tablet's new child from beside it."""

@@ -15,6 +15,9 @@
 //! A child names its parent's row in its location. When the two differ in scope, [`drag`] writes the child's location
 //! again under the *same* version, with a rank taken from the parent's location. All nodes compute the same rank, a later
 //! move of the parent gives a greater one, and a real change of parent has a greater version and beats them all.
+//!
+//! A drag may be out of date when it arrives: it follows the parent to scope B, and the parent has since come back to A. A
+//! node that holds only A then drags the child back itself, with the values that it left there.
 
 use smallvec::SmallVec;
 
@@ -90,7 +93,8 @@ pub(crate) type Sources = SmallVec<[(ScopeId, Dot); 2]>;
 /// Brings a document's fragments into line with its location. The copies have no place yet.
 ///
 /// What a move writes does not grow with the number of scopes that the row has visited, since a
-/// scope that knows that the row has left is not told where it goes next.
+/// scope that knows that the row has left is not told where it goes next. One that saw it dragged
+/// away is told of a new parent, or it would take the row back when the old one returns.
 pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet) -> Sources {
     let mut sources = Sources::new();
     let Some(home) = document.location().map(|location| location.scope) else {
@@ -125,7 +129,11 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
     if let Some(relocation) = document.cell(ColumnId::RELOCATION) {
         for scope in document.fragments().map(|fragment| fragment[0].scope) {
             let own_view = document.location_cell_in(scope);
-            if scope != home && own_view.is_none_or(|cell| is_location_in(cell, scope)) {
+            let is_misled = |view: &Cell| {
+                let has_old_parent = may_be_undone(view) && view.version < relocation.version;
+                is_location_in(view, scope) || has_old_parent
+            };
+            if scope != home && own_view.is_none_or(is_misled) {
                 informed.push(scope);
                 wanted.push((relocation, scope));
             }
@@ -199,6 +207,31 @@ fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
     Location::decode(&cell.value).is_some_and(|location| location.scope == scope)
 }
 
+fn is_drag(cell: &Cell) -> bool {
+    cell.column.is_location() && cell.value.len() > RowKey::LEN + RANK_STEP_LEN
+}
+
+/// Whether `cell` is a drag that a node which lacks its destination may undo. The global scope is
+/// told only once that a row has left it, since every node reads it.
+fn may_be_undone(cell: &Cell) -> bool {
+    is_drag(cell) && cell.scope != ScopeId::GLOBAL
+}
+
+/// Whether `child` has followed its parent out of this node's sight, and would come back with it.
+pub(crate) fn is_dragged_away(child: &Document) -> bool {
+    let Some(current) = child.location_cell().filter(|cell| is_drag(cell)) else {
+        return false;
+    };
+    let is_word = |cell: &Cell| may_be_undone(cell) && cell.compare_writes(current).is_eq();
+    !child.is_here() && !child.is_deleted() && child.cells().iter().any(is_word)
+}
+
+/// The row that `child` goes along with when that moves, as far as this node sees to it.
+pub(crate) fn followed_parent(child: &Document) -> Option<RowKey> {
+    let parent = child.location()?.parent?;
+    (child.is_visible() || is_dragged_away(child)).then_some(parent)
+}
+
 /// Where its author put the write, if that is here. A copy may be lost with the node that made it.
 ///
 /// There can be several places. A move is written in two scopes, and a writer's own copies of its
@@ -206,7 +239,7 @@ fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
 /// A drag has no place that matters, since any node that has the parent and the child makes the same one.
 fn sources_of(document: &Document, cell: &Cell) -> Sources {
     let mut sources = Sources::new();
-    if cell.column.is_location() && cell.value.len() > RowKey::LEN + RANK_STEP_LEN {
+    if is_drag(cell) {
         return sources;
     }
     let is_alike =
@@ -239,7 +272,8 @@ pub(crate) fn has_wandered(document: &Document) -> bool {
     document.has_fragments() || (!document.is_empty() && !document.is_here())
 }
 
-/// The change that takes `child` to the scope of `parent`, if it is elsewhere and this node holds both.
+/// The change that takes `child` to the scope of `parent`, if it is elsewhere. This node holds both
+/// scopes, or else the child [was dragged away](is_dragged_away) after an earlier move of the parent.
 pub(crate) fn drag(
     key: RowKey,
     child: &Document,
@@ -247,7 +281,10 @@ pub(crate) fn drag(
     mover: Mover<'_>,
 ) -> Option<Document> {
     let (from, to) = (child.location()?, parent.location()?);
-    if from.scope == to.scope || !child.is_here() || !parent.is_here() {
+    if from.scope == to.scope || !parent.is_here() {
+        return None;
+    }
+    if !child.is_here() && (mover.holdings.contains(from.scope) || !is_dragged_away(child)) {
         return None;
     }
     // The fragments of the node's own tables need no proof, so they must not lead anywhere.

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::crdt::location::{drag, forward, has_wandered};
+use crate::crdt::location::{drag, followed_parent, forward, has_wandered};
 use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
 use crate::gc::forget::{sift_shown, without_hidden};
@@ -18,7 +18,9 @@ use crate::write::placer::Placer;
 use crate::write::rewrite::Rewriter;
 use crate::write::room::{displace, displace_overfull};
 use crate::write::staged::{Prepared, Staged, child_of_any};
-use crate::{Document, Dot, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId};
+use crate::{
+    ColumnId, Document, Dot, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId,
+};
 
 /// A wave starts small and doubles while its rows turn out to be.
 const WAVE_ROWS: std::ops::RangeInclusive<usize> = 4..=1024;
@@ -64,7 +66,10 @@ pub(crate) struct Follow {
 impl Follow {
     /// Takes in that `document` was given a new location. Its parent is looked into only if it `may_be_left_behind`.
     pub(crate) fn add_move(&mut self, key: RowKey, document: &Document, may_be_left_behind: bool) {
-        self.parents.extend(has_wandered(document).then_some(key));
+        // A row that has come back from a scope which this node lacks has only its relocation to show for it.
+        if has_wandered(document) || document.cell(ColumnId::RELOCATION).is_some() {
+            self.parents.insert(key);
+        }
         self.children.extend(may_be_left_behind.then_some(key));
     }
 
@@ -236,8 +241,7 @@ impl<'a> Round<'a> {
         };
         for &key in children {
             let child = self.peek(key);
-            let dragged = parent_of(child)
-                .filter(|_| child.is_visible())
+            let dragged = followed_parent(child)
                 .and_then(|parent| drag(key, child, self.peek(parent), mover));
             if let Some(change) = dragged {
                 let child = &mut self.load(key)?.new;

@@ -49,6 +49,54 @@ fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
     }
 }
 
+#[test]
+fn a_late_child_is_with_a_parent_that_has_come_back_whichever_news_comes_first() {
+    for (small_rows, is_drag_first) in [(0, false), (0, true), (512, false), (512, true)] {
+        let [depot, other] = [(); 2].map(|()| Node::depot());
+        let tablet = Node::new(ScopeSet::only([A]), small_rows);
+        let parent = depot.insert(Location::of(A), 1)[0];
+        tablet.pull(&depot);
+        let late = tablet.insert(child_of(parent, A), 1)[0];
+        tablet.insert(child_of(late, A), 1);
+        let expected = tablet.rows();
+        depot.relocate(parent, Location::of(B));
+        other.pull(&depot);
+        other.relocate(parent, Location::of(A));
+        depot.pull(&tablet);
+
+        let peers = if is_drag_first {
+            [&depot, &other]
+        } else {
+            [&other, &depot]
+        };
+        for peer in peers {
+            tablet.pull(peer);
+            tablet.assert_sound();
+        }
+        assert_eq!(tablet.rows(), expected);
+        depot.pull(&tablet);
+        assert_eq!(depot.rows(), expected);
+    }
+}
+
+#[test]
+fn a_child_that_has_changed_its_parent_or_died_elsewhere_does_not_come_back() {
+    for small_rows in [0, 512] {
+        let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A]), small_rows));
+        let parent = depot.insert(Location::of(A), 1)[0];
+        let other_parent = depot.insert(Location::of(B), 1)[0];
+        let children = depot.insert(child_of(parent, A), 2);
+        depot.relocate(parent, Location::of(B));
+        tablet.pull(&depot);
+        depot.relocate(children[0], child_of(other_parent, B));
+        depot.delete(children[1]);
+        depot.relocate(parent, Location::of(A));
+        tablet.pull(&depot);
+        assert_eq!(Vec::from_iter(tablet.rows().into_keys()), [parent]);
+        tablet.assert_sound();
+    }
+}
+
 /// The tablet has missed the last edit, so the depot withdraws a write that is newer than its own copy.
 #[test]
 fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
