@@ -1,4 +1,4 @@
-# PROM-60: a depot's lost copy of a delete holds tablets back (open)
+# PROM-60: a depot's lost copy of a delete held tablets back
 
 **How it showed.** In seed 1101 of `record.py`, a depot was alone with a tablet of regions 2 and 3, and was then restored. No client's transaction across scopes was lost. Yet the depots held
 back four tablets for good, waiting for region 1, and one of them had 200 commits that no depot had. One `siding.release` let the work through.
@@ -8,9 +8,13 @@ Just before, the depot had deleted an asset that had once been in region 1. That
 
 The case gets the same symptom from a delete that meets a tablet's move of the row. 737ac3f fails it too, and does not even deliver the delete.
 
-**Cause**, from reading the code. A delete is copied to the row's old scopes, in its author's own lanes. `sources_of` (`store/src/crdt/location.rs`) cannot tell those copies from the original, so a
-merge that forwards the delete again needs them all. The copy in a scope that the tablet lacks is lost with the depot.
+**Cause.** A delete is copied to the row's old scopes, in its author's own lanes. `sources_of` (`store/src/crdt/location.rs`) could not tell those copies from the original, so a
+merge that forwarded the delete again needed them all. The copy in a scope that the tablet lacks was lost with the depot.
 
-**To try.** Mark a commit's own copies, and need only the original. PROM-4 removed the like need from the commit itself.
+**Fix.** The delete of a row that has moved names the scope where it was made. A copy of it, or of its erasures, needs only that place.
 
-**Test.** The case `lost_copy_of_a_delete_holds_tablet`, with the control `control_lost_delete_of_a_row_that_had_not_moved`.
+**Tests.** The case `lost_copy_of_a_delete_holds_tablet`, and `a_delete_that_is_forwarded_again_needs_only_its_original`.
+
+**Cost.** Three bytes in the delete of a row that has moved. It is a change of format.
+
+**What is left.** An update does not name its scope. If its own author's merges have carried it through two scopes, the second copy needs the first. That was only read in the code.

@@ -614,7 +614,6 @@ def depot_lost_after_delete_met_move(f, first_region):
     f.expect(until(is_delivered, 20), f"converges: {other.rows('SELECT id FROM defects')}; {other.rows('SELECT last_error FROM siding.peers WHERE held_back')}")
 
 
-@expected_failure
 @by_hand("it must give the depot time to forward the delete")
 @case("stuck", "PROM-60")
 def lost_copy_of_a_delete_holds_tablet(f):

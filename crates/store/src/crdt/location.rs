@@ -232,6 +232,33 @@ pub(crate) fn followed_parent(child: &Document) -> Option<RowKey> {
     (child.is_visible() || is_dragged_away(child)).then_some(parent)
 }
 
+/// What follows the digests in the delete of a row that has moved, to say in which scope it was made. It is shorter
+/// than a digest. Two scopes with one tag only leave it open which of them has the original.
+pub(crate) fn tag_of_delete_in(scope: ScopeId) -> [u8; 3] {
+    let [.., first, second, third] = scope.0.to_be_bytes();
+    [first, second, third]
+}
+
+/// The row's delete where its author made it, if that is here and can be told from the author's own copies.
+fn original_delete(document: &Document) -> Option<&Cell> {
+    let delete = document.cell(ColumnId::DELETED)?;
+    let root = document.cell(ColumnId::LOCATION);
+    let (_, tag) = delete.value.as_chunks::<4>();
+    let is_original = |cell: &&Cell| {
+        let is_its_scope = if tag.is_empty() {
+            root.is_some_and(|root| is_location_in(root, cell.scope))
+        } else {
+            *tag == tag_of_delete_in(cell.scope)
+        };
+        cell.column == ColumnId::DELETED
+            && cell.compare_writes(delete).is_eq()
+            && cell.place.writer == cell.version.author
+            && is_its_scope
+    };
+    let mut originals = document.cells().iter().filter(is_original);
+    originals.next().filter(|_| originals.next().is_none())
+}
+
 /// Where its author put the write, if that is here. A copy may be lost with the node that made it.
 ///
 /// There can be several places. A move is written in two scopes, and a writer's own copies of its
@@ -244,6 +271,14 @@ fn sources_of(document: &Document, cell: &Cell) -> Sources {
     }
     let is_alike =
         |other: &&Cell| other.column == cell.column && other.compare_writes(cell).is_eq();
+    // A delete, with the erasures that it made, is known to have begun in one scope.
+    if (cell.erased || cell.column == ColumnId::DELETED)
+        && let Some(delete) = original_delete(document)
+        && let Some(beside) = document.cell_in(delete.scope, cell.column).filter(is_alike)
+        && beside.place == delete.place
+    {
+        return Sources::from_slice(&[(delete.scope, delete.place)]);
+    }
     for other in document.cells().iter().filter(is_alike) {
         if other.place.writer == other.version.author {
             sources.push((other.scope, other.place));

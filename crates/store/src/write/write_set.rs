@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::blobs::{BlobId, NewBlobs, References, StagedBlob};
+use crate::crdt::location::tag_of_delete_in;
 use crate::crdt::provenance::{Mover, unsigned_link};
 use crate::crdt::stamp::Clock;
 use crate::rocks::keys::{self, Sink};
@@ -216,6 +217,9 @@ impl WriteSet {
         let mut cells = Vec::new();
         if seen.cell(ColumnId::DELETED).is_none() {
             let mut deleted = self.cell(seen, scope, ColumnId::DELETED, seen.digests());
+            if seen.has_moved() {
+                deleted.value.extend(tag_of_delete_in(scope));
+            }
             if yields {
                 deleted.version = Version::YIELDING;
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use siding_store::{ColumnId, Location, RowKey};
 
+use crate::collection::delete;
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
 
 const FIRST: usize = 0;
@@ -130,6 +131,45 @@ fn forwarding_in_very_many_scopes_is_cheap_and_holds_no_bystander_back() {
     assert!(fleet.sync(IN_A, SECOND).ends[1].session.status().in_sync);
     assert!(fleet.sync(SECOND, FIRST).bytes() < 600_000);
     assert!(keys.iter().all(|key| shows(&fleet, SECOND, *key, b"late")));
+}
+
+/// Has `node` move each row to the scope of that name, in transactions that are not wide.
+fn scatter(fleet: &Fleet, node: usize, moves: &[(RowKey, char)]) {
+    let store = fleet.store(node);
+    for some in moves.chunks(100) {
+        let snapshot = store.snapshot();
+        let mut draft = store.draft(&snapshot);
+        for &(key, to) in some {
+            let (seen, location) = (snapshot.document(key).unwrap(), Location::of(scope(to)));
+            draft.update::<&[u8]>(key, &seen, location, []).unwrap();
+        }
+        store.commit(draft).unwrap();
+    }
+}
+
+/// The depot's own copy of its delete, in a scope that the tablet lacks, is lost with it.
+#[test]
+fn a_delete_that_is_forwarded_again_needs_only_its_original() {
+    let tablet = 2;
+    for route in ["ab", "ba", "abd", "dab", "aba"] {
+        let last = route.chars().last().unwrap();
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", &format!("{last}c")]);
+        let key = fleet.insert(SECOND, &route[..1], 1)[0];
+        for name in route.chars().skip(1) {
+            scatter(&fleet, SECOND, &[(key, name)]);
+        }
+        fleet.sync(FIRST, SECOND);
+        fleet.sync(tablet, SECOND);
+        fleet.pass(Duration::from_secs(5));
+        scatter(&fleet, tablet, &[(key, 'c')]);
+        delete(&mut fleet, FIRST, &[key]);
+        fleet.sync(tablet, FIRST);
+
+        fleet.insert(tablet, "c", 1);
+        fleet.sync(tablet, SECOND);
+        let row = fleet.store(SECOND).snapshot().document(key).unwrap();
+        assert!(row.is_deleted() && fleet.rows(SECOND) == 1, "{route}");
+    }
 }
 
 /// The move is written in two scopes, and the copy must need both, whichever a node holds.
