@@ -6,7 +6,11 @@
 
 **Fix.** A later FOR UPDATE, or the DELETE's RETURNING, counts too if it reads every column that has changed. Locking the key alone does not.
 
-**Tests.** The two cases of PROM-9. It cost nothing.
+So does a plain query that returns the row. Once a merge has landed in a table whose rows the transaction has locked, its queries on that table get one more step,
+which locks nothing and reports the rows that come out (`watching` in `query/src/bind/lock.rs`).
 
-**What is left.** A plain SELECT between the lock and the delete does not count, so the update is then listed though it was read.
-The open case is `update_is_listed_although_a_plain_select_saw_it`.
+**Tests.** The four cases of PROM-9.
+
+**Cost.** Such a query is planned anew each time, and runs on one thread. Others pay nothing.
+
+**What is left.** A row that only goes into an aggregate, a DISTINCT, a set operation or a subquery's value is not returned, and does not count as read. Its update is listed, which is the safe side.

@@ -582,7 +582,6 @@ def late_row_that_two_nodes_move_reads_null(f):
     f.agree([depot, tablet], ["TABLE defects"])
 
 
-@expected_failure
 @case("wrong", "PROM-9")
 def update_is_listed_although_a_plain_select_saw_it(f):
     """D16: a peer's update arrives after FOR UPDATE. The transaction reads it with a plain SELECT, and deletes the row. Nothing must be listed."""

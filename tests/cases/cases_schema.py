@@ -824,6 +824,26 @@ def delete_after_for_update_lists_just_what_it_did_not_read(f):
     f.expect(got == [("7003",), ("7004",)], f"listed-unless-seen: {got}")
 
 
+@case("wrong", "PROM-9")
+def delete_after_for_update_lists_just_what_no_plain_select_returned(f):
+    """A peer's update arrives after FOR UPDATE. A plain SELECT counts as seeing it only if it returns that row, and reads that column."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int, ref int)", "CREATE INDEX ON readings (mm)",
+                           "INSERT INTO readings SELECT id, 0, id FROM generate_series(1, 7) id")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT * FROM readings FOR UPDATE")
+        tablet.rows("UPDATE readings SET mm = 7000 + id")
+        f.sync()
+        for query, wanted in [("SELECT mm FROM readings ORDER BY mm + 0 DESC LIMIT 1 OFFSET 6", [(7001,)]),
+                              ("SELECT a.mm FROM readings a JOIN readings b ON b.ref = a.id + 1 WHERE b.id = 3", [(7002,)]),
+                              ("SELECT id FROM readings WHERE id = 4", [(4,)]),
+                              ("SELECT mm FROM readings WHERE mm > 7005 ORDER BY mm DESC", [(7007,), (7006,)])]:
+            f.expect((got := conn.execute(query).fetchall()) == wanted, f"answer: {query} gives {got}")
+        conn.execute("EXPLAIN ANALYZE SELECT mm FROM readings WHERE id = 5")
+        conn.execute("DELETE FROM readings; COMMIT")
+    got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [("7003",), ("7004",), ("7005",)], f"listed-unless-seen: {got}")
+
+
 @case("wrong", "SCHEMA-25")
 def lock_on_one_table_hides_merges_into_another(f):
     """A READ COMMITTED transaction has locked one table. It must still see, add to and respect what a tablet delivers to another."""

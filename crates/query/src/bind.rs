@@ -36,6 +36,7 @@ use siding_values::{
 };
 
 pub use collation::check_collation;
+pub use lock::watching;
 pub use naming::column_name;
 pub use relation::row_type;
 use scope::{Column, Item, Level, Place};

@@ -316,6 +316,8 @@ pub struct Limit {
 pub struct Lock {
     pub tables: Vec<(TableSlots, RowLock, Wait)>,
     pub recheck: Vec<Recheck>,
+    /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
+    pub only_watches: bool,
 }
 
 /// A query within an expression. It runs in a frame of its own.

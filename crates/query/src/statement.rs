@@ -11,7 +11,7 @@ use siding_tables::{Oid, Snapshot, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
-use crate::bind::{Binder, Bound};
+use crate::bind::{Binder, Bound, watching};
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
 use crate::plan::Step;
@@ -261,11 +261,36 @@ impl Prepared {
         plans[0].clone()
     }
 
+    /// The plan of a plain query that may show its transaction what was merged into a row after FOR UPDATE.
+    fn watching_plan(
+        &self,
+        host: &dyn Host,
+        snapshot: &Snapshot,
+        parameters: &[Value],
+    ) -> Option<Arc<Planned>> {
+        let is_watched = |table| host.transaction().may_have_unseen_merges(snapshot, table);
+        let mut tables = self.bound.uses.locks.iter();
+        if !tables.any(|(table, _)| is_watched(*table)) || self.writes_or_locks() {
+            return None;
+        }
+        let plan = watching(&self.bound.plan, is_watched)?;
+        let context = WithParameters {
+            host,
+            parameters,
+            hoisted: &plan.hoisted,
+        };
+        let facts = Facts::new(snapshot, &context);
+        Some(Arc::new(Planned::new(&plan, &self.bound.catalog, &facts)))
+    }
+
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
         let tables = self.bound.uses.locks.iter().map(|(oid, _)| *oid);
         host.transaction().require_readable(&snapshot, tables)?;
-        let running = Running::new(self.plan(host, &snapshot, &parameters), |planned| {
+        let planned = self
+            .watching_plan(host, &snapshot, &parameters)
+            .unwrap_or_else(|| self.plan(host, &snapshot, &parameters));
+        let running = Running::new(planned, |planned| {
             Execution::new(planned, host, snapshot, parameters, None)
         });
         Ok(Rows {

@@ -1,11 +1,11 @@
 //! Binding FOR UPDATE and its kin, and noting what must be checked again when a locked row turns out to have changed.
 
 use siding_syntax::ast::{self, LockWait};
-use siding_tables::{RowLock, TableLock, Wait};
+use siding_tables::{Oid, RowLock, TableLock, Wait};
 use siding_values::{Expr, ExprKind, Result, Test, Type, bail, error};
 
 use super::{Binder, at};
-use crate::plan::{JoinKind, Lock, Node, Recheck, Step, TableSlots};
+use crate::plan::{JoinKind, Lock, Node, Plan, Recheck, Step, TableSlots};
 
 type TablesToLock = Vec<(TableSlots, RowLock, Wait)>;
 
@@ -98,7 +98,39 @@ fn with_locks(mut node: Node, mut tables: TablesToLock) -> Node {
         return node;
     }
     let recheck = recheck(&node);
-    node.then(Step::Lock(Lock { tables, recheck }))
+    node.then(Step::Lock(Lock {
+        tables,
+        recheck,
+        only_watches: false,
+    }))
+}
+
+/// A plain query's `plan` that also tells the transaction which rows of some tables it returns. `None` if it returns none.
+pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool) -> Option<Plan> {
+    let (mut tables, mut nodes) = (Vec::new(), vec![&plan.root]);
+    while let Some(node) = nodes.pop() {
+        match &node.step {
+            Step::Scan(scan) if is_watched(scan.slots.table.oid) => {
+                tables.push((scan.slots.clone(), RowLock::KeyShare, Wait::Skip));
+            }
+            Step::Filter(_) | Step::Project(_) | Step::Sort(_) | Step::Limit(_) => {
+                nodes.extend(&node.inputs);
+            }
+            Step::Join(join) if join.kind == JoinKind::Inner => nodes.extend(&node.inputs),
+            Step::Join(join) if join.kind == JoinKind::Left => nodes.push(&node.inputs[0]),
+            _ => {}
+        }
+    }
+    if tables.is_empty() {
+        return None;
+    }
+    let mut plan = plan.clone();
+    plan.root = plan.root.then(Step::Lock(Lock {
+        tables,
+        recheck: Vec::new(),
+        only_watches: true,
+    }));
+    Some(plan)
 }
 
 /// Takes from `tables` those that it has dealt with.

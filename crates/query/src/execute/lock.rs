@@ -34,6 +34,11 @@ impl<'p> LockRows<'p> {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else {
                 continue;
             };
+            if self.lock.only_watches {
+                let transaction = run.session().transaction();
+                transaction.see_in(&run.shared.snapshot, &slots.table, id, read)?;
+                continue;
+            }
             match run.session().transaction().lock_row(
                 &run.shared.snapshot,
                 &slots.table,
