@@ -8,9 +8,10 @@ scopes that the forwarder lacked.
 
 **Fix.** A copy inherits all of its source's needs, in merges and in commits. The global scope is left out, since it comes with every batch.
 
-**Test.** The case `moved_row_brings_half_a_transaction`.
+A merge that forwards in over 128 scopes does not inherit a need whose own last row it forwards too, which would be quadratic. It takes a position of its own in that scope instead, and lists it among
+its [fellow copies](sync-17-two-moved-rows-brought-half-a-transaction.md).
 
-**What is left.** A change that forwards in over 128 scopes does not inherit a need whose own last row it forwards too, which would be quadratic.
+**Tests.** The case `moved_row_brings_half_a_transaction`, and `a_transaction_that_is_forwarded_to_any_number_of_scopes_is_whole_from_a_mate`.
 
 **Cost.** Heads of writers that forward are larger. Once one names 64 other writers or 1,024 places, the next forwarding is placed as a transaction in all
 of those scopes, and losing half of that takes a release.

@@ -7,10 +7,16 @@
 **Fix.** Copies of one writer's cells that a merge makes in several scopes name each other as *fellow copies*. That binds only a node that cannot make the copies itself, and only in a batch from a peer that lacks the other scope. A depot's batch therefore always
 gets through.
 
-**Test.** The case `two_moved_rows_bring_half_a_transaction`.
+A merge that forwards in over 128 scopes lists them once, in its head of the global scope, and its other heads name that one. A scope that is gained waits for the fellow copies of what is already
+shown, by the same rule as a batch.
 
-**What is left.** Fellow copies are not named by a merge that forwards in over 128 scopes, and are not checked when a scope is gained. SYNC-19 is open: a writer that knows of no move can give a tablet the unmoved row directly, and nothing in that batch says that
-its other row now lives in one of that tablet's scopes.
-The first two have the open cases `rows_moved_to_many_regions_bring_half_a_transaction` and `gained_region_brings_half_a_transaction_of_moved_rows`.
+**Tests.** The cases `two_moved_rows_bring_half_a_transaction`, `rows_moved_to_many_regions_bring_half_a_transaction` and `gained_region_brings_half_a_transaction_of_moved_rows`.
+In `forwarding.rs`, `a_transaction_that_is_forwarded_to_any_number_of_scopes_is_whole_from_a_mate` and `a_gained_scope_waits_for_the_copies_that_go_with_those_already_shown`.
 
 **Cost.** Heads have a new kind of need, which older nodes would wait for for ever, so the protocol and the formats have changed. If the forwarder is lost and the only copy is behind a regional depot that lacks the old scopes, it takes a release.
+After a wide merge, its writer's head of the global scope has an entry for each destination.
+
+**What is left.** [SYNC-19](sync-19-writer-that-knows-of-no-move.md), and SYNC-51: a peer that may hold both scopes is trusted to have seen to their fellow copies. A scope that is gained from such a peer
+while that is behind can still bring half of a transaction, until the peer has caught up. Nothing in a batch says which of the receiver's heads its sender lacks, so that peer looks just like one that has
+another node's copies in the place of lost ones. Waiting for both would need a release after every such loss. The fix to try is for a batch with a new scope to name the heads with fellow copies that
+its sender covers. It has not been built. The open test is `a_gained_scope_waits_for_those_copies_if_the_stale_mate_holds_both_scopes`.

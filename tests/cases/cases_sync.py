@@ -582,7 +582,6 @@ def writer_that_knows_of_no_move_brings_half_a_transaction(f):
     f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 20), f"whole: the reader shows {reader.rows(query)}")
 
 
-@expected_failure
 @case("wrong", "SYNC-17")
 def rows_moved_to_many_regions_bring_half_a_transaction(f):
     """One offline UPDATE closes 140 defects that have each been handed to another region. A tablet of two of those must show both closed, or neither."""
@@ -599,9 +598,10 @@ def rows_moved_to_many_regions_bring_half_a_transaction(f):
     f.sync(writer, mate)
     query = "SELECT id, note FROM defects ORDER BY id"
     f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 60), f"whole: the reader shows {reader.rows(query)}")
+    reader.heal()
+    comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
-@expected_failure
 @case("wrong", "SYNC-17")
 def gained_region_brings_half_a_transaction_of_moved_rows(f):
     """One offline UPDATE closes two defects that have been handed to regions 3 and 4. A tablet of 3 that gains 4 from a stale mate must not show just one closed."""
@@ -622,6 +622,8 @@ def gained_region_brings_half_a_transaction_of_moved_rows(f):
     depot.rows("SELECT siding.set_scopes('reader', ARRAY['3', '4'])")
     f.sync(courier)
     f.expect(not until(lambda: len({note for _, note in reader.rows(query)}) > 1, 60), f"whole: the reader shows {reader.rows(query)}")
+    reader.heal()
+    comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
 @expected_failure

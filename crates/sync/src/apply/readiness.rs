@@ -19,10 +19,11 @@
 //! until none does. All of this is a pure function of an [`InboxView`] and the membership: it takes
 //! no lock of the inbox's, reads no clock and changes nothing.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Item, NodeId, ScopeSet, Seq};
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::authority::{Authority, Review};
 use crate::error::Result;
@@ -154,8 +155,8 @@ impl<'a> Judge<'a> {
             awaited = self.unmet_by_gaining(&group, &scopes)?;
             let mut join = Join::new(self, &group);
             for transfer in &group {
-                let dependencies = transfer.requirements.dependencies.iter().copied();
-                for dependency in transfer.basis().chain(dependencies) {
+                let dependencies = self.dependencies_of(transfer)?;
+                for dependency in transfer.basis().chain(dependencies.iter().copied()) {
                     if scopes.contains(dependency.scope) && !join.meets(&dependency)? {
                         awaited.push(dependency);
                     }
@@ -215,7 +216,7 @@ impl<'a> Judge<'a> {
         let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
         held.retain(|transfer| contains(&whole, transfer.id));
         for transfer in &held {
-            for dependency in &transfer.requirements.dependencies {
+            for dependency in self.dependencies_of(transfer)?.iter() {
                 add(dependency, transfer.first_sender())?;
             }
         }
@@ -300,13 +301,37 @@ impl<'a> Judge<'a> {
             return Ok(Some(Blocker::Scope));
         }
         if self.heeds_dependencies {
-            for dependency in &transfer.requirements.dependencies {
+            for dependency in self.dependencies_of(transfer)?.iter() {
                 if scopes.contains(dependency.scope) && !join.meets(dependency)? {
                     return Ok(Some(Blocker::Dependency(*dependency)));
                 }
             }
         }
         Ok(None)
+    }
+
+    /// Those of the transfer's heads, and the fellow copies that they count on a list for.
+    fn dependencies_of<'t>(&self, transfer: &'t Transfer) -> Result<Cow<'t, BTreeSet<Dependency>>> {
+        let requirements = &transfer.requirements;
+        let mut dependencies = Cow::Borrowed(&requirements.dependencies);
+        for &writer in &requirements.list_writers {
+            let applied = self.view.snapshot.head(ScopeId::GLOBAL, writer)?;
+            let mut copies = Vec::from_iter(applied.iter().flat_map(|head| head.fellow_copies()));
+            for other in self.view.transfers.iter() {
+                let listed = other.requirements.listed_copies.iter();
+                copies.extend(listed.filter(|copy| copy.writer == writer));
+            }
+            let seen_to = self.scopes_of_maker(transfer);
+            copies.retain(|copy| !seen_to.contains(copy.scope));
+            dependencies.to_mut().extend(copies);
+        }
+        Ok(dependencies)
+    }
+
+    /// The scopes in which the node that made the transfer's batch has seen to fellow copies itself.
+    fn scopes_of_maker(&self, transfer: &Transfer) -> ScopeSet {
+        let rights = self.authority.rights(&transfer.first_sender());
+        rights.map_or(ScopeSet::only([]), |rights| rights.read)
     }
 
     /// What is applied was judged without the scopes that the node would gain. These are its
@@ -322,12 +347,24 @@ impl<'a> Judge<'a> {
             if snapshot.hidden_scopes().contains(&scope) {
                 continue;
             }
+            // As for a batch, a peer that holds both scopes has seen to their fellow copies.
+            let mut seen_to = ScopeSet::only([]);
+            for transfer in group {
+                if let Some(offered) = &transfer.manifest.whole_in
+                    && self.scopes_of_maker(transfer).contains(scope)
+                {
+                    seen_to = seen_to.union(offered);
+                }
+            }
             for found in snapshot.heads(scope, ALL_WRITERS) {
                 let (writer, head) = found?;
-                for dependency in head.needs {
-                    if dependency.as_fellow_copy_of(writer).is_some() {
-                        continue;
-                    }
+                let mut dependencies = head.needs.clone();
+                dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
+                if !head.needs_only(scopes) {
+                    let copies = snapshot.fellow_copies(&head)?.into_iter();
+                    dependencies.extend(copies.filter(|copy| !seen_to.contains(copy.scope)));
+                }
+                for dependency in dependencies {
                     let is_new =
                         scopes.contains(dependency.scope) && !held.contains(dependency.scope);
                     if is_new && !join.meets(&dependency)? {

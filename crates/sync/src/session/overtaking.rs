@@ -303,19 +303,21 @@ impl Responder {
             let Some(head) = head.filter(|head| from < head.position) else {
                 continue;
             };
-            for need in &head.needs {
-                let fellow = need.as_fellow_copy_of(writer);
-                if fellow.is_some() && head.needs_only(peer_holdings) {
-                    continue;
-                }
-                let dependency = fellow.unwrap_or(*need);
+            // Each dependency, and whether it is a fellow copy.
+            let mut dependencies = Vec::from_iter(head.needs.iter().map(|need| (*need, false)));
+            dependencies.retain(|(need, _)| need.as_fellow_copy_of(writer).is_none());
+            if !head.needs_only(peer_holdings) {
+                let copies = snapshot.fellow_copies(&head)?;
+                dependencies.extend(copies.into_iter().map(|copy| (copy, true)));
+            }
+            for (dependency, is_fellow) in dependencies {
                 let other = (dependency.scope, dependency.writer);
                 if !peer_holdings.contains(dependency.scope)
                     || dependency.position <= self.peer_head(other)
                 {
                     continue;
                 }
-                if fellow.is_some() && scopes.contains(dependency.scope) {
+                if is_fellow && scopes.contains(dependency.scope) {
                     ties.insert((scope, dependency.scope));
                 } else if !scopes.contains(dependency.scope)
                     || position(snapshot, other)? < dependency.position

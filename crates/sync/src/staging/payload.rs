@@ -361,6 +361,9 @@ impl Payload {
                 None => _ = addition.requirements.dependencies.insert(*need),
             }
         }
+        if scope == ScopeId::GLOBAL {
+            addition.requirements.listed_copies.extend(&fellow_copies);
+        }
         // A node that holds all that they were copied from makes the copies itself.
         if !fellow_copies.is_empty() && !head.needs_only(&checker.store.snapshot().shown_scopes()) {
             addition.fellow_copies.append(&mut fellow_copies);

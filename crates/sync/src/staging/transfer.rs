@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet};
+use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet, WriterId};
 
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
@@ -86,6 +86,11 @@ pub(crate) enum Blocker {
 pub(crate) struct Requirements {
     /// The dependencies of its heads. Those of one writer's heads are mostly the same.
     pub dependencies: BTreeSet<Dependency>,
+    /// The writers whose heads count on the fellow copies that their heads of the global scope list. Another transfer may
+    /// bring that head.
+    pub list_writers: BTreeSet<WriterId>,
+    /// The fellow copies that its own heads of the global scope list.
+    pub listed_copies: Vec<Dependency>,
     /// Its rows of the schema and the membership, whose signers must have the right.
     pub catalog: Vec<Arc<Item>>,
     /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
@@ -141,7 +146,9 @@ impl Addition {
         let passed_on = transfer.manifest.passed_on.as_ref();
         let rights = authority.rights(&passed_on.map_or(transfer.peer, |it| it.sender));
         for copy in self.fellow_copies.drain(..) {
-            if !rights
+            if copy.scope == ScopeId::GLOBAL {
+                self.requirements.list_writers.insert(copy.writer);
+            } else if !rights
                 .as_ref()
                 .is_some_and(|it| it.read.contains(copy.scope))
             {
@@ -456,6 +463,9 @@ impl Transfer {
         let count_before = known.dependencies.len();
         known.dependencies.extend(added.dependencies);
         self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
+        self.memory += size_of_val(&added.listed_copies[..]);
+        known.list_writers.extend(added.list_writers);
+        known.listed_copies.extend(added.listed_copies);
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);

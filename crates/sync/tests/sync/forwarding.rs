@@ -147,6 +147,78 @@ fn scatter(fleet: &Fleet, node: usize, moves: &[(RowKey, char)]) {
     }
 }
 
+/// One transaction writes a row that stays in scope b, and others of a and b that have moved to `count` scopes. The reader
+/// holds the first of those and one more, and hears from a mate of the first.
+#[test]
+fn a_transaction_that_is_forwarded_to_any_number_of_scopes_is_whole_from_a_mate() {
+    let (writer, mate, reader) = (1, 2, 3);
+    for (count, has_moved) in [(3, true), (3, false), (140, true), (140, false)] {
+        let names = Vec::from_iter(('\u{4e00}'..).take(count));
+        let other_name = if has_moved { names[1] } else { 'b' };
+        let held = [names[0].to_string(), format!("{}{other_name}", names[0])];
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", &held[0], &held[1]]);
+        let unmoved = fleet.insert(FIRST, "b", 1)[0];
+        let mut keys = fleet.insert(FIRST, "a", count - 1);
+        keys.extend(fleet.insert(FIRST, "b", 1));
+        fleet.sync(writer, FIRST);
+        let moves = Vec::from_iter(keys.iter().copied().zip(names));
+        scatter(&fleet, FIRST, &moves);
+        // A new run has heads that need nothing yet.
+        fleet.restart(FIRST);
+        fleet.sync(reader, FIRST);
+        fleet.update(writer, &[&[unmoved], &keys[..]].concat(), b"late");
+        fleet.sync(writer, FIRST);
+        fleet.sync(mate, FIRST);
+
+        let other = if has_moved { keys[1] } else { unmoved };
+        for peer in [mate, FIRST] {
+            fleet.sync(peer, reader);
+            let shown = [keys[0], other].map(|key| shows(&fleet, reader, key, b"late"));
+            assert_eq!(shown, [peer == FIRST; 2], "{count} scopes, {has_moved}");
+        }
+    }
+}
+
+#[test]
+fn a_gained_scope_waits_for_the_copies_that_go_with_those_already_shown() {
+    gain_from_a_stale_mate(false);
+}
+
+#[test]
+#[should_panic(expected = "half of it shows")] // Open bug: SYNC-51
+fn a_gained_scope_waits_for_those_copies_if_the_stale_mate_holds_both_scopes() {
+    gain_from_a_stale_mate(true);
+}
+
+fn gain_from_a_stale_mate(holds_both: bool) {
+    let (writer, mate, reader) = (1, 2, 3);
+    for count in [2, 140] {
+        let names = Vec::from_iter(('\u{4e00}'..).take(count));
+        let [first, second] = [0, 1].map(|index| names[index].to_string());
+        let both = format!("{first}{second}");
+        let of_mate = if holds_both { &both } else { &second };
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", of_mate, &first]);
+        let keys = fleet.insert(FIRST, "a", count);
+        fleet.sync(writer, FIRST);
+        let moves = Vec::from_iter(keys.iter().copied().zip(names));
+        scatter(&fleet, FIRST, &moves);
+        fleet.sync(mate, FIRST);
+        fleet.update(writer, &keys, b"late");
+        fleet.sync(writer, FIRST);
+        fleet.sync(reader, FIRST);
+        assert!(shows(&fleet, reader, keys[0], b"late"));
+
+        fleet.set_scopes(reader, &both);
+        for node in [FIRST, mate, reader] {
+            fleet.inform(node);
+        }
+        fleet.sync(mate, reader);
+        assert_eq!(fleet.rows(reader), 1, "half of it shows, in {count} scopes");
+        fleet.sync(FIRST, reader);
+        assert!(shows(&fleet, reader, keys[1], b"late"));
+    }
+}
+
 /// The depot's own copy of its delete, in a scope that the tablet lacks, is lost with it.
 #[test]
 fn a_delete_that_is_forwarded_again_needs_only_its_original() {

@@ -1,0 +1,15 @@
+# SYNC-19: a writer that knows of no move brings half of a transaction (open)
+
+**How it showed.** A defect had been handed from region 1 to region 3. An offline tablet of regions 1 and 2 closed it and a defect of region 2, in one UPDATE. A tablet of regions 2 and 3
+heard from that writer, and showed only the second closed, until a depot had forwarded the first.
+
+**Cause.** The batch says that the transaction goes on in region 1, which the reader does not hold. Nothing says that the row there is one that the reader shows in region 3.
+
+**Why it is not fixed.** Take a second history, in which the writer's other row is one that is still in region 1. The reader's store is the same in both, and so is the batch, byte for byte but for
+its times and signatures. In the first the reader must wait for a depot, and in the second it must not, since tablets are promised each other's work with no depot in reach. Asking does not help if the batch
+comes through a mate of region 2, which knows no more than the reader. So no rule on the reader can be right in both.
+
+The safe side would hold back every writer of two regions, on every tablet that shows any row from the other one, until a depot is reached. That trades a rare and passing half for
+crews that do not get each other's work. The only exact way is for heads to name the rows that each transaction wrote in other scopes, for good. That is a log, and tells tablets the ids of rows that they may not read.
+
+**Test.** The case `writer_that_knows_of_no_move_brings_half_a_transaction`.
