@@ -1,4 +1,4 @@
-# PROM-18: a late row that two nodes moved was shown with a NULL key
+# PROM-18, SYNC-50: a late row that two nodes moved was shown with a NULL key
 
 **How it showed.** A table had been given its scopes, and a late row arrived in the global scope. A depot moved it to region 3, while a tablet moved it to region 1. The tablet then showed the
 row with NULL in its key and its other columns, until a node that holds both regions had heard of both moves. Seed 1039 of `record.py`, and probably 1035. 737ac3f has it too.
@@ -8,6 +8,10 @@ copies in region 1. The tablet's move wins, so it shows the row, and it lacks re
 
 **Fix.** A withdrawal's erasure is marked (`Cell::withdrawal`). While the row lives, it hides nothing in its other fragments and is not forwarded. The erasures of a delete or of a dropped column count as before.
 
+The tablet may also have kept the row in the global scope, by giving it a parent there (SYNC-50). The withdrawal then overwrites its only copy. Such a row is out of sight, as if the depot's move had
+won, until a node that has the values has forwarded them.
+
 **Tests.** The case `late_row_that_two_nodes_move_reads_null`, and `a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it`, where the depot has a later edit than the tablet.
+For SYNC-50, `a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_empty`.
 
 **Cost.** One byte for each column in the stub of a row that a fleet has given a scope. It is a change of format: older stubs have no mark, and behave as they did.

@@ -152,20 +152,30 @@ pub(crate) fn lineage<'a>(
 /// None if the row follows a parent already. Another node could then be keeping it where it is, and would show it empty.
 ///
 /// An ordinary large value that this node lacks is not erased. Its author may have the only copy, and would delete it.
+///
+/// The columns in `swept` are being dropped, so they are erased for good. The transaction has a new value for those that `is_written`.
 pub(crate) fn withdrawal(
     (table, key): (&Table, RowKey),
     seen: &Document,
     to: ScopeId,
-    is_copied: impl Fn(ColumnId) -> bool,
+    swept: &[ColumnId],
+    is_written: impl Fn(ColumnId) -> bool,
 ) -> Document {
     let leaves = seen.location() == Some(Location::GLOBAL) && to != ScopeId::GLOBAL;
     let mut cells = Vec::new();
     for cell in seen.columns().filter(|cell| leaves && !cell.erased) {
         let is_missing = matches!(cell.blob(key), Some((id, false)) if !table.blobs().has(&id));
+        let is_swept = swept.contains(&cell.column);
         if !is_missing {
-            cells.push(cell.withdrawal());
+            let mut erasure = cell.withdrawal();
+            // No value will take its place, so the row must not wait for one if it returns.
+            if is_swept {
+                erasure.value.clear();
+            }
+            cells.push(erasure);
         }
-        cells.extend(is_copied(cell.column).then(|| Cell {
+        let is_copied = !is_swept && !is_written(cell.column);
+        cells.extend(is_copied.then(|| Cell {
             scope: to,
             version: cell.version.converted(),
             ..cell.clone()

@@ -370,9 +370,20 @@ impl Document {
         let Some(home) = Location::decode(&cell.value) else {
             return false;
         };
+        if home.scope == ScopeId::GLOBAL && self.awaits_withdrawn_values() {
+            return false;
+        }
         // The location there may have been collected.
         self.cell_in(home.scope, cell.column).is_some()
             || self.cell_in(home.scope, ColumnId::DELETED).is_some()
+    }
+
+    /// Whether one node has withdrawn the row's values while another kept it in the global scope, under a parent. It is
+    /// then still on its way back, until a node that has the values forwards them.
+    fn awaits_withdrawn_values(&self) -> bool {
+        let mut cells = cells_in(&self.cells, ScopeId::GLOBAL).iter();
+        self.cell(ColumnId::RELOCATION).is_some()
+            && cells.any(|cell| !self.counts_in_other_fragments(cell))
     }
 
     pub fn is_deleted(&self) -> bool {

@@ -97,9 +97,8 @@ fn a_child_that_has_changed_its_parent_or_died_elsewhere_does_not_come_back() {
     }
 }
 
-/// The tablet has missed the last edit, so the depot withdraws a write that is newer than its own copy.
-#[test]
-fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
+/// The depot takes a row from the global scope to B. The tablet has not heard of that, nor of the row's last edit.
+fn withdrawn_behind_a_tablets_back() -> (Node, Node, RowKey) {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A]), 512));
     let key = depot.insert(Location::GLOBAL, 1)[0];
     depot.set(&[key], LEFT, 1);
@@ -127,6 +126,12 @@ fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
     while system_clock() <= rival.time.micros + 2000 {
         std::thread::yield_now();
     }
+    (depot, tablet, key)
+}
+
+#[test]
+fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
+    let (depot, tablet, key) = withdrawn_behind_a_tablets_back();
     tablet.relocate(key, Location::of(A));
 
     tablet.pull(&depot);
@@ -134,6 +139,21 @@ fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
     depot.pull(&tablet);
     tablet.pull(&depot);
     assert_eq!(tablet.rows(), [(key, (A, 2, 1))].into());
+    [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
+#[test]
+fn a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_empty() {
+    let (depot, tablet, key) = withdrawn_behind_a_tablets_back();
+    let parent = tablet.insert(Location::GLOBAL, 1)[0];
+    tablet.relocate(key, child_of(parent, ScopeId::GLOBAL));
+
+    tablet.pull(&depot);
+    assert!(!tablet.store.snapshot().document(key).unwrap().is_visible());
+    tablet.assert_sound();
+    depot.pull(&tablet);
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows()[&key], (ScopeId::GLOBAL, 2, 1));
     [depot, tablet].iter().for_each(Node::assert_sound);
 }
 

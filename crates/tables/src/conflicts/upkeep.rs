@@ -78,7 +78,8 @@ impl Upkeep<'_> {
             draft
                 .update::<&[u8]>(key, &document, location, [])
                 .map_err(from_store)?;
-            let withdrawal = scopes::withdrawal((table, key), &document, location.scope, |_| true);
+            let withdrawal =
+                scopes::withdrawal((table, key), &document, location.scope, &[], |_| false);
             draft.adopt(key, withdrawal).map_err(from_store)?;
         }
         Ok(())
