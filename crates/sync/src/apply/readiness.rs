@@ -30,7 +30,7 @@ use crate::error::Result;
 use crate::proto::manifest::{Lane, Span};
 use crate::proto::message::Want;
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
-use crate::staging::transfer::{Blocker, Transfer, TransferId};
+use crate::staging::transfer::{Blocker, Transfer, TransferId, scopes_of_maker};
 use crate::staging::view::InboxView;
 
 /// Transfers that can be applied as one.
@@ -321,17 +321,11 @@ impl<'a> Judge<'a> {
                 let listed = other.requirements.listed_copies.iter();
                 copies.extend(listed.filter(|copy| copy.writer == writer));
             }
-            let seen_to = self.scopes_of_maker(transfer);
+            let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, self.authority);
             copies.retain(|copy| !seen_to.contains(copy.scope));
             dependencies.to_mut().extend(copies);
         }
         Ok(dependencies)
-    }
-
-    /// The scopes in which the node that made the transfer's batch has seen to fellow copies itself.
-    fn scopes_of_maker(&self, transfer: &Transfer) -> ScopeSet {
-        let rights = self.authority.rights(&transfer.first_sender());
-        rights.map_or(ScopeSet::only([]), |rights| rights.read)
     }
 
     /// What is applied was judged without the scopes that the node would gain. These are its
@@ -347,20 +341,13 @@ impl<'a> Judge<'a> {
             if snapshot.hidden_scopes().contains(&scope) {
                 continue;
             }
-            // As for a batch, a peer that holds both scopes has seen to their fellow copies.
-            let mut seen_to = ScopeSet::only([]);
-            for transfer in group {
-                if let Some(offered) = &transfer.manifest.whole_in
-                    && self.scopes_of_maker(transfer).contains(scope)
-                {
-                    seen_to = seen_to.union(offered);
-                }
-            }
             for found in snapshot.heads(scope, ALL_WRITERS) {
                 let (writer, head) = found?;
                 let mut dependencies = head.needs.clone();
                 dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
-                if !head.needs_only(scopes) {
+                // The global scope's head only lists them for others.
+                if scope != ScopeId::GLOBAL && !head.needs_only(scopes) {
+                    let seen_to = offers_that_cover(group, (scope, writer), head.position);
                     let copies = snapshot.fellow_copies(&head)?.into_iter();
                     dependencies.extend(copies.filter(|copy| !seen_to.contains(copy.scope)));
                 }
@@ -456,6 +443,21 @@ pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
         }
     }
     reach
+}
+
+/// The scopes that are on offer in `group` from peers which have `lane` up to `position`. Those peers have seen to its fellow
+/// copies there, perhaps with another node's.
+fn offers_that_cover(group: &[&Transfer], lane: Lane, position: Seq) -> ScopeSet {
+    let mut peers = BTreeSet::new();
+    for transfer in group.iter().filter(|it| !it.manifest.is_relayed) {
+        let span = transfer.manifest.find(lane);
+        if span.is_some_and(|index| transfer.manifest.spans[index].to >= position) {
+            peers.insert(transfer.peer);
+        }
+    }
+    let mut offers = group.to_vec();
+    offers.retain(|transfer| peers.contains(&transfer.peer));
+    scopes_with(&ScopeSet::only([]), &offers)
 }
 
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {

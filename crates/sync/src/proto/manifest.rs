@@ -93,6 +93,8 @@ pub(crate) struct Manifest {
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads
     /// as the sender's.
     pub compared: Option<u64>,
+    /// Not sent. For the receiver, the scopes that the sender's own batches are whole in, if it has said so in this round.
+    pub sender_holds: Option<ScopeSet>,
 }
 
 /// What a batch that is passed on says of itself.

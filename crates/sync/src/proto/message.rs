@@ -106,6 +106,8 @@ pub(crate) struct Terms {
     pub scopes: ScopeSet,
     /// The scopes that I want rows of.
     pub reads: ScopeSet,
+    /// Whether some of those are new to me.
+    pub gains: bool,
     /// Whether I want further batches after the first.
     pub follows: bool,
     /// Whether I have no other peer. Neither of us then gains by offering a batch before sending

@@ -189,12 +189,14 @@ impl Round {
         }
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
+        let gains = !is_within(&reads, inbox_view.snapshot.holdings());
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
             number,
             our_terms: Some(Terms {
                 scopes: scopes.clone(),
                 reads,
+                gains,
                 follows: *follows,
                 is_alone: *is_alone,
                 has_room: setting.has_room,
@@ -363,6 +365,7 @@ impl Round {
         {
             let Terms {
                 reads,
+                gains,
                 follows,
                 is_alone,
                 has_room,
@@ -381,6 +384,7 @@ impl Round {
             }
             let opening = Opening {
                 scopes: self.scopes_to_send(&reads),
+                is_peer_gaining: gains,
                 is_followed: follows,
                 is_peer_alone: is_alone,
                 has_peer_room: has_room,

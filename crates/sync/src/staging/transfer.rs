@@ -143,15 +143,11 @@ impl Addition {
         if self.fellow_copies.is_empty() {
             return;
         }
-        let passed_on = transfer.manifest.passed_on.as_ref();
-        let rights = authority.rights(&passed_on.map_or(transfer.peer, |it| it.sender));
+        let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, authority);
         for copy in self.fellow_copies.drain(..) {
             if copy.scope == ScopeId::GLOBAL {
                 self.requirements.list_writers.insert(copy.writer);
-            } else if !rights
-                .as_ref()
-                .is_some_and(|it| it.read.contains(copy.scope))
-            {
+            } else if !seen_to.contains(copy.scope) {
                 self.requirements.dependencies.insert(copy);
             }
         }
@@ -177,6 +173,23 @@ impl Addition {
             self.requirements.blobs.push(fetch);
         }
         Ok(())
+    }
+}
+
+/// The scopes that the maker of a batch from `peer` holds. Its rights must do where that is not known, although it may
+/// have yet to gain some.
+pub(crate) fn scopes_of_maker(
+    manifest: &Manifest,
+    peer: NodeId,
+    authority: &dyn Authority,
+) -> ScopeSet {
+    let maker = manifest.passed_on.as_ref().map_or(peer, |it| it.sender);
+    let rights = authority.rights(&maker);
+    let allowed = rights.map_or(ScopeSet::only([]), |rights| rights.read);
+    match &manifest.sender_holds {
+        // A depot's batch always gets through.
+        Some(held) if allowed != ScopeSet::Everything => allowed.intersection(held),
+        _ => allowed,
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a depot forwards to a row that has moved, when its two halves travel apart. Chance seldom brings these about.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use siding_store::{ColumnId, Location, RowKey};
@@ -179,43 +180,73 @@ fn a_transaction_that_is_forwarded_to_any_number_of_scopes_is_whole_from_a_mate(
     }
 }
 
+const WRITER: usize = 2;
+const READER: usize = 3;
+const STALE: usize = 4;
+
+/// The first depot has forwarded one transaction to `count` scopes. The reader has its part in the first of those, and has just been
+/// given the second. The second depot has heard of none of it, nor has one more node, which holds the `stale` ones of those two.
+fn fleet_with_a_gain(count: usize, stale: Range<usize>) -> (Fleet, Vec<RowKey>) {
+    let names = Vec::from_iter(('\u{4e00}'..).take(count));
+    let [first, both, stale] = [0..1, 0..2, stale].map(|it| String::from_iter(&names[it]));
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", &first, &stale]);
+    let keys = fleet.insert(FIRST, "a", count);
+    fleet.sync(WRITER, FIRST);
+    let moves = Vec::from_iter(keys.iter().copied().zip(names));
+    scatter(&fleet, FIRST, &moves);
+    fleet.sync(SECOND, FIRST);
+    fleet.sync(STALE, FIRST);
+    fleet.update(WRITER, &keys, b"late");
+    fleet.sync(WRITER, FIRST);
+    fleet.sync(READER, FIRST);
+    assert!(shows(&fleet, READER, keys[0], b"late"));
+
+    fleet.set_scopes(READER, &both);
+    for node in FIRST..=STALE {
+        fleet.inform(node);
+    }
+    (fleet, keys)
+}
+
 #[test]
 fn a_gained_scope_waits_for_the_copies_that_go_with_those_already_shown() {
-    gain_from_a_stale_mate(false);
+    for count in [2, 140] {
+        for (peer, held) in [(STALE, 1..2), (STALE, 0..2), (SECOND, 0..2)] {
+            let (mut fleet, keys) = fleet_with_a_gain(count, held);
+            fleet.sync(peer, READER);
+            assert_eq!(fleet.rows(READER), 1, "{count} scopes, from {peer}");
+            assert!(!shows(&fleet, peer, keys[0], b"late"));
+            for node in [READER, peer] {
+                fleet.sync(FIRST, node);
+                assert!(shows(&fleet, node, keys[1], b"late"));
+            }
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "half of it shows")] // Open bug: SYNC-51
-fn a_gained_scope_waits_for_those_copies_if_the_stale_mate_holds_both_scopes() {
-    gain_from_a_stale_mate(true);
-}
-
-fn gain_from_a_stale_mate(holds_both: bool) {
-    let (writer, mate, reader) = (1, 2, 3);
+fn a_gained_scope_does_not_wait_for_copies_that_are_lost_with_their_depot() {
     for count in [2, 140] {
-        let names = Vec::from_iter(('\u{4e00}'..).take(count));
-        let [first, second] = [0, 1].map(|index| names[index].to_string());
-        let both = format!("{first}{second}");
-        let of_mate = if holds_both { &both } else { &second };
-        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", of_mate, &first]);
-        let keys = fleet.insert(FIRST, "a", count);
-        fleet.sync(writer, FIRST);
-        let moves = Vec::from_iter(keys.iter().copied().zip(names));
-        scatter(&fleet, FIRST, &moves);
-        fleet.sync(mate, FIRST);
-        fleet.update(writer, &keys, b"late");
-        fleet.sync(writer, FIRST);
-        fleet.sync(reader, FIRST);
-        assert!(shows(&fleet, reader, keys[0], b"late"));
-
-        fleet.set_scopes(reader, &both);
-        for node in [FIRST, mate, reader] {
-            fleet.inform(node);
+        // The second depot forwards the transaction again, before it meets the reader or while it is connected.
+        for (peer, is_early) in [(SECOND, true), (SECOND, false), (STALE, true)] {
+            let (mut fleet, keys) = fleet_with_a_gain(count, 0..2);
+            if is_early {
+                fleet.sync(WRITER, SECOND);
+            }
+            fleet.connect(peer, READER);
+            fleet.settle();
+            if peer == STALE {
+                // The depot has not heard of the new scope, so it only takes the reader's part.
+                fleet.set_scopes(READER, "\u{4e00}");
+                fleet.inform(SECOND);
+                fleet.sync(READER, SECOND);
+                fleet.sync(STALE, SECOND);
+            }
+            fleet.sync(WRITER, SECOND);
+            fleet.settle();
+            let is_shown = shows(&fleet, READER, keys[1], b"late");
+            assert!(is_shown, "{count} scopes, from {peer}, {is_early}");
         }
-        fleet.sync(mate, reader);
-        assert_eq!(fleet.rows(reader), 1, "half of it shows, in {count} scopes");
-        fleet.sync(FIRST, reader);
-        assert!(shows(&fleet, reader, keys[1], b"late"));
     }
 }
 
