@@ -11,4 +11,4 @@ goes further only by another repair. Each waited 15 s for its link's next audit,
 
 **Cost.** One early audit on each link after a repair.
 
-**What is left.** Honest nodes still come to differ in this way, and then log "a peer has the same heads and other rows; repairing".
+**What is left.** Honest nodes still come to differ in this way, and then log "a peer has the same heads and other rows; repairing". Only the places differ, so queries give the same answers meanwhile.

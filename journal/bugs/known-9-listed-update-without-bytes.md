@@ -12,4 +12,5 @@ they announce its erasure. A node that had merely lost the row would lack the ma
 
 **Cost.** None.
 
-**What is left.** The stale node lists the write until the next audit with a node that has had it.
+**What is left.** The stale node lists the write until the next audit with a node that has had it. Until then, all that it has heard is just what it would have heard if nobody had
+overwritten the write, which must then be listed. So it cannot do better, and listing is the safe side.

@@ -6,7 +6,9 @@ of `record.py`, where 464 transactions were held. 737ac3f has it too.
 
 **Cause.** The depot's upkeep (`tables/src/conflicts/upkeep.rs`) moves such a row by an ordinary commit, whose two scopes are parts that need each other (`store/src/write/placer.rs`).
 
-**To try.** The global half erases the row's values, so it must not simply stop needing the other: the row would be lost unlisted. Erase them only once another
-node has the new half. SYNC-18 is the like for a client's move.
+**Why it is not fixed.** The global half has erased the row's values on every tablet, so the client's insert is really gone, and the release is what lists that. If that half did not need the other, the row
+would be lost unlisted. To list it without an operator would also list every row whose new half is merely late. And to erase only once another node has the new half would mean never, with one depot and no
+tablet of that region: every tablet that joins would be sent the row. None of these was built. What might do is for the row's author to keep its values aside, unshared, as it keeps an attachment through a withdrawal.
+[SYNC-18](sync-18-lost-old-half-of-a-move.md) is the like for a client's move.
 
 **Test.** The case `lost_scoping_of_a_late_row_holds_tablet`.

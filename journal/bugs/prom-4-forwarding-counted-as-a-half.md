@@ -14,6 +14,7 @@ its insert there only if the inserting transaction may have written something el
 **What is left.** A client's own move between two ordinary scopes is still a transaction in both, since it is promised to come with what it could
 have read in each. If no node of the old scope has heard of it when the depot is lost, that takes a release (SYNC-18). So does a parked row that was updated in `#depots`, or whose
 neighbour in its lane has been overwritten, since it then cannot be told whether its transaction wrote more.
+An update may have overwritten one that has left no trace, and whose transaction wrote other parked rows. No fix has been tried.
 The open case is `restored_depot_waits_for_an_update_in_the_depots_scope`.
 
 **Cost.** A commit's head can name other writers' places, within the same bound as a merge's. No format changed.

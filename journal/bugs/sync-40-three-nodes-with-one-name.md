@@ -15,4 +15,4 @@ heard of it, and so the *newest* key passed for replaced.
 **Cost.** A depot writes one cell for each node that has its name.
 
 **What is left.** A node states at most 64 namesakes. A depot that shares its name with more than that counts as replaced, until it is given a name
-of its own. Every node warns of the shared name long before.
+of its own. Every node warns of the shared name long before. `reached_depot()` then says "not yet" wrongly, which is the safe side: to trust a depot whose list is full would count a replaced one.

@@ -13,4 +13,4 @@ that has one answers with a receipt, and no bytes move.
 **Cost.** After a depot's restore or departure, each of its tablets makes one offer for each of its own attachments that it has. It says "not yet", and evicts
 none of them, until a keeper has answered.
 
-**What is left.** An attachment that its author has evicted is lost with both of its copies, and is listed as `incomplete`.
+**What is left.** An attachment that its author has evicted is lost with both of its copies, and is listed as `incomplete`. No node has its bytes then, so there is nothing to mend it from.

@@ -275,6 +275,31 @@ fn a_delete_that_is_forwarded_again_needs_only_its_original() {
     }
 }
 
+/// The depot forwards its own update after one tablet's move, and again after another's, which wins. Then it is lost.
+#[test]
+#[should_panic(expected = "the tablet is held back")] // Open bug: SYNC-52
+fn an_update_that_is_forwarded_again_needs_only_its_original() {
+    let (loser, winner) = (2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "ab", "ac"]);
+    let key = fleet.insert(SECOND, "a", 1)[0];
+    for node in [FIRST, loser, winner] {
+        fleet.sync(node, SECOND);
+    }
+    for (tablet, to) in [(loser, 'b'), (winner, 'c')] {
+        fleet.pass(Duration::from_secs(5));
+        scatter(&fleet, tablet, &[(key, to)]);
+    }
+    fleet.sync(loser, SECOND);
+    fleet.back_up(SECOND);
+    fleet.update(FIRST, &[key], b"late");
+    fleet.sync(SECOND, FIRST);
+    fleet.restore(SECOND);
+    fleet.sync(winner, FIRST);
+    fleet.sync(winner, SECOND);
+    let is_shown = shows(&fleet, SECOND, key, b"late");
+    assert!(is_shown, "the tablet is held back");
+}
+
 /// The move is written in two scopes, and the copy must need both, whichever a node holds.
 #[test]
 fn word_of_a_move_that_won_a_race_waits_for_its_transaction() {
