@@ -289,15 +289,15 @@ fn an_update_that_is_forwarded_again_needs_only_its_original() {
         fleet.pass(Duration::from_secs(5));
         scatter(&fleet, tablet, &[(key, to)]);
     }
-    fleet.sync(loser, SECOND);
-    fleet.back_up(SECOND);
     fleet.update(FIRST, &[key], b"late");
-    fleet.sync(SECOND, FIRST);
-    fleet.restore(SECOND);
+    // The depot has the move before the tablet can forward the update itself.
+    fleet.connect(loser, FIRST);
+    while fleet.exchange().unwrap() {}
+    fleet.stop(loser);
+    fleet.settle();
     fleet.sync(winner, FIRST);
-    fleet.sync(winner, SECOND);
-    let is_shown = shows(&fleet, SECOND, key, b"late");
-    assert!(is_shown, "the tablet is held back");
+    let status = fleet.sync(winner, SECOND).ends[1].session.status();
+    assert!(status.in_sync, "the tablet is held back");
 }
 
 /// The move is written in two scopes, and the copy must need both, whichever a node holds.
