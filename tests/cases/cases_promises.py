@@ -408,7 +408,6 @@ def resumed_batch_behind_a_large_value_spins(f):
     f.expect(rounds < 200, f"rounds: the tablet opened {rounds}")
 
 
-@expected_failure
 @case("wrong", "PROM-12")
 def late_child_leaves_a_parent_that_has_come_back(f):
     """B2, D24: a parent leaves a region and comes back. A depot that knows only of the first move must not take a tablet's new child from beside it."""
@@ -563,7 +562,6 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
 
 
-@expected_failure
 @case("wrong", "PROM-18")
 def late_row_that_two_nodes_move_reads_null(f):
     """B2, B10: a depot puts a late row of a newly scoped table into region 3, while a tablet moves it to region 1. The tablet must not show it with a NULL key."""
@@ -588,7 +586,6 @@ def late_row_that_two_nodes_move_reads_null(f):
     f.agree([depot, tablet], ["TABLE defects"])
 
 
-@expected_failure
 @case("wrong", "PROM-9")
 def update_is_listed_although_a_plain_select_saw_it(f):
     """D16: a peer's update arrives after FOR UPDATE. The transaction reads it with a plain SELECT, and deletes the row. Nothing must be listed."""
@@ -620,7 +617,6 @@ def depot_lost_after_delete_met_move(f, first_region):
     f.expect(until(is_delivered, 20), f"converges: {other.rows('SELECT id FROM defects')}; {other.rows('SELECT last_error FROM siding.peers WHERE held_back')}")
 
 
-@expected_failure
 @by_hand("it must give the depot time to forward the delete")
 @case("stuck", "PROM-60")
 def lost_copy_of_a_delete_holds_tablet(f):
