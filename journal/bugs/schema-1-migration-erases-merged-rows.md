@@ -19,6 +19,17 @@ the copy and the drop was erased on every node, and not listed. `LOCK TABLE` and
 **Cost.** A READ COMMITTED transaction now keeps a snapshot of the store for each table that it has used, until it ends. A write that
 arrived after a first read can be both copied and listed.
 
-**What is left.** A copy and a drop in two transactions cannot be told from a drop of rows that nobody wants. SCHEMA-25 has since
-narrowed the first rule to the tables that are locked.
-`copy_and_drop_in_two_transactions_destroys_merged_rows` is expected to fail.
+SCHEMA-25 has since narrowed the first rule to the tables that are locked.
+
+**A copy and a drop in two transactions** still lost what came between them. The commit of a copy now stores the version vector of the snapshot that it read, for the table
+and each column that it copied (`tables/src/transaction/copies.rs`). A DROP on that node, in any session and after a restart too, counts as seen only what that covers. TRUNCATE and DELETE
+do so if the copy was their session's last write. The tests are `copy_and_drop_in_two_transactions_destroys_merged_rows`, `removal_in_a_later_transaction_lists_what_the_copy_missed`,
+`drop_remembers_a_copy_in_batches_across_a_restart` and the control `removal_lists_nothing_that_a_copy_had_or_never_wanted`.
+
+That commit reads all of the node's heads, unless nothing was merged into the table since its last copy. The record is a new kind of key in the node's own space. A DROP long after
+a copy that was only meant as a backup lists all that peers have written since.
+
+**What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows elsewhere, and later removes
+them; and a client reads a table for a report, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever deleted. The same goes for
+a DELETE that follows other writes or comes from another session, and for a copy on another depot. PostgreSQL loses other sessions' writes in all of these too.
+A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups.

@@ -11,5 +11,8 @@ in between. PostgreSQL does that to its own sessions too, but a depot's only ses
 
 **Cost.** Such a write is listed even if a second copy had it.
 
-**What is left.** A copy through the client, or one that a function reads for, still needs `LOCK TABLE`, `FOR UPDATE` or `DELETE ... RETURNING`, as in PostgreSQL.
-`copy_through_a_function_and_delete_destroys_merged_rows` is expected to fail.
+**A copy through a function or the client** was still unprotected. A DELETE now counts as following a copy whenever its transaction has queried the table, and has then inserted or
+updated any row. The tests are `copy_through_a_function_and_delete_destroys_merged_rows` and `copy_through_the_client_and_delete_destroys_merged_rows`.
+An update that arrives during such a transaction is listed even if a second query has shown it.
+
+**What is left.** A client that only reads and deletes, and keeps the copy outside the database, needs `LOCK TABLE`, `FOR UPDATE` or `DELETE ... RETURNING`, as in PostgreSQL.

@@ -1,4 +1,4 @@
-# SCHEMA-50: an UPDATE from a copy erases a value that got past the lock, unlisted (open)
+# SCHEMA-50: an UPDATE from a copy erases a value that got past the lock, unlisted
 
 **How it shows.** One transaction copies a column, and later writes it back with an UPDATE. In between, a tablet delivers a row to that table and one to another.
 If the transaction then calls a function of the user's, the UPDATE sees the late row, whose copy is NULL, and writes that over its value. Nothing is listed.
@@ -7,6 +7,12 @@ A copy in another table likewise undoes a late update. 737ac3f has both, even wi
 **Cause.** The held snapshot is given up for such a call (SCHEMA-33), as it is for the other reasons that docs/conflicts.md gives. DROP, TRUNCATE, DELETE and a rewrite then
 still tell late writes from seen ones. An UPDATE does not.
 
-**To try.** List a late value that an UPDATE overwrites without reading it, in a table whose writers are locked out. That was not tried.
+**Fix.** A transaction notes each column that one statement copies and a later one sets from other values, without reading it (`query/src/copying.rs`). At the commit, a late value that
+such a column loses goes to a cell of its own, and is listed as `schema` until it is dismissed. The UPDATE itself stands.
 
-**Test.** The case `update_from_a_copy_erases_a_row_that_passed_the_lock` is expected to fail.
+**Tests.** `update_from_a_copy_erases_a_row_that_passed_the_lock` and `update_from_a_copy_undoes_a_late_update`.
+
+**Cost.** Rows can have a new kind of cell, which changes the formats of the disk, of backups and of the protocol. The entry names the migrating node as its writer.
+The commit fails with 40001 if the late value is a large one, or if that column of the row is listed in this way already.
+
+**What is left.** An UPDATE with constants or parameters, or in a later transaction, is an ordinary write, and the later of two writes of a column wins.

@@ -849,7 +849,6 @@ def lock_hides_merges_from_a_stable_function(f):
         f.expect((got := ask(conn, "SELECT total()")) == [("1",)], f"read-committed: {got}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-50")
 def update_from_a_copy_erases_a_row_that_passed_the_lock(f):
     """A migration copies a column, and writes it back with a function. A row that a tablet delivers in between must keep its value, or be listed."""
@@ -1078,7 +1077,6 @@ def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
     f.expect(not depot.rows("TABLE readings") or listed(depot), "kept-or-listed: the row is back, and nothing is listed")
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def copy_and_drop_in_two_transactions_destroys_merged_rows(f):
     """A migration copies a table, and drops it in its next transaction. What a tablet delivers in between must be kept or listed."""
@@ -1092,7 +1090,89 @@ def copy_and_drop_in_two_transactions_destroys_merged_rows(f):
     expect_kept(f, depot, ["7001", "7002"], "rebuilt")
 
 
-@expected_failure
+@case("loss", "SCHEMA-1")
+def removal_in_a_later_transaction_lists_what_the_copy_missed(f):
+    """A table or a column is copied, and removed by a later transaction. What arrived between them must be listed, and nothing that came before."""
+    depot, tablet = f.pair("CREATE TABLE archive (id int, mm int)")
+    migrations = [("INSERT INTO archive TABLE {}", "TRUNCATE {}"), ("INSERT INTO archive TABLE {}", "DELETE FROM {}"),
+                  ("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", "ALTER TABLE {} DROP mm"),
+                  ("CREATE TABLE rebuilt AS TABLE {}", "BEGIN; SELECT count(*) FROM {0}; DROP TABLE {0}; COMMIT")]
+    for n, (copy, removal) in enumerate(migrations):
+        table = f"readings{n}"
+        depot.rows(f"CREATE TABLE {table} (id int PRIMARY KEY, mm int)")
+        f.sync()
+        tablet.rows(f"INSERT INTO {table} VALUES (1, 10), (2, 20)")
+        f.sync()
+        with connect(depot.port) as admin:
+            admin.execute(copy.format(table))
+            tablet.run([f"INSERT INTO {table} VALUES (3, 7001)", f"UPDATE {table} SET mm = 7002 WHERE id = 1"])
+            f.sync()
+            admin.execute(removal.format(table))
+        f.sync()
+        for node in depot, tablet:
+            arrives(f, node, f"SELECT row_data->>'mm' FROM siding.conflicts WHERE table_name = '{table}' ORDER BY 1", [("7001",), ("7002",)])
+    f.expect((left := answer(depot, "TABLE readings0")) == [], f"truncates: {left} are left")
+
+
+@case("loss", "SCHEMA-1")
+def drop_remembers_a_copy_in_batches_across_a_restart(f):
+    """One session copies a table in two batches, and the depot restarts. A drop must list what came after the first batch, and a delete of a copied row."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE rebuilt (id int, mm int)",
+                           "INSERT INTO readings SELECT i, 10 FROM generate_series(1, 400) i")
+    with connect(depot.port) as admin:
+        admin.execute("INSERT INTO rebuilt SELECT * FROM readings WHERE id <= 200")
+        tablet.run(["UPDATE readings SET mm = 7002 WHERE id = 1", "DELETE FROM readings WHERE id = 2"])
+        f.sync()
+        admin.execute("INSERT INTO rebuilt SELECT * FROM readings WHERE id > 200")
+    depot.stop()
+    depot.start()
+    depot.rows("DROP TABLE readings")
+    arrives(f, depot, "SELECT row_data->>'id', row_data->>'mm', row_data->>'_deleted' FROM siding.conflicts ORDER BY 1", [("1", "7002", None), ("2", None, "true")])
+
+
+@case("held", "SCHEMA-1")
+def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
+    """A second copy has what the first one missed, and a look-up is no copy. Nor does a copy concern other sessions' deletes, or other columns."""
+    depot, tablet = f.pair(*[f"CREATE TABLE {name} AS SELECT i AS id, 10 AS mm, 0 AS junk FROM generate_series(1, 9) i" for name in ("twice", "looked", "other")],
+                           "CREATE TABLE archive (id int, mm int)")
+    with connect(depot.port) as admin, connect(depot.port) as clerk:
+        admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM looked WHERE id = 1")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM other")
+        tablet.run([f"UPDATE {name} SET mm = 7002, junk = 1 WHERE id = 1" for name in ("twice", "looked", "other")])
+        f.sync()
+        clerk.execute("ALTER TABLE other DROP junk")
+        clerk.execute("DELETE FROM other")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
+        admin.execute("DROP TABLE twice, looked")
+    f.sync()
+    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+
+
+@case("loss", "SCHEMA-28")
+def copy_through_the_client_and_delete_destroys_merged_rows(f):
+    """One transaction reads a table, inserts what it read, and deletes the rows. What a tablet delivers in between must be kept or listed."""
+    depot = merged_during(f, ["CREATE TABLE archive (id int, mm int)", "BEGIN", "TABLE readings", "INSERT INTO archive VALUES (1, 10)"], ["DELETE FROM readings"], True)
+    expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
+
+
+@case("loss", "SCHEMA-50")
+def update_from_a_copy_undoes_a_late_update(f):
+    """A transaction writes a column back from a copy. A tablet's update that it overwrites is listed until it is dismissed, and one that it reads is not."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int, gap int)", "INSERT INTO readings VALUES (1, 1, 1), (2, 2, 2)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; CREATE TEMP TABLE scratch AS TABLE readings")
+        tablet.run(["UPDATE readings SET mm = 7002 WHERE id = 1", "UPDATE readings SET gap = 7003 WHERE id = 2"])
+        f.sync()
+        conn.execute("UPDATE readings r SET mm = s.mm * 10, gap = r.gap + 1 FROM scratch s WHERE s.id = r.id; COMMIT")
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind, row_data->>'id', row_data->>'mm' FROM siding.conflicts", [("schema", "1", "7002")])
+    tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    arrives(f, depot, "SELECT kind FROM siding.conflicts", [])
+    arrives(f, depot, "SELECT * FROM readings ORDER BY id", [("1", "10", "2"), ("2", "20", "7004")])
+    f.expect(not (wrong := answer(depot, "SELECT * FROM siding.check()")), f"check: {wrong}")
+
+
 @case("loss", "SCHEMA-28")
 def copy_through_a_function_and_delete_destroys_merged_rows(f):
     """One transaction archives what a function reads from a table, and empties the table. What a tablet delivers in between must be kept or listed."""

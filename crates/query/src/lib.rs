@@ -9,6 +9,7 @@
 //! [`Prepared`] is the way in, and [`Host`] is what the session must supply.
 
 mod bind;
+mod copying;
 mod execute;
 mod explain;
 mod host;

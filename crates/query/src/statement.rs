@@ -7,11 +7,12 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_syntax::ast;
 use siding_tables::catalog::Sources;
-use siding_tables::{Oid, Snapshot, TableLock, Wait};
+use siding_tables::{Copying, Oid, Snapshot, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
 use crate::bind::{Binder, Bound};
+use crate::copying;
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
 use crate::plan::Step;
@@ -76,6 +77,7 @@ pub enum Command {
 /// itself anew whenever its tables or its parameters call for that.
 pub struct Prepared {
     bound: Bound,
+    copying: Option<Copying>,
     /// The last used first.
     plans: Mutex<Vec<Arc<Planned>>>,
 }
@@ -109,6 +111,7 @@ impl Prepared {
     fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
         simplify(&mut bound.plan, host);
         Self {
+            copying: copying::of_writes(&bound),
             bound,
             plans: Mutex::default(),
         }
@@ -187,6 +190,12 @@ impl Prepared {
         sources
     }
 
+    /// Tells the transaction that the result is going to be stored in a table.
+    pub fn note_stored_result(&self, host: &dyn Host) {
+        let copying = copying::of_result(&self.bound);
+        host.transaction().note_copying(&copying);
+    }
+
     /// The tables that the statement inserts into, updates or deletes from.
     pub fn targets(&self) -> impl Iterator<Item = Oid> {
         let locks = self.bound.uses.locks.iter();
@@ -201,18 +210,6 @@ impl Prepared {
         for (relation, mode) in &self.bound.uses.locks {
             transaction.lock_table(*relation, *mode, Wait::Block)?;
         }
-        if let Step::Write(write) = &self.bound.plan.root.step
-            && matches!(
-                write.command,
-                crate::Command::Insert | crate::Command::Merge
-            )
-        {
-            for (relation, mode) in &self.bound.uses.locks {
-                if *mode == siding_tables::TableLock::AccessShare {
-                    transaction.note_copy(*relation);
-                }
-            }
-        }
         if self.bound.uses.reads_indirectly {
             transaction.catch_up_with_unlocked_tables();
         }
@@ -224,7 +221,11 @@ impl Prepared {
         {
             return Ok(false);
         }
-        Ok(self.is_current(host))
+        let is_current = self.is_current(host);
+        if is_current && let Some(copying) = &self.copying {
+            transaction.note_copying(copying);
+        }
+        Ok(is_current)
     }
 
     /// Whether it was bound against the schema that the transaction has now.

@@ -18,7 +18,7 @@ use crate::sample::Samples;
 use crate::sequences::Sequences;
 use crate::serializable::History;
 use crate::touches::Touches;
-use crate::transaction::LocalCommits;
+use crate::transaction::{LastCopies, LocalCommits};
 
 /// A node's tables.
 pub struct Database {
@@ -27,6 +27,7 @@ pub struct Database {
     pub(crate) history: Arc<History>,
     pub(crate) touches: Arc<Touches>,
     pub(crate) local_commits: LocalCommits,
+    pub(crate) last_copies: LastCopies,
     pub(crate) samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
@@ -56,6 +57,7 @@ impl Database {
             history: Arc::default(),
             touches: Arc::default(),
             local_commits: LocalCommits::default(),
+            last_copies: LastCopies::default(),
             samples: Samples::default(),
             checker: Checker::new(&store, &sequences),
             sequences,

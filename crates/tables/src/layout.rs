@@ -25,6 +25,7 @@ use crate::errors::from_store;
 use crate::large::{self, ByteUse, HeldBlob, Owner};
 use crate::read_marks::DroppedInput;
 use crate::renumbering::DroppedKey;
+use crate::transaction::cell_for_overwritten;
 use crate::witness::Witness;
 
 /// What is worked out once for each version of a table.
@@ -34,6 +35,8 @@ pub(crate) struct Layout {
     pub cells: Vec<(ColumnId, usize)>,
     /// The cells of columns that were dropped or rewritten.
     pub retired: Vec<RetiredCell>,
+    /// For each cell that a column has ever had: the one that keeps a late value which a migration has overwritten, and itself.
+    pub overwritten: Vec<(ColumnId, ColumnId)>,
     /// One for each rewrite of a column that is not dropped.
     pub witnesses: Vec<Witness>,
     /// One for each dropped column that a `USING` has read.
@@ -88,6 +91,7 @@ impl Layout {
             .collect();
         cells.sort_unstable();
         let mut retired = Vec::new();
+        let mut overwritten = Vec::new();
         let mut witnesses = Vec::new();
         let mut dropped_inputs = Vec::new();
         for (column, is_dropped) in columns_ever {
@@ -96,6 +100,7 @@ impl Layout {
             }
             let history = &column.storage.history;
             for (cell, rewrite) in history.cells(column.oid) {
+                overwritten.push((cell_for_overwritten(cell), cell));
                 if rewrite.is_some() && !is_dropped {
                     witnesses.push(Witness::of(cell));
                 }
@@ -109,6 +114,7 @@ impl Layout {
         Self {
             cells,
             retired,
+            overwritten,
             witnesses,
             dropped_inputs,
             dropped_keys,

@@ -54,5 +54,5 @@ pub use scan::Scan;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
 pub use transaction::{
-    Attachment, Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction, Using,
+    Attachment, Copying, Isolation, Locked, LockedRow, PendingChecks, Savepoint, Transaction, Using,
 };

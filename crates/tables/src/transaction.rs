@@ -12,6 +12,7 @@ mod columns;
 mod commit;
 mod constraints;
 mod conversions;
+mod copies;
 mod define;
 mod locking;
 mod merges;
@@ -35,12 +36,15 @@ pub use attachments::Attachment;
 pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
+pub use copies::Copying;
+pub(crate) use copies::{LastCopies, cell_for_overwritten};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
+use self::copies::Copies;
 use self::merges::{Sight, catalog_of};
 use self::renumber::Renumbered;
 use self::repair::Dismissal;
@@ -86,6 +90,7 @@ struct State {
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
     sight: Sight,
+    copies: Copies,
     participant: Option<Arc<Participant>>,
     watcher: Option<Watcher>,
     /// No constraint was checked against an older snapshot than this.

@@ -14,7 +14,7 @@ use siding_values::{Field, Result, bail, error};
 
 use super::{column, constraint, naming, storage};
 use crate::runner::Runner;
-use crate::statement::Inputs;
+use crate::statement::{Inputs, Results};
 
 impl Runner {
     /// Creates a table with no columns, unless it exists and that is allowed.
@@ -282,6 +282,11 @@ impl Runner {
         }
         if !create.with_data {
             return Ok(None);
+        }
+        if !create.materialized_view
+            && let Results::Running { plan, .. } = &results
+        {
+            plan.note_stored_result(self);
         }
         let mut loader = Loader::new(self, &self.table(table)?, &Vec::from_iter(0..columns.len()))?;
         while let Some(row) = results.next(self)? {

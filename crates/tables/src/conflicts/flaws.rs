@@ -5,7 +5,7 @@ use siding_values::{NoSession, Value, cell};
 use smallvec::SmallVec;
 
 use super::upkeep::FILLED_AT;
-use crate::catalog::identity::COLUMN_CELLS;
+use crate::catalog::identity::{COLUMN_CELLS, WITNESS_CELLS};
 use crate::catalog::{Catalog, Expression, Oid};
 use crate::large::ByteUse;
 use crate::layout::{LazyRow, evaluate};
@@ -27,6 +27,7 @@ pub(crate) enum Flaw {
     /// The column at this position has a late value, where a migration relied on an earlier one.
     BehindFence(usize),
     /// The cell has a value, but its column was dropped or rewritten by a node that had not seen it.
+    /// Or it keeps a value that a migration has overwritten from an older copy.
     Retired(ColumnId),
     /// Two nodes have rewritten a column from different values of others.
     Disputed(Witness),
@@ -107,6 +108,19 @@ pub(crate) fn in_row_except(
             && (retired.null_matters || !is_null(&cell.value) || is_update(document, cell))
         {
             flaws.push(Flaw::Retired(retired.cell));
+        }
+    }
+    for cell in document.cells() {
+        if WITNESS_CELLS.contains(&cell.column.0)
+            && table
+                .layout
+                .overwritten
+                .iter()
+                .any(|it| it.0 == cell.column)
+            && document.cell(cell.column) == Some(cell)
+            && !cell.erased
+        {
+            flaws.push(Flaw::Retired(cell.column));
         }
     }
     for choice in &table.layout.choices {

@@ -72,7 +72,7 @@ impl Transaction {
         let is_rewrite = matches!(method, Method::Rewrite { .. });
         if is_rewrite {
             self.require_all_rows(&table)?;
-            self.sweep_at_commit(&table, &before, SweepKind::EraseConverted(position));
+            self.sweep_at_commit(&table, &before, SweepKind::EraseConverted(position), None);
         }
         let formula = using.sql.map(|sql| stable_hash(&sql) as Formula);
         column.number = old.number;

@@ -9,6 +9,7 @@
 
 use std::sync::Arc;
 
+use siding_store::DotSet;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
@@ -130,17 +131,30 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        self.sweep_at_commit(table, &self.latest(), SweepKind::EraseDropped(position));
+        let copy = self.seen_by_last_copy(column.oid, table.oid)?;
+        self.sweep_at_commit(
+            table,
+            &self.latest(),
+            SweepKind::EraseDropped(position),
+            copy,
+        );
         Ok(())
     }
 
     /// Has the commit do this to the rows of `rows`, leaving out the late writes among them.
-    pub(super) fn sweep_at_commit(&self, table: &Arc<Table>, rows: &Snapshot, kind: SweepKind) {
-        let was_used = self.reader.first_uses.lock().contains_key(&table.oid);
+    /// `copy` is what an earlier transaction had seen when it copied them.
+    pub(super) fn sweep_at_commit(
+        &self,
+        table: &Arc<Table>,
+        rows: &Snapshot,
+        kind: SweepKind,
+        copy: Option<Arc<DotSet>>,
+    ) {
+        let was_used = copy.is_some() || self.reader.first_uses.lock().contains_key(&table.oid);
         let sweep = Sweep {
             table: Arc::clone(table),
             seen: rows.stored.clone(),
-            late: self.late_writes(table.oid, &rows.stored),
+            late: self.writes_after_copy(table.oid, copy, &rows.stored),
             was_used,
             kind,
         };

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Location, RowId, TableId};
+use siding_store::{ColumnId, DotSet, Location, RowId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility};
 
 use super::commit::SweepKind;
@@ -269,6 +269,11 @@ impl Transaction {
 
     /// Deletes every row. The caller sees to foreign keys.
     pub fn truncate(&self, table: Oid) -> Result<()> {
+        self.remove_rows(table, self.seen_by_preceding_copy(table))
+    }
+
+    /// The same, where `copy` is what an earlier transaction had seen when it copied them.
+    pub(super) fn remove_rows(&self, table: Oid, copy: Option<Arc<DotSet>>) -> Result<()> {
         self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
         let table = self
             .catalog()
@@ -282,7 +287,7 @@ impl Transaction {
         if let Some(participant) = &self.state.lock().participant {
             participant.footprint.lock().write(table.oid, None);
         }
-        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete);
+        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete, copy);
         Ok(())
     }
 
@@ -463,6 +468,9 @@ impl Transaction {
     }
 
     fn record(&self, change: Change, version: RowVersion) -> Result<()> {
+        if change.new.is_some() {
+            self.note_written_values();
+        }
         let catalog = self.catalog();
         let version = self.with_marks(&catalog, change, version)?;
         let version = self.with_meant_parents(&catalog, change, version)?;
