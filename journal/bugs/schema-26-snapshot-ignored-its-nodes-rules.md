@@ -10,5 +10,5 @@ DDL moves a transaction on to the newest schema, peers' changes included.
 
 **Tests.** The three cases of SCHEMA-26.
 
-**Cost.** Such a writer gets 40001 if it uses a table that was rewritten since its snapshot, where PostgreSQL shows that table as empty.
-That includes a plain INSERT: `snapshot_cannot_insert_into_a_table_that_was_rewritten` is expected to fail.
+**Cost.** Such a writer gets 40001 if it reads a table that was rewritten since its snapshot, where PostgreSQL shows that table as empty.
+A plain INSERT got that too, until PROM-51 was fixed: see `snapshot_cannot_insert_into_a_table_that_was_rewritten`.

@@ -515,7 +515,6 @@ def snapshot_casts_values_that_its_nodes_migration_had_replaced(f):
     f.expect(got in ([("1.435",)], []), f"snapshot: 1.435 was read as {got}")
 
 
-@expected_failure
 @case("promise", "PROM-51")
 def insert_fails_after_its_own_nodes_using(f):
     """D12: another session converts a column with USING after a snapshot was taken. An INSERT that reads nothing must succeed, as in PostgreSQL."""

@@ -1259,7 +1259,25 @@ def redefined_sequence_repeats_late_keys_without_an_index(f):
     f.expect(not (state := depot.state("INSERT INTO notes DEFAULT VALUES")), f"no-collision: an insert gets {state}")
 
 
-@expected_failure
+@case("promise", "SCHEMA-26")
+def snapshot_obeys_the_keys_of_a_table_that_was_rewritten(f):
+    """An insert into a table that was converted after the snapshot meets the converted keys. It cannot read or update half of the change."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["UPDATE visits SET seen = 6", "ALTER TABLE visits ALTER id TYPE int USING id + 100"])
+        conn.execute("INSERT INTO visits VALUES (1, 7) ON CONFLICT DO NOTHING; SAVEPOINT s")
+        got = []
+        for sql in ("INSERT INTO visits VALUES (101, 7)", "INSERT INTO visits VALUES (101, 7) ON CONFLICT (id) DO UPDATE SET seen = visits.seen + 1",
+                    "INSERT INTO visits SELECT id + 1, seen FROM visits", "UPDATE visits SET seen = 0", "WITH gone AS (DELETE FROM visits RETURNING 9) INSERT INTO notes TABLE gone"):
+            got.append(ask(conn, sql))
+            conn.execute("ROLLBACK TO s")
+        conn.execute("COMMIT")
+    f.expect(got == ["ERROR 23505", *["ERROR 40001"] * 4], f"refuses: {got}")
+    f.expect((got := answer(node, "TABLE visits ORDER BY id")) == [("1", "7"), ("101", "6")], f"inserts: {got}")
+
+
 @case("promise", "SCHEMA-26")
 def snapshot_cannot_insert_into_a_table_that_was_rewritten(f):
     """Another session rewrites a table after a REPEATABLE READ snapshot was taken. An insert into it must succeed, as in PostgreSQL."""

@@ -262,9 +262,20 @@ impl Prepared {
         plans[0].clone()
     }
 
+    /// Whether it reads a table's rows from its snapshot. An INSERT checks its target's keys against the newest rows.
+    fn scans(&self, table: Oid) -> bool {
+        let mut is_read = false;
+        self.bound.plan.walk(&mut |node| {
+            is_read |= matches!(&node.step, Step::Scan(scan) | Step::Fetch(scan) if scan.slots.table.oid == table)
+        });
+        is_read
+    }
+
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
-        let tables = self.bound.uses.locks.iter().map(|(oid, _)| *oid);
+        let locks = self.bound.uses.locks.iter();
+        let read = locks.filter(|(oid, mode)| *mode != TableLock::RowExclusive || self.scans(*oid));
+        let tables = read.map(|(oid, _)| *oid);
         host.transaction().require_readable(&snapshot, tables)?;
         let running = Running::new(self.plan(host, &snapshot, &parameters), |planned| {
             Execution::new(planned, host, snapshot, parameters, None)
