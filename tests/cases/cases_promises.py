@@ -499,7 +499,25 @@ def snapshot_shows_half_of_its_own_nodes_migration(f):
     f.expect(after == before, f"snapshot: {before} was read as {after}")
 
 
-@expected_failure
+@case("wrong", "PROM-50")
+def snapshot_reads_values_that_a_narrower_type_cannot_hold(f):
+    """B9: another session makes values fit and narrows their type. An older snapshot reads them as they were. A wider type does not even stop its updates."""
+    node = f.add("alone")
+    changes = [("bigint", "5000000000", "int"), ("varchar(9)", "123456", "varchar(3)"), ("numeric(9, 1)", "12345.6", "numeric(3, 1)"), ("numeric(9, 3)", "1.435", "numeric(9, 1)")]
+    for old, value, new in changes:
+        node.run(["DROP TABLE IF EXISTS gauges", f"CREATE TABLE gauges (width {old})", f"INSERT INTO gauges VALUES ('{value}')"])
+        with connect(node.port) as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            node.run(["UPDATE gauges SET width = '1'", f"ALTER TABLE gauges ALTER width TYPE {new}"])
+            f.expect((got := reader.execute("SELECT width::text FROM gauges").fetchall()) == [(value,)], f"snapshot: {value} was read as {got}")
+    for old, new in ("int", "bigint"), ("varchar(3)", "varchar(9)"), ("numeric(3, 1)", "numeric(9, 1)"), ("int", "text"):
+        node.run(["DROP TABLE gauges", f"CREATE TABLE gauges (width {old})", "INSERT INTO gauges VALUES ('1')"])
+        with connect(node.port) as writer:
+            writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            node.rows(f"ALTER TABLE gauges ALTER width TYPE {new}")
+            f.expect(writer.execute("UPDATE gauges SET width = '2'").rowcount == 1, f"updates: no row was found after {old} became {new}")
+
+
 @case("wrong", "PROM-50")
 def snapshot_casts_values_that_its_nodes_migration_had_replaced(f):
     """B9: another session turns metres into millimetres and then casts the column to int. An older snapshot must not read 1.435 as 1."""

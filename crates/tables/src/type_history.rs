@@ -29,7 +29,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use siding_store::ColumnId;
 use siding_values::{
-    Category, Coercion, Context, Error, Expr, Result, Settings, Type, Value, cell, error,
+    Category, Coercion, Context, Error, Expr, Result, Settings, Type, Value, can_coerce, cell,
+    error,
 };
 
 use crate::catalog::Oid;
@@ -123,6 +124,11 @@ impl Conversion {
         self.formula.is_none() && matches!(self.method, Method::Relabel | Method::Replay(..))
     }
 
+    /// Whether it may round, cut or refuse a value, as from `numeric` or `bigint` to `integer`.
+    fn may_lose_values(&self) -> bool {
+        self.method != Method::Fence && !holds_all_values(&self.from, &self.to)
+    }
+
     /// A definition may be a peer's, and must not make reading panic.
     pub fn is_well_formed(&self) -> bool {
         let reads_one_column = match &self.method {
@@ -131,6 +137,20 @@ impl Conversion {
         };
         reads_one_column && self.id.get() < CONVERSION_IDS
     }
+}
+
+/// Whether each value of the type `from` has a counterpart of its own in `to`.
+fn holds_all_values(from: &Type, to: &Type) -> bool {
+    if to.as_domain().is_some() {
+        return from.is(to);
+    }
+    let from = from.base();
+    if from.is(to) {
+        let scale = |ty: &Type| ty.precision_and_scale().map(|(_, scale)| scale);
+        let is_wider = (0..=to.typmod()).contains(&from.typmod()) && scale(from) == scale(to);
+        return to.typmod() < 0 || is_wider;
+    }
+    to.typmod() < 0 && (to.is(&Type::TEXT) || can_coerce(from, to, Coercion::Implicit))
 }
 
 /// All of a column's conversions. It depends on the set of them alone.
@@ -330,6 +350,13 @@ impl TypeHistory {
     pub fn formulas(&self) -> impl Iterator<Item = Formula> {
         let converting = self.steps.iter().filter(|it| it.method != Method::Fence);
         converting.filter_map(|it| it.formula)
+    }
+
+    /// Whether a step that `earlier` lacks may round, cut or refuse a value.
+    pub fn narrows_since(&self, earlier: &Self) -> bool {
+        let is_new = |step: &Conversion| earlier.steps.iter().all(|it| it.id != step.id);
+        let mut steps = self.steps.iter();
+        steps.any(|step| is_new(step) && step.may_lose_values())
     }
 
     /// How many steps have converted the values by this formula.
