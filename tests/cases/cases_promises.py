@@ -562,7 +562,28 @@ def no_label_fits_between_two_concurrent_ones(f):
     f.expect(not (state := depot.state(f"ALTER TYPE urgency ADD VALUE 'today' BEFORE '{third}'")), f"label: {state}")
 
 
-@expected_failure
+@case("promise", "PROM-17")
+def action_lists_a_child_that_arrives_meanwhile(f):
+    """D18, D41: a peer's new child arrives while a referential action waits in a trigger. The statement succeeds, and the child is listed."""
+    depot, tablet = f.pair("CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN coalesce(NEW, OLD); END $$")
+    for n, (action, sql) in enumerate([("DELETE CASCADE", "DELETE FROM {}"), ("DELETE SET NULL", "DELETE FROM {}"), ("UPDATE CASCADE", "UPDATE {} SET id = 2")]):
+        depot.run([f"CREATE TABLE assets{n} (id int PRIMARY KEY)", f"CREATE TABLE parts{n} (id int PRIMARY KEY, asset int REFERENCES assets{n} ON {action})",
+                   f"INSERT INTO assets{n} VALUES (1)", f"INSERT INTO parts{n} VALUES (1, 1)",
+                   f"CREATE TRIGGER linger BEFORE DELETE OR UPDATE ON parts{n} FOR EACH ROW EXECUTE FUNCTION linger()"])
+        f.sync()
+        states = []
+        with connect(depot.port) as gate:
+            gate.execute("SELECT pg_advisory_lock(1)")
+            (statement := threading.Thread(target=lambda: states.append(depot.state(sql.format(f"assets{n}"))))).start()
+            f.require(until(lambda: depot.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60), "the trigger waits")
+            tablet.rows(f"INSERT INTO parts{n} VALUES (2, 1)")
+            f.sync()
+        statement.join()
+        f.expect(states == [None], f"cascade: ON {action} got {states}")
+        orphans = f"SELECT row_data->>'id' FROM siding.conflicts WHERE table_name = 'parts{n}'"
+        f.expect(until(lambda: depot.rows(orphans) == [("2",)], 60), f"listed: after ON {action} there is {depot.rows(orphans)}")
+
+
 @case("promise", "PROM-17")
 def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     """D18, D41: a peer's new child arrives while ON DELETE CASCADE runs. The DELETE must take it, or leave it listed, or get 40001, and not 23503."""
