@@ -13,5 +13,6 @@ passes over what got past the lock after the transaction had read the table. Tho
 
 **Cost.** Checking a new constraint takes two more look-ups for each row, if such a merge has been seen.
 
-**What is left.** A late delete of a parent can still fail a new foreign key, with nothing changed.
-`merged_delete_of_a_parent_fails_a_new_foreign_key` is expected to fail.
+**A late delete of a parent**, or a late change of its key, could still fail a new foreign key. A child now passes if its parent was there when the transaction had locked and read
+the parents, and a peer has taken it away since. It is listed. The tests are `merged_delete_of_a_parent_fails_a_new_foreign_key` and
+`new_foreign_key_lists_the_children_of_parents_that_went_late`.

@@ -1231,7 +1231,22 @@ def dropped_function_behind_a_kept_one_blocks_inserts(f):
     f.expect(not (state := north.state("INSERT INTO gauges VALUES (1435)")), f"usable: a valid insert gets {state}")
 
 
-@expected_failure
+@case("stuck", "SCHEMA-25")
+def new_foreign_key_lists_the_children_of_parents_that_went_late(f):
+    """A tablet deletes one parent and renumbers another during a migration. Their children are listed, but an older orphan still fails the new key."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE bridges (id int PRIMARY KEY)", "CREATE TABLE surveys (bridge int)",
+                           "INSERT INTO bridges VALUES (1), (2), (3)", "INSERT INTO surveys VALUES (1), (2), (3), (4)")
+    add = "ALTER TABLE surveys ADD FOREIGN KEY (bridge) REFERENCES bridges"
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; LOCK TABLE bridges, surveys; TABLE bridges; TABLE surveys; SAVEPOINT s")
+        tablet.run(["DELETE FROM bridges WHERE id = 1", "UPDATE bridges SET id = 20 WHERE id = 2"])
+        f.sync()
+        depot.rows("INSERT INTO notes VALUES ('busy')")
+        got = [ask(admin, sql) for sql in (add, "ROLLBACK TO s", "DELETE FROM surveys WHERE bridge = 4", add, "COMMIT")]
+    f.expect((got[0], got[-1]) == ("ERROR 23503", "COMMIT"), f"finishes: {got}")
+    arrives(f, depot, "SELECT row_data->>'bridge' FROM siding.conflicts ORDER BY 1", [("1",), ("2",)])
+
+
 @case("stuck", "SCHEMA-25")
 def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
     """A tablet's delete of a parent arrives while a migration holds both tables, and another session commits. The new foreign key must not fail for it."""

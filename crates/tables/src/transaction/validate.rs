@@ -8,14 +8,16 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use siding_store::ColumnId;
 use siding_values::{Context, Error, Expr, Result, Value, bail};
 
 use super::Transaction;
 use crate::catalog::*;
 use crate::conflicts::listed::{Listed, Rule};
 use crate::errors::{Violation, vanished};
-use crate::keys::{Membership, Reference};
+use crate::keys::{Link, Membership, Reference};
 use crate::layout::depends_on_row_alone;
+use crate::snapshot::Snapshot;
 
 impl Transaction {
     /// To be called once `definition` has taken the place of `old` in the transaction's catalog.
@@ -257,10 +259,28 @@ impl Transaction {
                     found.insert(key.clone());
                     Ok(())
                 }
+                Reference::Key if self.has_lost_parent_late(&latest, &link, &key)? => {
+                    self.state.lock().keeps_notes = true;
+                    Ok(())
+                }
                 Reference::Key | Reference::Impossible => Err(link.missing_parent(catalog, row)),
             },
         )?;
         self.adopt_all_children(link)
+    }
+
+    /// Whether a parent had this key, until a peer's delete or update got past the transaction's lock.
+    fn has_lost_parent_late(&self, latest: &Snapshot, link: &Link, key: &[u8]) -> Result<bool> {
+        let Some(late) = self.writes_past_lock(link.parent.oid, &latest.stored) else {
+            return Ok(false);
+        };
+        let Some(parent) = self.overlay(late.first.clone()).parent(link, key)? else {
+            return Ok(false);
+        };
+        let columns = link.key.parent_columns.iter();
+        let mut cells = Vec::from_iter(columns.map(|it| link.parent.columns[*it].storage.cell));
+        cells.push(ColumnId::DELETED);
+        late.has_decided(latest, link.parent, parent, &cells)
     }
 }
 
