@@ -438,7 +438,22 @@ def late_child_leaves_a_parent_that_has_come_back(f):
     f.agree([depot, tablet], [query])
 
 
-@expected_failure
+@case("promise", "PROM-13")
+def repeated_parse_waits_for_a_change_of_type(f):
+    """B1, D12: a session sends an INSERT that it has sent before, and waits for ALTER TYPE. Its parameter gets the new type."""
+    node = f.add("alone")
+    node.rows("CREATE TABLE assets (size text)")
+    with connect(node.port) as migration, connect(node.port) as writer:
+        insert = lambda: writer.pgconn.exec_params(b"INSERT INTO assets VALUES ($1)", [b"488"]).error_field(ord("C"))  # noqa: E731
+        states = [insert()]
+        migration.execute("BEGIN; ALTER TABLE assets ALTER size TYPE numeric USING size::numeric")
+        (statement := threading.Thread(target=lambda: states.append(insert()))).start()
+        until(lambda: node.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60)
+        migration.execute("COMMIT")
+        statement.join()
+    f.expect(states == [None, None], f"insert: {states}")
+
+
 @case("promise", "PROM-13")
 def parameter_keeps_its_type_from_before_a_lock(f):
     """B1, D12: an INSERT with an untyped parameter waits for ALTER TYPE. PostgreSQL takes the lock first, and so finds the new type."""

@@ -228,6 +228,20 @@ impl Prepared {
         Ok(is_current)
     }
 
+    /// Takes the table locks for a statement that is not to run yet, so that its parameters' types stay right.
+    /// False if the catalog has changed: then it must be prepared again.
+    pub fn reserve(&self, host: &dyn Host) -> Result<bool> {
+        for (relation, mode) in &self.bound.uses.locks {
+            host.transaction().reserve_table(*relation, *mode)?;
+        }
+        Ok(self.is_current(host))
+    }
+
+    /// The version of the schema that it was bound against.
+    pub fn catalog_version(&self) -> u64 {
+        self.bound.catalog.version()
+    }
+
     /// Whether it was bound against the schema that the transaction has now.
     pub fn is_current(&self, host: &dyn Host) -> bool {
         host.transaction().catalog().version() == self.bound.catalog.version()

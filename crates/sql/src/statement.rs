@@ -85,6 +85,12 @@ impl<'a> Inputs<'a> {
 }
 
 impl Statement {
+    /// Takes the locks that preparing it again would. False if that might give something else.
+    pub fn reserve(&self, runner: &Runner) -> Result<bool> {
+        let plan = self.plan.0.borrow().as_ref().map(|it| Rc::clone(&it.plan));
+        plan.map_or(Ok(false), |plan| plan.reserve(runner))
+    }
+
     /// The parameters' types as they are now. An enum or a domain may have been altered since it was prepared.
     pub fn current_types(&self, runner: &Runner) -> Cow<'_, [Type]> {
         let types = &self.parameter_types;
@@ -164,17 +170,24 @@ impl Runner {
             return Ok(statement);
         };
         if let Some(part) = planned_part(&tree) {
-            let (catalog_version, types) = (self.catalog().version(), statement.parameter_types);
             let parameters = Parameters {
-                types,
+                types: statement.parameter_types,
                 extensible: true,
                 ..Parameters::default()
             };
-            self.binding_call
-                .set(matches!(tree, ast::Statement::Call(_)));
-            let plan = Prepared::new(self, &part, &parameters);
-            self.binding_call.set(false);
-            let (plan, search_path) = (Rc::new(plan?), self.written_search_path());
+            let plan = loop {
+                self.binding_call
+                    .set(matches!(tree, ast::Statement::Call(_)));
+                let plan = Prepared::new(self, &part, &parameters);
+                self.binding_call.set(false);
+                let plan = plan?;
+                if plan.reserve(self)? {
+                    break Rc::new(plan);
+                }
+                self.check_interrupt()?;
+            };
+            let (catalog_version, search_path) =
+                (plan.catalog_version(), self.written_search_path());
             statement.parameter_types = plan.parameter_types().to_vec();
             statement.columns = plan.columns().map(<[_]>::to_vec);
             let types = statement.parameter_types.clone();

@@ -75,6 +75,9 @@ impl Session {
         let Some(statement) = self.templates.find_parse(runner, sql, parameter_types) else {
             return Ok(false);
         };
+        if !statement.reserve(runner)? {
+            return Ok(false);
+        }
         self.state
             .statements
             .borrow_mut()

@@ -195,6 +195,15 @@ impl Transaction {
         self.require_same_definition(relation, mode)
     }
 
+    /// Locks a relation for a statement that is only being prepared, and so does not count as using it yet.
+    pub fn reserve_table(&self, relation: Oid, mode: TableLock) -> Result<()> {
+        debug_assert!(mode < TableLock::Share, "stronger locks must be recorded");
+        if !identity::is_temporary(relation) {
+            self.acquire(Subject::Relation(relation), mode, Wait::Block)?;
+        }
+        Ok(())
+    }
+
     /// Whether no other transaction can lock or write a row of the table.
     pub(super) fn is_private(&self, table: &Table) -> bool {
         table.is_temporary()
