@@ -921,7 +921,7 @@ def reading_the_catalogs_takes_a_snapshots_new_column_away(f):
         conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()", "ALTER TABLE notes ADD pages int DEFAULT 3"])
         got = [ask(conn, sql) for sql in ("SELECT pages FROM notes", "SELECT count(*) > 0 FROM pg_class", "SELECT pages FROM notes")]
-    f.expect(got == [[("3",)], [("t",)], [("3",)]], f"as-postgresql: {got}")
+    f.expect(got == [[("3",)], [("True",)], [("3",)]], f"as-postgresql: {got}")
 
 
 @case("promise", "SCHEMA-26")
