@@ -911,7 +911,27 @@ def catalogs_show_a_snapshots_tables_after_a_rebuild(f):
         f.expect((got := [ask(reader, sql) for sql in steps]) == before, f"one-snapshot: {before} was read as {got}")
 
 
-@expected_failure
+@case("wrong", "SCHEMA-34")
+def snapshot_reads_rewritten_and_new_tables_in_turn(f):
+    """A reader goes to and fro between a table that was rewritten after its snapshot, the catalogs, and newer objects. Each answer stays the same."""
+    node, peer = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)", "INSERT INTO notes VALUES ('a')")
+    steps = {"TABLE notes": [("a", "3")], "TABLE visits": [("1", "5")], "TABLE fresh": [], "SELECT count(*) FROM pg_class WHERE relname = 'fresh'": [("0",)],
+             "SELECT two()": [("2",)], "SELECT body, seen FROM notes, visits": [("a", "5")], "SELECT pages FROM notes": [("3",)]}
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int DEFAULT 3", "CREATE TABLE fresh (n int)",
+                  "CREATE FUNCTION two() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'"])
+        for column in "author", "place":
+            for prepares, (sql, wanted) in itertools.product([False, False, True, True], steps.items()):
+                got = [tuple(map(str, row)) for row in conn.execute(sql, prepare=prepares)]
+                f.expect(got == wanted, f"one-snapshot: {sql} gives {got}")
+            f.sync()
+            peer.rows(f"ALTER TABLE notes ADD {column} text")
+            f.sync()
+        conn.execute("TABLE visits")
+        f.expect((got := ask(conn, "INSERT INTO fresh VALUES (1)")) == "INSERT 0 1", f"as-postgresql: {got}")
+
+
 @case("wrong", "SCHEMA-34")
 def reading_the_catalogs_takes_a_snapshots_new_column_away(f):
     """One table is rewritten after a snapshot, and another gets a column. A read of the catalogs must not make that column unknown."""

@@ -95,6 +95,40 @@ impl Prepared {
         ))
     }
 
+    /// Calls `bind` under the schema that suits the statement.
+    ///
+    /// A reader whose node has rewritten a table since its snapshot needs the snapshot's schema for that table, and for
+    /// the catalogs. For other tables it takes the newest, as in PostgreSQL.
+    pub fn under_fitting_schema(host: &dyn Host, bind: impl Fn() -> Result<Self>) -> Result<Self> {
+        let transaction = host.transaction();
+        if !transaction.has_two_schemas() {
+            return bind();
+        }
+        transaction.take_newer_schema();
+        let newer = match bind().ok().filter(|plan| plan.can_read_snapshot(host)) {
+            Some(plan) if !plan.bound.uses.locks.is_empty() => return Ok(plan),
+            // One with no table may be asking about names and OIDs that it has from the catalogs.
+            newer => newer,
+        };
+        transaction.take_snapshots_schema();
+        match (bind(), newer) {
+            (Err(_), Some(newer)) => {
+                transaction.take_newer_schema();
+                Ok(newer)
+            }
+            (older, _) => older,
+        }
+    }
+
+    fn can_read_snapshot(&self, host: &dyn Host) -> bool {
+        let Bound { catalog, uses, .. } = &self.bound;
+        let mut tables = uses.locks.iter().filter_map(|(oid, _)| catalog.table(*oid));
+        // A writer takes the newest schema in any case.
+        uses.writes
+            || !uses.reads_catalogs
+                && tables.all(|table| host.transaction().can_read_snapshot(table))
+    }
+
     /// Binds `SELECT expression`, for [`Self::evaluate`]. With a `target`, the result is cast to it as if assigned.
     pub fn expression(
         host: &dyn Host,

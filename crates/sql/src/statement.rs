@@ -88,6 +88,7 @@ impl Statement {
     /// Takes the locks that preparing it again would. False if that might give something else.
     pub fn reserve(&self, runner: &Runner) -> Result<bool> {
         let plan = self.plan.0.borrow().as_ref().map(|it| Rc::clone(&it.plan));
+        let plan = plan.filter(|_| !runner.transaction.has_two_schemas());
         plan.map_or(Ok(false), |plan| plan.reserve(runner))
     }
 
@@ -178,7 +179,9 @@ impl Runner {
             let plan = loop {
                 self.binding_call
                     .set(matches!(tree, ast::Statement::Call(_)));
-                let plan = Prepared::new(self, &part, &parameters);
+                let plan = Prepared::under_fitting_schema(self, || {
+                    Prepared::new(self, &part, &parameters)
+                });
                 self.binding_call.set(false);
                 let plan = plan?;
                 if plan.reserve(self)? {
@@ -273,6 +276,7 @@ impl Runner {
                 (self.catalog().version(), &self.written_search_path());
             let is_good = |cached: &&CachedPlan| {
                 cached.catalog_version == catalog_version
+                    && !self.transaction.has_two_schemas()
                     && cached.search_path == *search_path
                     && cached.types == inputs.types
             };
@@ -288,12 +292,13 @@ impl Runner {
                 None => {
                     let steps_left = || self.step_limit.as_ref().map(StepLimit::left);
                     let before = steps_left();
-                    let plan = Rc::new(bind(&inputs.parameters())?);
+                    let plan = Prepared::under_fitting_schema(self, || bind(&inputs.parameters()));
+                    let plan = Rc::new(plan?);
                     // Working out a check's constants takes steps, and their count must not
                     // depend on which rows this node has judged before.
                     if steps_left() == before {
                         inputs.cache.0.replace(Some(CachedPlan {
-                            catalog_version,
+                            catalog_version: plan.catalog_version(),
                             search_path: search_path.clone(),
                             types: inputs.types.to_vec(),
                             plan: plan.clone(),

@@ -134,7 +134,7 @@ impl Template {
     }
 
     fn start(&self, runner: &Runner, arguments: &[Value]) -> Result<Option<Results>> {
-        if !self.plan.lock(runner)? {
+        if runner.transaction.has_two_schemas() || !self.plan.lock(runner)? {
             return Ok(None);
         }
         runner.start_if_current(Rc::clone(&self.plan), arguments)
