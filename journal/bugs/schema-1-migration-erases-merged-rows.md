@@ -32,4 +32,5 @@ a copy that was only meant as a backup lists all that peers have written since.
 **What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows elsewhere, and later removes
 them; and a client reads a table for a report, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever deleted. The same goes for
 a DELETE that follows other writes or comes from another session, and for a copy on another depot. PostgreSQL loses other sessions' writes in all of these too.
-A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups.
+A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups. The copy of a table of under 100 rows may be one too, and is forgotten
+after a week unless its transaction ran DDL. Batches count as one copy only within one session.

@@ -1150,6 +1150,44 @@ def drop_remembers_a_copy_in_batches_across_a_restart(f):
     arrives(f, depot, "SELECT row_data->>'id', row_data->>'mm', row_data->>'_deleted' FROM siding.conflicts ORDER BY 1", [("1", "7002", None), ("2", None, "true")])
 
 
+@case("loss", "SCHEMA-1")
+def drop_lists_what_came_after_the_copy_of_an_empty_table(f):
+    """A table is still empty when it is copied, so that the copy writes nothing. A later drop must list what has arrived since."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE rebuilt (id int, mm int)")
+    depot.rows("INSERT INTO rebuilt TABLE readings")
+    tablet.rows("INSERT INTO readings VALUES (2, 7001)")
+    f.sync()
+    depot.rows("DROP TABLE readings")
+    expect_kept(f, depot, ["7001"], "rebuilt")
+
+
+@case("loss", "SCHEMA-1")
+def drop_goes_by_a_whole_copy_although_a_part_was_copied_since(f):
+    """A table is copied, a tablet's update arrives, and another session copies half of the rows. A drop must still list the update."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 400) i")
+    with connect(depot.port) as admin, connect(depot.port) as clerk:
+        admin.execute("CREATE TABLE rebuilt AS TABLE readings")
+        tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+        f.sync()
+        clerk.execute("CREATE TABLE report AS SELECT * FROM readings WHERE id > 200")
+        admin.execute("DROP TABLE readings")
+    expect_kept(f, depot, ["7002"], "rebuilt")
+
+
+@case("held", "SCHEMA-1")
+def archiving_in_rounds_lists_nothing(f):
+    """One session archives most of a table and deletes those rows, again and again. What arrived between two rounds was copied, and is not listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int)", "CREATE TABLE archive (id int)", "INSERT INTO readings VALUES (0)")
+    steps = ["INSERT INTO archive SELECT * FROM readings WHERE id > 0", "DELETE FROM readings WHERE id > 0"]
+    with connect(depot.port) as job:
+        for statements in steps, steps, ["; ".join(steps)], ["; ".join(steps)], steps:
+            tablet.rows("INSERT INTO readings SELECT generate_series(1, 9)")
+            f.sync()
+            for sql in statements:
+                job.execute(sql)
+    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+
+
 @case("held", "SCHEMA-1")
 def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
     """A second copy has what the first one missed, and a look-up is no copy. Nor does a copy concern other sessions' deletes, or other columns."""

@@ -269,6 +269,7 @@ impl Transaction {
 
     /// Deletes every row. The caller sees to foreign keys.
     pub fn truncate(&self, table: Oid) -> Result<()> {
+        self.state.lock().copies.thinned.insert(table);
         self.remove_rows(table, self.seen_by_preceding_copy(table))
     }
 
@@ -468,9 +469,7 @@ impl Transaction {
     }
 
     fn record(&self, change: Change, version: RowVersion) -> Result<()> {
-        if change.new.is_some() {
-            self.note_written_values();
-        }
+        self.note_written_row(change);
         let catalog = self.catalog();
         let version = self.with_marks(&catalog, change, version)?;
         let version = self.with_meant_parents(&catalog, change, version)?;
