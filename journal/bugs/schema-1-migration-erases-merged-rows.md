@@ -26,10 +26,13 @@ and each column that it copied (`tables/src/transaction/copies.rs`). A DROP on t
 do so if the copy was their session's last write. The tests are `copy_and_drop_in_two_transactions_destroys_merged_rows`, `removal_in_a_later_transaction_lists_what_the_copy_missed`,
 `drop_remembers_a_copy_in_batches_across_a_restart` and the control `removal_lists_nothing_that_a_copy_had_or_never_wanted`.
 
+A copy through the client, such as Django's `RunPython`, counts if one transaction queries and then fills what its session has last created
+(`drop_lists_what_a_copy_through_the_client_missed`).
+
 That commit reads all of the node's heads, unless nothing was merged into the table since its last copy. The record is a new kind of key in the node's own space. A DROP long after
 a copy that was only meant as a backup lists all that peers have written since.
 
-**What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows elsewhere, and later removes
+**What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows in some older place or outside, and later removes
 them; and a client reads a table for a report, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever deleted. The same goes for
 a DELETE that follows other writes or comes from another session, and for a copy on another depot. PostgreSQL loses other sessions' writes in all of these too.
 A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups. The copy of a table of under 100 rows may be one too, and is forgotten

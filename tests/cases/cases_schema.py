@@ -1174,6 +1174,24 @@ def drop_goes_by_a_whole_copy_although_a_part_was_copied_since(f):
     expect_kept(f, depot, ["7002"], "rebuilt")
 
 
+@case("loss", "SCHEMA-1")
+def drop_lists_what_a_copy_through_the_client_missed(f):
+    """As Django does, one session creates, copies through the client and drops, in three transactions. What arrives before the drop is listed."""
+    depot, tablet = f.pair(*[f"CREATE TABLE {name} AS SELECT 1 AS id, 10 AS mm" for name in ("readings", "gaps", "unread")])
+    migrations = [("readings", "ALTER TABLE readings ADD depth int", "UPDATE readings SET depth = 10 WHERE id = 1", "ALTER TABLE readings DROP mm"),
+                  ("gaps", "CREATE TABLE rebuilt (id int, mm int)", "INSERT INTO rebuilt VALUES (1, 10)", "DROP TABLE gaps"),
+                  ("unread", "CREATE TABLE unused (id int)", "UPDATE unread SET mm = 11", "DROP TABLE unread")]
+    for table, create, fill, drop in migrations:
+        with connect(depot.port) as admin:
+            for sql in create, "BEGIN", f"SELECT id, mm FROM {table}", fill, "COMMIT":
+                admin.execute(sql)
+            f.sync()
+            tablet.rows(f"UPDATE {table} SET mm = 7002")
+            f.sync()
+            admin.execute(drop)
+    arrives(f, depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gaps", "7002"), ("readings", "7002")])
+
+
 @case("held", "SCHEMA-1")
 def archiving_in_rounds_lists_nothing(f):
     """One session archives most of a table and deletes those rows, again and again. What arrived between two rounds was copied, and is not listed."""

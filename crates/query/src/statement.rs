@@ -258,6 +258,8 @@ impl Prepared {
         let is_current = self.is_current(host);
         if is_current && let Some(copying) = &self.copying {
             transaction.note_copying(copying);
+        } else if is_current && transaction.may_be_migrating() {
+            transaction.note_query(&copying::of_result(&self.bound));
         }
         Ok(is_current)
     }

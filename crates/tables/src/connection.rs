@@ -49,6 +49,8 @@ pub(crate) struct State {
     pub advisory: HashMap<(AdvisoryKey, bool), u64>,
     pub current_values: HashMap<Oid, i64>,
     pub last_sequence: Option<Oid>,
+    /// The tables and columns that the session has last created, each with its table. It may go on to fill them.
+    pub last_created: BTreeMap<Oid, Oid>,
 }
 
 /// The shared count of memory is left alone for changes smaller than this.
