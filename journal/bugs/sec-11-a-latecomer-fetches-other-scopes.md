@@ -12,6 +12,4 @@ depots' late edits into conflicts, and the time of enrolment would have refused 
 the honest side.
 
 **Cost, and what is left.** The membership has a new statement, of about 150 bytes for each tablet. A tablet's write to a row that was born unscoped
-costs one more read on arrival. **Left, as SEC-19:** only the sender is judged, since an honest mate must not be refused for what it passes on. So a
-thief can still delete or claim a row through a mate that lacks one of its scopes, or put the write among another node's new rows. Rows that reached a depot unscoped
-after the rule, and tables whose rule was changed again before the tablet joined, are as open as before (SEC-26). Live sets were SEC-24.
+costs one more read on arrival. What was left is in the pages of SEC-19, SEC-24 and SEC-26.

@@ -138,6 +138,14 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
         for fragment in document.fragments() {
             wanted.push((deleted, fragment[0].scope));
         }
+        // A mate that has only the global fragment must be able to tell that the row was the
+        // deleter's. A tablet could otherwise delete any row that was once unscoped.
+        let is_news_there = document
+            .cell_in(ScopeId::GLOBAL, ColumnId::DELETED)
+            .is_none();
+        if is_news_there && document.has_fragment(ScopeId::GLOBAL) {
+            informed.push(ScopeId::GLOBAL);
+        }
     }
 
     let mut copies = Vec::new();

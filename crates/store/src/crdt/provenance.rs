@@ -95,7 +95,19 @@ impl<'a> Link<'a> {
         })
     }
 
-    pub(crate) fn target(self) -> ScopeId {
+    /// The node on whose word alone the chain begins: a depot, or one that says that it found the row
+    /// in the global scope. Each later signer needed the right to a scope that the row had reached.
+    pub fn sponsor(self) -> Option<NodeId> {
+        let is_opening =
+            |step: &SignedMove| [ScopeId::DEPOTS, ScopeId::GLOBAL].contains(&step.from);
+        self.moves()
+            .filter(is_opening)
+            .last()
+            .map(|step| step.signer)
+    }
+
+    /// The scope that the row was moved to.
+    pub fn target(self) -> ScopeId {
         let bytes = self.0.last_chunk().expect("a link ends with a scope");
         ScopeId(u64::from_be_bytes(*bytes))
     }
@@ -179,11 +191,16 @@ impl Document {
     pub fn departure_from(&self, scopes: &ScopeSet) -> Option<Version> {
         let departure = self.cell_in(ScopeId::GLOBAL, ColumnId::RELOCATION)?;
         let is_theirs = |scope: ScopeId| scope != ScopeId::GLOBAL && scopes.contains(scope);
-        let has_been_theirs = self.cells().iter().any(|cell| {
-            is_theirs(cell.scope) || Link::of(cell).is_some_and(|link| is_theirs(link.target()))
-        });
+        let has_been_theirs = self.scopes_visited().any(is_theirs);
         (!has_been_theirs && self.scope() != Some(ScopeId::GLOBAL))
             .then(|| departure.version.transaction())
+    }
+
+    /// The scopes where this row is known to have lived, with repeats.
+    pub fn scopes_visited(&self) -> impl Iterator<Item = ScopeId> {
+        let links = self.cells().iter().filter_map(Link::of);
+        let fragments = self.fragments().map(|fragment| fragment[0].scope);
+        fragments.chain(links.map(Link::target))
     }
 
     /// Whether `cell` is a write that this row's fragment lacks.
@@ -312,12 +329,16 @@ impl Mover<'_> {
         }
         let root = row.value(ColumnId::LOCATION).and_then(Location::decode);
         let birthplace = root.map_or(to, |root| root.scope);
-        if self.holdings.contains(birthplace) && key.row.is_born_in(birthplace) {
+        let link = row
+            .signed_links()
+            .filter(|link| self.holdings.contains(link.target()))
+            .min_by_key(|link| link.0.len());
+        // Any tablet can say that it found a row in the global scope, so a latecomer is not believed.
+        let has_better_proof = birthplace == ScopeId::GLOBAL && link.is_some();
+        if self.holdings.contains(birthplace) && key.row.is_born_in(birthplace) && !has_better_proof
+        {
             return Some(birthplace.0.to_be_bytes().to_vec());
         }
-        row.signed_links()
-            .filter(|link| self.holdings.contains(link.target()))
-            .min_by_key(|link| link.0.len())
-            .map(|link| link.0.to_vec())
+        link.map(|link| link.0.to_vec())
     }
 }

@@ -7,15 +7,18 @@
 //! Only what the sender answers for is held against it: its own lanes, and cells for places that are
 //! behind a head. What it passes on from an older mate counts, and so does its own work on those rows.
 //!
+//! A mate sees only some of the scopes where a row has lived. So an honest tablet's batch brings the
+//! proof that the row came to one of its own: a move has its link, and a delete is given one.
+//!
 //! A live set can delete such rows too. That part of it is [ignored](spare_other_scopes).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::{Cell, Item, NodeId, RowKey, ScopeId, ScopeSet, Store, TableId, Version};
+use siding_store::{Item, Link, NodeId, RowKey, ScopeId, ScopeSet, Store, TableId, Version};
 
 use crate::authority::{Authority, Review};
 use crate::error::Result;
-use crate::reconcile::sets::{is_within, position};
+use crate::reconcile::sets::position;
 use crate::staging::payload::StagedRows;
 
 const REFUSAL: &str = "it writes a row of another scope, which was given its scope before this node \
@@ -24,9 +27,17 @@ const REFUSAL: &str = "it writes a row of another scope, which was given its sco
 /// One row, the transaction that took it out of the global scope, and the node that has written it.
 type LateEdit = (RowKey, Version, NodeId);
 
+/// One row, a scope that it has lived in, and the node on whose word that rests. There is none if this
+/// node knew it already.
+type Stay = (RowKey, ScopeId, Option<NodeId>);
+
 /// The late edits of one transfer.
 #[derive(Clone, Default)]
-pub(crate) struct LateEdits(BTreeSet<LateEdit>);
+pub(crate) struct LateEdits {
+    edits: BTreeSet<LateEdit>,
+    /// The sender's scopes are known for sure only with the whole batch, which may widen them.
+    stays: BTreeSet<Stay>,
+}
 
 /// The tablet that a transfer comes from.
 pub(crate) struct Tablet {
@@ -60,43 +71,67 @@ impl LateEdits {
         }
         let is_behind_head =
             item.place.position <= position(&snapshot, (item.scope, item.place.writer))?;
-        match author.filter(|_| !is_behind_head) {
-            None => _ = self.0.insert((key, departure, sender.node)),
-            // The row may have lived in a scope of the sender's that this node cannot see. Of what
-            // the sender does to it there, only a delete reaches the global scope.
-            Some(_)
-                if !is_within(&sender.scopes, snapshot.holdings())
-                    && !edits_in_global_scope(item) => {}
-            Some(author) => _ = self.0.insert((key, departure, author)),
+        let author = author.filter(|_| !is_behind_head).unwrap_or(sender.node);
+        self.edits.insert((key, departure, author));
+        for scope in stored.scopes_visited() {
+            self.stays.insert((key, scope, None));
+        }
+        for link in item.cells.iter().filter_map(Link::of) {
+            if let Some(sponsor) = link.sponsor() {
+                self.stays.insert((key, link.target(), Some(sponsor)));
+            }
         }
         Ok(())
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.edits.is_empty()
     }
 
     /// Takes `other` in, and says how much memory that adds.
     pub(crate) fn merge(&mut self, other: Self) -> usize {
-        let bytes = 2 * size_of::<LateEdit>() * other.0.len();
-        self.0.extend(other.0);
-        bytes
+        let bytes =
+            size_of::<LateEdit>() * other.edits.len() + size_of::<Stay>() * other.stays.len();
+        self.edits.extend(other.edits);
+        self.stays.extend(other.stays);
+        2 * bytes
     }
 
     /// Fails if `sender` alone has written some row that it can never have had.
-    pub(crate) fn check(&self, sender: NodeId, membership: &dyn Review) -> Result<(), String> {
-        let mut departures = BTreeSet::from_iter(self.0.iter().map(|(_, departure, _)| *departure));
+    pub(crate) fn check(
+        &self,
+        sender: NodeId,
+        authority: &dyn Authority,
+        membership: &dyn Review,
+    ) -> Result<(), String> {
+        let mut departures = BTreeSet::from_iter(self.edits.iter().map(|(_, it, _)| *it));
         departures.retain(|departure| membership.has_joined_after(sender, *departure));
-        let mut mates = BTreeSet::from_iter(self.0.iter().map(|(.., author)| *author));
-        mates.retain(|author| !membership.is_same_device(sender, *author));
+        if departures.is_empty() {
+            return Ok(());
+        }
+        let mut others = BTreeSet::from_iter(self.edits.iter().map(|(.., author)| *author));
+        others.extend(self.stays.iter().filter_map(|(.., sponsor)| *sponsor));
+        others.retain(|node| !membership.is_same_device(sender, *node));
+        let mut own_scopes = BTreeSet::from_iter(self.stays.iter().map(|(_, scope, _)| *scope));
+        own_scopes.retain(|scope| {
+            *scope != ScopeId::GLOBAL
+                && membership.check_writer(sender, *scope).is_ok()
+                && !authority.has_lapsed(&sender, &ScopeSet::only([*scope]))
+        });
 
-        let edits = Vec::from_iter(
-            self.0
-                .iter()
-                .filter(|(_, departure, _)| departures.contains(departure)),
-        );
-        for row in edits.chunk_by(|one, next| one.0 == next.0) {
-            if !row.iter().any(|(.., author)| mates.contains(author)) {
+        let mut excused = BTreeSet::new();
+        for (key, _, author) in &self.edits {
+            if others.contains(author) {
+                excused.insert(key);
+            }
+        }
+        for (key, scope, sponsor) in &self.stays {
+            if own_scopes.contains(scope) && sponsor.is_none_or(|it| others.contains(&it)) {
+                excused.insert(key);
+            }
+        }
+        for (key, departure, _) in &self.edits {
+            if departures.contains(departure) && !excused.contains(key) {
                 return Err(REFUSAL.to_owned());
             }
         }
@@ -143,10 +178,4 @@ pub(crate) fn spare_other_scopes(
         })?;
     }
     Ok(())
-}
-
-fn edits_in_global_scope(item: &Item) -> bool {
-    let is_edit =
-        |cell: &Cell| cell.column.is_location() || (cell.column.is_user() && !cell.erased);
-    item.scope == ScopeId::GLOBAL && item.cells.iter().any(is_edit)
 }

@@ -1,0 +1,28 @@
+# SEC-19: a tablet that joined after a table was scoped deleted or claimed other scopes' rows through a mate
+
+**How it showed.** A thief gave a mate deletes for the rows of which both have only stubs, and the depot took them from the mate. With a scope in common it could
+claim the rows for that one.
+
+**Cause.** A mate that lacked one of the sender's scopes could not tell whether a row had lived there, and so let it pass.
+
+**Fix.** The honest side now brings proof, and the exception is gone. A delete that is copied into the global scope takes the signed link to the row's last scope
+with it. A tablet that moves a once-unscoped row extends the link by which it got the row, where it used to say that it had found it in the global scope. A link
+counts only if its chain begins with another node's word. The sender's scopes are judged with the whole batch, so a mate that has not heard of a wider scope no
+longer refuses an honest delete there, as it could before.
+
+**Tests.** `a_tablet_that_joins_after_a_table_was_scoped_cannot_delete_other_scopes_through_a_mate` and
+`a_latecomer_cannot_claim_other_scopes_for_one_that_it_shares_with_a_mate`. The honest side is
+`a_latecomer_delivers_moves_and_deletes_of_its_own_rows_through_a_mate`.
+
+**Cost.** A deleted row that was once unscoped and has moved again has one more cell in the global scope, of about 110 bytes for each step, which shows every
+node the id of its last scope. No format changed.
+
+**What is left.** Two ways remain. Neither can be closed while rows are not signed one by one and no honest tablet may be refused.
+
+- The thief relays another node's new head, and puts the write among that node's rows. A depot or an older tablet that had not heard of the rule may really have
+  made that write. It had no reason to sign it, so the two batches are the same, byte for byte.
+- The thief gives the write to a mate that lacks the rule, or the rows, such as a new one. The thief can leave the rule out, so the mate cannot know. The depot
+  can see whose write it is, but the mate's own work comes in the same snapshot and would be refused with it for good.
+  `a_latecomer_cannot_delete_other_scopes_through_a_mates_first_copy` shows this, and is expected to fail.
+
+The way round in docs/security.md, which gives the rows new ids, closes both.
