@@ -1,11 +1,13 @@
-# SEC-26: after a second scope rule, a latecomer can still fetch a table's earlier rows (open)
+# SEC-26: after a second scope rule, a latecomer could still fetch a table's earlier rows
 
-**How it shows.** A table with rows is given a scope rule, and then another that moves them again. A tablet that joins afterwards, with altered software, can take the rows of
+**How it showed.** A table with rows was given a scope rule, and then another that moved them again. A tablet that joined afterwards, with altered software, could take the rows of
 other scopes into its own, as in SEC-11.
 
-**Cause.** Whoever admits a tablet states only each table's present rule, and the rows left the global scope with the earlier one.
+**Cause.** Whoever admitted a tablet stated only each table's present rule, and the rows had left the global scope with the earlier one.
 
-**Why it is open.** The present rule could stand for any departure with an earlier version. But a late row may be moved by a depot whose clock is behind, and
-an honest tablet that had that row would then be refused. A definition would have to keep its earlier rules.
+**Fix.** Each change of a rule leaves an empty cell of its own in the table's definition, and an admission states the transactions of all those cells. That covers
+two depots that change a rule at once, and a parent table that has been dropped since. No clock comes into it.
 
-**Test.** `a_tablet_that_joins_after_a_second_scope_rule_cannot_fetch_other_scopes`, which is expected to fail.
+**Test.** `a_tablet_that_joins_after_a_second_scope_rule_cannot_fetch_other_scopes`.
+
+**Cost.** The disk format has that new cell. An admission reads every definition once, and grows by four bytes for each change of a rule.

@@ -152,6 +152,13 @@ impl Transaction {
         if heading.kind == ObjectKind::Function && is_dropped(oid) {
             cells.insert(stored::REVIVED, stored::to_bytes(&true));
         }
+        // Rows that this change takes out of the global scope are known by it under any later rule.
+        if heading.kind == ObjectKind::Table && old.is_some() && cells.contains_key(&stored::SCOPE)
+        {
+            let store = self.database().store();
+            let change = (store.node().0, store.snapshot().sequence());
+            cells.insert(stored::scoping_marker(&change), Vec::new());
+        }
         if old.is_none() && heading.is_part() {
             let last = catalog
                 .objects
