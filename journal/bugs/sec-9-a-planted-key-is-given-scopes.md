@@ -8,8 +8,12 @@ key got back the scopes that had been taken from the first.
 **Fix.** Scopes go to keys in good standing, or to revoked ones if there is none. If one of several has taken its invite from another key, the call
 asks for a key. A change of scopes also ties the invite to its holder for good.
 
-**Tests.** `a_key_under_another_tablets_name_is_not_given_that_tablets_scopes`, and the two tests after it.
+A tablet that no depot had vouched for could also rewrite the record of its own name. An honest record is signed by whoever admitted the node, so the call
+asks for a key as well if a record is signed by the node itself, or by another key of its invite.
 
-**Cost, and what is left.** The membership has a new statement, `holder`. A node that no depot has vouched for can still change its own name, and then
-looks like an emptied namesake, as does whoever steals an unused invite.
-`a_tablet_that_renames_itself_is_not_given_its_namesakes_scopes` is expected to fail.
+**Tests.** `a_key_under_another_tablets_name_is_not_given_that_tablets_scopes`, the two tests after it, and
+`a_tablet_that_renames_itself_is_not_given_its_namesakes_scopes`.
+
+**Cost, and what is left.** The membership has a new statement, `holder`. Whoever steals an unused invite can join under any name, and so can a stolen tablet
+that meets a member which has never heard of it. The record is then just that of a tablet which was emptied and enrolled again, for which the name must stand
+for both keys. An invite names nobody, so no node can tell the two apart. `siding.nodes` lists both keys, and the call takes a key.

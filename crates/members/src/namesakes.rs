@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::NodeId;
 
+use crate::certificate::Claim;
+use crate::layout::{Kind, node_row};
 use crate::{Error, Member, Refusal, Result, Roster};
 
 /// An error lists no more keys than this.
@@ -86,6 +88,7 @@ impl Roster {
     ///
     /// A stolen tablet can certify further keys with its invite, under any name. Such a key has either
     /// lost the invite, and is left out, or has taken it from another, and must be asked for by its key.
+    /// So must one that has renamed itself.
     pub(crate) fn named_for_scopes(&self, name: &str) -> Result<BTreeSet<NodeId>> {
         let named = self.named(name)?;
         let (mut standing, mut revoked) = (BTreeSet::new(), BTreeSet::new());
@@ -98,6 +101,9 @@ impl Roster {
                 Some((certificate, None)) => {
                     standing.insert(node);
                     is_disputed |= self.is_disputed(certificate.claim.invite, node)?;
+                    if self.is_self_named(&certificate.claim)? {
+                        return Err(shared_name(name, &named));
+                    }
                 }
                 Some((_, Some(Refusal::Revoked))) => _ = revoked.insert(node),
                 _ => {}
@@ -114,6 +120,20 @@ impl Roster {
             Err(Error::Invalid(
                 "the node of that name has lost its invite to another; give its key (see siding.nodes)",
             ))
+        }
+    }
+
+    /// Whether only the node's own word is on record for its name. An honest one is written down by
+    /// whoever admits it.
+    fn is_self_named(&self, claim: &Claim) -> Result<bool> {
+        let record = self.document(node_row(claim.node))?;
+        if record.cell(Kind::Vouched.column(&claim.invite)).is_some() {
+            return Ok(false);
+        }
+        let witnessed = record.cell(Kind::Witnessed.column(&claim.invite));
+        match witnessed.and_then(|cell| cell.seal.as_ref()) {
+            Some(seal) => self.share_an_invite(claim.node, seal.signer),
+            None => Ok(true),
         }
     }
 }
