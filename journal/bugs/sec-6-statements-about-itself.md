@@ -7,8 +7,12 @@
 **Fix.** The review joins once for each row. A node may state only a namesake that is in the fleet, and that it has relinquished terms that it was on.
 An invite that many keys have claimed is read once for each roster, and not once for each key.
 
-**Tests.** `many_statements_about_itself_do_not_stop_a_depots_merges`.
+A thief could still list any number of shut-out keys, or of admissions. A batch is now refused if its sender, with all the keys of its invite, has signed more
+than 16 MB of the membership, or more than 16 keys for one invite (`members/src/allowance.rs`). The count is of what the node has, whoever brought it. Every
+statement must be signed by a member, even one that proves itself, so that somebody answers for it.
 
-**Cost, and what is left.** A thief can still list any number of shut-out keys under its invite, within its quota. Each costs every node a row for
-good, and time in proportion.
-`a_tablet_cannot_list_shut_out_keys_without_end` is expected to fail.
+**Tests.** `many_statements_about_itself_do_not_stop_a_depots_merges` and `a_tablet_cannot_list_shut_out_keys_without_end`.
+
+**Cost, and what is left.** A batch with a new statement of its sender's has the membership read once, unless the sender may invite. Each node that has not
+heard of the thief's statements can take one allowance, and passes it on: to refuse that node would be to refuse its own work. Whoever has two tablets can pass
+one's statements on with the other.

@@ -11,6 +11,7 @@
 //! [`Roster`] reads the membership, [`Membership`] changes it, and [`Review`] checks the changes that peers send.
 
 mod admission;
+mod allowance;
 mod bookings;
 mod certificate;
 mod disowning;

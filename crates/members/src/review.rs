@@ -79,7 +79,7 @@ impl Review {
     /// Fails unless the signer of each cell of this catalog item may write it.
     pub fn check_item(&self, item: &Item) -> Result<()> {
         for cell in &item.cells {
-            if !self.allows(item.key, cell)? {
+            if !self.allows(item.key, cell)? || !self.is_by_member(cell)? {
                 return Err(Error::Denied(match takes_schema_right(item.key.table) {
                     true => "a change of the schema is signed by a node that may not make one",
                     false => "a change of the membership is signed by a node that may not make one",
@@ -87,6 +87,24 @@ impl Review {
             }
         }
         Ok(())
+    }
+
+    /// Fails if these arriving items take `sender` beyond its [allowance](crate::allowance). Unlike
+    /// the other verdicts, this one depends on who brings them.
+    pub fn check_allowance(&self, sender: NodeId, items: &[&Item]) -> Result<()> {
+        if items.is_empty() || self.rights_ever(sender)?.members {
+            return Ok(());
+        }
+        crate::allowance::check(&self.roster, sender, items)
+    }
+
+    /// A statement that proves itself still needs a signer who answers for it. That is asked only once
+    /// all have been taken in, since two nodes may have recorded each other.
+    fn is_by_member(&self, cell: &Cell) -> Result<bool> {
+        let Some(seal) = &cell.seal else {
+            return Ok(false);
+        };
+        Ok(fleet_of(seal.signer) == self.fleet || !self.standings(seal.signer)?.is_empty())
     }
 
     /// Fails unless `node` is or was a member that may write in `scope`.

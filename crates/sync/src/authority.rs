@@ -110,6 +110,11 @@ pub trait Review: Send + Sync {
     /// Whether those who signed the cells of this catalog item may write it.
     fn check_item(&self, item: &Item) -> Result<(), String>;
 
+    /// Whether `sender` may add these catalog items to all that it has stated before.
+    fn check_allowance(&self, _sender: NodeId, _items: &[&Item]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
 

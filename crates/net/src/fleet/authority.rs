@@ -390,6 +390,10 @@ impl siding_sync::Review for Verdicts {
         self.ask(|review| review.check_item(item))
     }
 
+    fn check_allowance(&self, sender: NodeId, items: &[&Item]) -> Result<(), String> {
+        self.ask(|review| review.check_allowance(sender, items))
+    }
+
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
         self.ask(|review| review.check_writer(node, scope))
     }
