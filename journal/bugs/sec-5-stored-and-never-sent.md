@@ -11,12 +11,13 @@ item for each place. Cells that come for a place which another row has, or which
 (`store/src/write/room.rs`). They are not refused, since an honest mate may be the one that brings them.
 
 Heads cannot be deleted, and a new node keeps them all in memory, so a tablet may also bring a node only 16 MB of its own for each of its scopes
-(`sync/src/staging/head_allowance.rs`).
+(`sync/src/staging/head_allowance.rs`). At first each node counted only what the tablet had brought itself, so each mate gave it a fresh allowance. A node now
+counts every head that it merges against its signer, and still refuses only the signer's own batches.
 
-**Tests.** The three in `hostile/poison.rs`, `many_large_heads_do_not_stop_the_fleet` and `a_tablet_cannot_make_heads_without_end`.
+**Tests.** The three in `hostile/poison.rs`, `many_large_heads_do_not_stop_the_fleet`, `a_tablet_cannot_make_heads_without_end` and
+`a_tablet_cannot_make_further_heads_through_a_mate`.
 
-**Cost, and what is left.** One more look-up for each head that is sent, each that a tablet brings, and each item that arrives from behind a head; and
-a local key for each tablet. Two batches that bring different rows for one *new* place were SEC-20. **Left:**
-two signed cells that a thief has put at one place on two nodes both spread, but those nodes'
-fingerprints go on differing; and a thief gets the allowance of heads anew from each mate that it reaches, which then passes them on.
-`a_tablet_cannot_make_further_heads_through_a_mate` shows the second, and is expected to fail.
+**Cost, and what is left.** One more look-up for each head that is sent or merged, and each item that arrives from behind a head; and
+a local key for each node whose heads have been merged. Two batches that bring different rows for one *new* place were SEC-20. **Left:**
+a mate that has not heard of the thief's heads, or has them only from a seed, can take one allowance, and passes it on. To refuse that mate would be to refuse its own work.
+And two signed cells that a thief has put at one place on two nodes both spread, but those nodes' fingerprints go on differing.

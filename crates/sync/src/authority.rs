@@ -41,11 +41,6 @@ pub trait Authority: Send + Sync {
         false
     }
 
-    /// Stands for this peer's enrolment, which it cannot shed by changing its key.
-    fn seat(&self, peer: &NodeId) -> u64 {
-        u64::from_be_bytes(*peer.0.first_chunk().expect("a key has 32 bytes"))
-    }
-
     /// Whether this catalog item may be taken from this peer. Unlike a [`Review`]'s verdict, this
     /// one may change.
     fn check_sender(&self, _peer: &NodeId, _item: &Item) -> Result<(), String> {
@@ -126,6 +121,11 @@ pub trait Review: Send + Sync {
     /// Whether whoever has one of these keys can have made the other.
     fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
         one == other
+    }
+
+    /// Stands for this node's enrolment, which it cannot shed by changing its key.
+    fn seat(&self, node: NodeId) -> u64 {
+        u64::from_be_bytes(*node.0.first_chunk().expect("a key has 32 bytes"))
     }
 
     /// Whether `siding.release` has given up on this scope and writer, up to this position or

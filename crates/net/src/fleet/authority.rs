@@ -193,10 +193,6 @@ impl siding_sync::Authority for Authority {
         })
     }
 
-    fn seat(&self, peer: &NodeId) -> u64 {
-        self.member(*peer).map_or(0, |member| member.seat)
-    }
-
     fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
         let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
             return Ok(());
@@ -406,6 +402,11 @@ impl siding_sync::Review for Verdicts {
     fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
         self.ask(|review| review.roster().share_an_invite(one, other))
             .unwrap_or(true)
+    }
+
+    fn seat(&self, node: NodeId) -> u64 {
+        let member = self.ask(|review| review.roster().member(node));
+        member.ok().flatten().map_or(0, |member| member.seat)
     }
 
     fn is_released(&self, need: &Dependency) -> bool {

@@ -92,31 +92,20 @@ fn apply(
     let transfers = Vec::from_iter(claimed.iter().map(|(transfer, _)| transfer));
     let verdict = match find_forbidden(&*replica.authority, &transfers) {
         Some(forbidden) => Err(forbidden),
-        None => head_allowance::charge(store, &*replica.authority, &transfers),
+        None => head_allowance::check(store, &*replica.authority, &transfers),
     };
-    let charges = match verdict {
-        Ok(charges) => charges,
-        Err((culprit, error)) => {
-            // The others may have counted on it, so they are judged again.
-            let outcome = |id| (id == culprit).then(|| TransferState::Failed(error.clone()));
-            inbox.lock().stop_applying(std::mem::take(claimed), outcome);
-            return Err(error);
-        }
-    };
+    if let Err((culprit, error)) = verdict {
+        // The others may have counted on it, so they are judged again.
+        let outcome = |id| (id == culprit).then(|| TransferState::Failed(error.clone()));
+        inbox.lock().stop_applying(std::mem::take(claimed), outcome);
+        return Err(error);
+    }
 
     let clear_cache = || replica.chunks.clear(store.snapshot().sequence());
     let may_withdraw = transfers.iter().any(|it| it.requirements.may_withdraw);
     // Without an outcome, the batch would be tried again for ever, and `siding.peers` would not say why.
-    let attempt = AssertUnwindSafe(|| {
-        merge(
-            store,
-            &*replica.authority,
-            claimed,
-            gained,
-            &charges,
-            clear_cache,
-        )
-    });
+    let attempt =
+        AssertUnwindSafe(|| merge(store, &*replica.authority, claimed, gained, clear_cache));
     let attempt = || catch_unwind(attempt).unwrap_or(Err(Error::MergePanicked));
     let merged = if may_withdraw {
         replica.blobs.keep_through_withdrawal(attempt)
