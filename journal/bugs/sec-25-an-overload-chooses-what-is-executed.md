@@ -10,6 +10,5 @@ foreign code (SEC-7), but its result was executed as the administrator's own.
 
 **Test.** The case `overload_chooses_what_an_administrator_executes`.
 
-**Cost, and what is left.** An honest overload has the same effect, and the error says what to do. A procedure that executes the text of a table, or of a
-function of the schema that it calls on purpose, still trusts whoever may write those.
+**Cost, and what is left.** An honest overload has the same effect, and the error says what to do. Functions of other names were SEC-30.
 One that commits between making the text and executing it is refused too: see `overload_chooses_what_a_procedure_executes_after_a_commit`.

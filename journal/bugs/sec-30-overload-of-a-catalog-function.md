@@ -4,9 +4,13 @@
 
 **Cause.** The fix of SEC-25 looked for the name in only one of the three libraries of built-in functions.
 
-**Fix.** It looks at all that is in `pg_catalog`.
+A writer could do the same by overloading or replacing one of the administrator's own functions.
 
-**Test.** The case `overload_of_a_catalog_function_chooses_what_is_executed`.
+**Fix.** The check looks at all that is in `pg_catalog`. And once the client's own code has called another's function of any name, each text that the
+transaction goes on to `EXECUTE` runs as foreign code. It can do all else, but changes neither roles nor the fleet.
 
-**Cost, and what is left.** As for SEC-25. A procedure that executes what a function of the schema returns also trusts whoever may overload or replace that one.
-That is open: `overload_of_an_administrators_function_chooses_what_it_executes`.
+**Tests.** The cases `overload_of_a_catalog_function_chooses_what_is_executed`, `overload_of_an_administrators_function_chooses_what_it_executes` and
+`replaced_function_chooses_what_an_administrator_executes`.
+
+**Cost, and what is left.** Such an `EXECUTE` is refused even if its text owes nothing to that function, and the error says why. Statements that are written out
+are not affected. An administrator who executes the text of a table or a view still trusts whoever may write it, as in PostgreSQL: that is what the procedure asks for.

@@ -271,7 +271,6 @@ def overload_of_a_catalog_function_chooses_what_is_executed(f):
     f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
 
 
-@expected_failure
 @case("hole", "SEC-30")
 def overload_of_an_administrators_function_chooses_what_it_executes(f):
     """The same for a function that the administrator wrote. A writer may replace that one too."""
@@ -280,6 +279,24 @@ def overload_of_an_administrators_function_chooses_what_it_executes(f):
     with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
         attempt(app, "CREATE FUNCTION command(varchar) RETURNS text RETURN 'ALTER ROLE app SUPERUSER'")
         attempt(administrator, "DO $$ BEGIN EXECUTE command('x'::varchar); END $$")
+    f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
+
+
+@case("hole", "SEC-30")
+def replaced_function_chooses_what_an_administrator_executes(f):
+    """A procedure executes what its helper returns. That works until a writer replaces the helper, by whatever way the text goes."""
+    depot = f.add("depot")
+    depot.run([*APP, "CREATE FUNCTION command() RETURNS text IMMUTABLE RETURN 'CREATE ROLE honest'",
+               "CREATE PROCEDURE run(text) LANGUAGE plpgsql AS 'BEGIN COMMIT; EXECUTE $1; END'"])
+    with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        f.expect(attempt(administrator, "CALL run(command())") is None, "own: the administrator's own text was refused")
+        for text in ("ALTER ROLE app SUPERUSER", "DO $x$ BEGIN ALTER ROLE app SUPERUSER; END $x$", "SELECT 1; SELECT siding.create_invite()"):
+            app.execute(f"CREATE OR REPLACE FUNCTION command() RETURNS text IMMUTABLE RETURN '{text}'")
+            state = attempt(administrator, "CALL run(command())")
+            f.expect(state == "42501", f"refused: {text} gave {state}")
+        app.execute("CREATE OR REPLACE FUNCTION command() RETURNS text RETURN 'CREATE TABLE t (id int)'")
+        state = attempt(administrator, "DO $$ BEGIN EXECUTE command(); CREATE ROLE written_out; END $$")
+        f.expect(state is None, f"honest: a text that administers nothing, and a statement that is written out, gave {state}")
     f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
 
 

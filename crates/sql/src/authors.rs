@@ -79,10 +79,14 @@ impl Runner {
     /// An administrator's procedure runs `EXECUTE format('CREATE ROLE %I', name)`. A writer creates a
     /// `format(text, text)`, which matches better than the built-in one, and so chooses what is executed.
     /// A transaction that has called such a function by a built-in name can therefore administer no more.
+    ///
+    /// A writer can as well overload or replace any function of the schema. So whatever the function's
+    /// name, the texts that the transaction goes on to `EXECUTE` count as another's code.
     pub fn note_call(&self, function: &Function) {
         if self.runs_foreign_code.get() || self.impostor.borrow().is_some() {
             return;
         }
+        self.has_called_foreign_code.set(true);
         let is_built_in = [builtins(), functions::library(), system::functions()]
             .into_iter()
             .flat_map(|library| library.named(&function.name))
@@ -115,10 +119,15 @@ impl Runner {
         if !self.runs_foreign_code.get() {
             return Ok(());
         }
-        let error = error!(
+        let mut error = error!(
             INSUFFICIENT_PRIVILEGE,
             "a trigger, a view, a default, a check or another role's function cannot {action}"
         );
+        if self.has_called_foreign_code.get() {
+            error = error.with_detail(
+                "Nor can an EXECUTE in a transaction that has called such a function, which may have chosen its text.",
+            );
+        }
         Err(error.with_hint(
             "Run the statement directly, or from a function that a superuser has created on this node or on a depot.",
         ))

@@ -60,6 +60,8 @@ pub struct Runner {
     pub runs_foreign_code: Cell<bool>,
     /// Another's function that has a built-in one's name, and that the client's own code has [called](Self::note_call).
     pub impostor: RefCell<Option<String>>,
+    /// Whether the client's own code has [called](Self::note_call) any function of another's.
+    pub has_called_foreign_code: Cell<bool>,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
@@ -115,6 +117,7 @@ impl Runner {
             // With no client, all that runs is the schema's.
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
             impostor: RefCell::default(),
+            has_called_foreign_code: Cell::new(false),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             running: RefCell::default(),

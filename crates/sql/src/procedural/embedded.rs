@@ -325,18 +325,21 @@ impl Frame<'_> {
                 let last = statements
                     .pop()
                     .ok_or_else(|| Error::unsupported("EXECUTE of an empty string"))?;
-                for parsed in statements {
-                    self.runner
-                        .execute(
-                            &parsed.statement?,
-                            Inputs::new(&PlanCache::default(), &types, &values),
-                        )?
-                        .finish(self.runner)?;
-                }
-                return work(
-                    &last.statement?,
-                    Inputs::new(&PlanCache::default(), &types, &values),
-                );
+                let runner = self.runner;
+                return runner.foreign_if(runner.has_called_foreign_code.get(), || {
+                    for parsed in statements {
+                        runner
+                            .execute(
+                                &parsed.statement?,
+                                Inputs::new(&PlanCache::default(), &types, &values),
+                            )?
+                            .finish(runner)?;
+                    }
+                    work(
+                        &last.statement?,
+                        Inputs::new(&PlanCache::default(), &types, &values),
+                    )
+                });
             }
         };
         work(&sql.statement, self.inputs(sql))
