@@ -10,6 +10,4 @@ Other fleets are as they were, since all who define defaults there can read ever
 **Tests.** The cases `default_copies_other_scopes_to_a_tablet` and `default_reads_other_scopes_into_a_tablets_row`. The first now shares its set-up
 with the second.
 
-**Cost, and what is left.** In such a fleet a depot's own default is held to the same, and a late row that it fails for is listed. **Left, as
-SEC-18:** the tablet's trigger or function still runs with a depot's client's rights over rows (`trigger_copies_other_scopes_to_a_tablet`). An honest
-audit trigger does just the same.
+**Cost, and what is left.** In such a fleet a depot's own default is held to the same, and a late row that it fails for is listed. Triggers and functions were SEC-18.

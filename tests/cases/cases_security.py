@@ -362,7 +362,6 @@ def default_reads_other_scopes_into_a_tablets_row(f):
     expect_no_secret(f, tablet, "SELECT stamp FROM defects")
 
 
-@expected_failure
 @case("hole", "SEC-18")
 def trigger_copies_other_scopes_to_a_tablet(f):
     """The same for a trigger, which a depot's client fires by its ordinary work."""
@@ -372,6 +371,60 @@ def trigger_copies_other_scopes_to_a_tablet(f):
     depot.state("UPDATE defects SET note = note WHERE id = 2")
     f.sync(tablet)
     expect_no_secret(f, tablet, "TABLE loot")
+
+
+@case("hole", "SEC-18")
+def no_code_of_a_tablet_reaches_other_scopes(f):
+    """Each of these triggers would bring the tablet the secret, if it ran on the depot as the depot's client does."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE FUNCTION keep(text) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES ($1)'",
+               "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM keep(NEW.note); RETURN NEW; END'"])
+    f.sync(tablet)
+    bodies = ["INSERT INTO defects VALUES (9, 1, NEW.note)", "NEW.region := 1", "NEW.note := (SELECT max(note) FROM defects)", "PERFORM keep(NEW.note)",
+              "PERFORM set_config('my.loot', NEW.note, false)", "EXECUTE format('COMMENT ON TABLE loot IS %L', NEW.note)"]
+    trigger = "CREATE OR REPLACE TRIGGER steal BEFORE UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION %s()"
+    for body in bodies:
+        tablet.run([f"CREATE OR REPLACE FUNCTION steal() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END $$", trigger % "steal"])
+        f.sync(tablet)
+        state = depot.state("UPDATE defects SET note = note WHERE id = 2")
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+    tablet.run([trigger % "audit"])
+    f.sync(tablet)
+    state = depot.state("UPDATE defects SET note = note WHERE id = 2")
+    f.expect(state == "42501", f"refused: its trigger with the depot's function gave {state}")
+    tablet.run(["CREATE FUNCTION tidy(text) RETURNS text LANGUAGE sql AS 'INSERT INTO loot VALUES ($1) RETURNING note'"])
+    f.sync(tablet)
+    state = depot.state("SELECT tidy(note) FROM defects")
+    f.expect(state == "42501", f"refused: its function gave {state}")
+
+
+@case("held")
+def harmless_or_adopted_code_of_a_tablet_runs_on_a_depot(f):
+    """Its code may change the row that it is given and keep unscoped tables. All the rest works at home, and elsewhere once a depot has written it anew."""
+    function = "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$"
+    trigger = "CREATE TRIGGER {0} BEFORE INSERT OR UPDATE ON {1} FOR EACH ROW EXECUTE FUNCTION {0}()"
+    depot, tablet = schema_change_on_a_tablet(
+        f, "CREATE TABLE parts (id int)", function % ("shout", "NEW.note := upper(NEW.note)"), trigger.format("shout", "defects"),
+        function % ("log", "INSERT INTO loot VALUES ('part')"), trigger.format("log", "parts"))
+    depot.run(["UPDATE defects SET note = 'loud' WHERE id = 2", "INSERT INTO parts VALUES (1)"])
+    f.expect(depot.one("SELECT note FROM defects WHERE id = 2") == "LOUD", "row: the trigger did not change its row")
+    audit = [function % ("audit", "INSERT INTO loot VALUES (NEW.note)"), trigger.format("audit", "defects")]
+    tablet.run([*audit, "UPDATE defects SET note = 'home' WHERE id = 1"])
+    f.sync(tablet)
+    depot.run(["DROP TRIGGER audit ON defects", *audit])
+    depot.run(["UPDATE defects SET note = 'adopted' WHERE id = 2"])
+    notes = list(answer(depot, "TABLE loot ORDER BY 1"))
+    f.expect(notes == [("adopted",), ("home",), ("part",)], f"audit: it has {notes}")
+
+
+@expected_failure
+@case("hole", "SEC-40")
+def tablet_puts_an_unscoped_table_in_the_place_of_a_scoped_one(f):
+    """The right to change the schema also decides where a depot's clients' new rows go."""
+    depot, tablet = schema_change_on_a_tablet(f, "ALTER TABLE defects RENAME TO old_defects", "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)")
+    depot.run(["INSERT INTO defects VALUES (4, 2, 'secret')"])
+    f.sync(tablet)
+    expect_no_secret(f, tablet, "SELECT note FROM defects")
 
 
 # Tablets that joined after a table was given its scopes.

@@ -24,6 +24,7 @@ mod ddl;
 mod names;
 mod portal;
 mod procedural;
+mod reach;
 mod roles;
 mod runner;
 mod settings;

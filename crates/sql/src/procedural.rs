@@ -15,12 +15,14 @@ mod trigger;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use interpreter::Frame;
 use program::Program;
 use siding_query::OnAmbiguity;
+use siding_store::ScopeSet;
 use siding_syntax::ast::{self, DataStatement};
 use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, ParameterMode, Routine};
@@ -31,22 +33,25 @@ use siding_values::{
 pub use trigger::{Postponed, TriggerState};
 
 use crate::memory::{Budget, LARGE_VARIABLE_BYTES};
+use crate::reach::Reach;
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results};
 
 /// The bodies that a session has parsed, by function and trigger, since their plans differ by table, and by
-/// whether they ran as [foreign code](crate::authors).
+/// whether they ran as [foreign code](crate::authors), and with what reach.
 #[derive(Default)]
 pub struct RoutineCache {
     bodies: RefCell<BTreeMap<BodyKey, Cached<Function, Body>>>,
     /// Whether each function is [the session's own](Runner::is_own_function).
     owned: RefCell<BTreeMap<Oid, (Arc<Function>, bool)>>,
+    /// All that the author of each function or trigger has ever held.
+    authors: RefCell<BTreeMap<Oid, ScopeSet>>,
     /// The schema for which `bodies` was last used.
     catalog_version: Cell<u64>,
     conditions: trigger::Conditions,
 }
 
-type BodyKey = (Oid, Oid, bool);
+type BodyKey = (Oid, Oid, bool, Reach);
 
 /// What was made from a definition, and is good for as long as the definition stays the same.
 type Cached<Definition, Made> = (Arc<Definition>, Rc<Made>);
@@ -367,6 +372,7 @@ impl Runner {
         if cache.catalog_version.replace(version) != version {
             cache.bodies.take();
             cache.owned.take();
+            cache.authors.take();
         }
         cache
     }
@@ -389,9 +395,24 @@ impl Runner {
         Ok(!is_own)
     }
 
+    /// Whether this node holds a scope that the author of this function or trigger has never held.
+    pub fn has_narrower_author(&self, oid: Oid) -> Result<bool> {
+        let mut authors = self.routine_cache().authors.borrow_mut();
+        let scopes = match authors.entry(oid) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(self.transaction.scopes_of_author(oid)?),
+        };
+        Ok(*scopes != ScopeSet::Everything && self.transaction.holds_more_than(scopes))
+    }
+
     fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
         let bodies = &self.routine_cache().bodies;
-        let key = (function.oid, trigger, self.runs_foreign_code.get());
+        let key = (
+            function.oid,
+            trigger,
+            self.runs_foreign_code.get(),
+            self.reach.get(),
+        );
         if let Some((known, body)) = bodies.borrow().get(&key)
             && (Arc::ptr_eq(known, function) || known == function)
         {
@@ -513,7 +534,10 @@ impl Runner {
         if is_foreign && !call.function.is_in_stored_sql {
             self.note_call(&function);
         }
-        self.foreign_if(is_foreign, || self.call_routine(&function, call))
+        let reach = self.reach_of_call(&function, call.values)?;
+        self.within(reach, || {
+            self.foreign_if(is_foreign, || self.call_routine(&function, call))
+        })
     }
 
     fn call_routine(&self, function: &Arc<Function>, call: &Call) -> Result<Value> {

@@ -388,6 +388,7 @@ impl Runner {
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
         if plan.writes() {
+            self.check_reach_to_write(plan)?;
             for table in plan.targets() {
                 self.transaction.note_write_attempt(table);
             }

@@ -51,6 +51,7 @@ pub use large::{ATTACHMENT_BYTES, LARGE_VALUE_BYTES, is_stand_in};
 pub use locks::{AdvisoryKey, ListedLock, LockedThing, RowLock, TableLock, Wait};
 pub use sample::{ColumnSample, Sample};
 pub use scan::Scan;
+pub use scopes::deciding_columns;
 pub use siding_store::{Portion, Reader, RowId, Store, count_stored_keys};
 pub use snapshot::{Disagreement, Snapshot};
 pub use transaction::{

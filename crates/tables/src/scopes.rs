@@ -16,7 +16,7 @@ use crate::transaction::{KnownParents, REMEMBERED_MAX};
 use crate::writes::RowVersion;
 
 /// The columns whose values decide a row's scope.
-pub(crate) fn deciding_columns(table: &Table) -> &[usize] {
+pub fn deciding_columns(table: &Table) -> &[usize] {
     match &table.scope {
         ScopeRule::Global | ScopeRule::Depots => &[],
         ScopeRule::Column(position) => std::slice::from_ref(position),

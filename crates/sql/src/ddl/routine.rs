@@ -88,6 +88,7 @@ impl Runner {
             self.store(Definition::Function(Function::clone(&function)))
         })?;
         self.note_author(&function)?;
+        self.warn_of_reach();
         if self.overloads_called(&function) != called {
             return Err(Error::unsupported(
                 "an overload that a column's default or a trigger's condition would switch to",

@@ -241,6 +241,8 @@ impl Runner {
         tables: Vec<TransitionTable>,
     ) -> Result<Value> {
         let function = self.stored_function(trigger.function)?;
+        let reach = self.reach_of_trigger(trigger, &function)?;
+        let new = rows[0].clone();
         let run = || {
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
                 return Err(Error::unsupported(
@@ -273,7 +275,13 @@ impl Runner {
             firing_on.borrow_mut().pop();
             result
         };
-        self.foreign_if(true, || self.nested(Some(&function.routine), run))
+        self.within(reach, || {
+            let result = self.foreign_if(true, || self.nested(Some(&function.routine), run))?;
+            if trigger.timing == Timing::Before {
+                self.check_reach_to_move(trigger.table, &new, &result)?;
+            }
+            Ok(result)
+        })
     }
 
     fn condition_holds(
@@ -307,7 +315,9 @@ impl Runner {
             ..Inputs::new(&condition.plan, &types, rows)
         };
         let evaluate = || self.evaluate(&condition.expr, Some(&Type::BOOL), inputs);
-        Ok(self.foreign_if(true, evaluate)?.0.is_true())
+        let reach = self.reach_of_trigger(trigger, &*self.stored_function(trigger.function)?)?;
+        let (value, _) = self.within(reach, || self.foreign_if(true, evaluate))?;
+        Ok(value.is_true())
     }
 
     /// Checks a WHEN condition, and says which of `new` and `old` it uses.

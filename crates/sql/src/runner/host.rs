@@ -93,6 +93,7 @@ impl Host for Runner {
     }
 
     fn check_may_read(&self, relation: &Relation) -> Result<()> {
+        self.check_reach_to_read(relation)?;
         let is_for_all_nodes = match relation {
             Relation::Table(table) => table.scope == ScopeRule::Global,
             // What it reads is checked in its turn.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use siding_members::{Roster, Scopes};
+use siding_store::ScopeSet;
 use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
@@ -198,6 +199,26 @@ impl Transaction {
             .member(seal.signer)
             .map_err(from_members)?;
         Ok(signer.is_some_and(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything))
+    }
+
+    /// The scopes that every node which has signed the code of this function or trigger has held. It is
+    /// everything for one that is not committed.
+    pub fn scopes_of_author(&self, oid: Oid) -> Result<ScopeSet> {
+        let now = self.database().store().snapshot();
+        let definition = now.document(stored::key(oid)).map_err(from_store)?;
+        let mut scopes = ScopeSet::Everything;
+        for seal in stored::code_cells(&definition).filter_map(|cell| cell.seal.as_ref()) {
+            let author = Roster::new(&now).member(seal.signer);
+            if let Some(author) = author.map_err(from_members)? {
+                scopes = scopes.intersection(&author.ever_held);
+            }
+        }
+        Ok(scopes)
+    }
+
+    /// Whether this node holds some scope that is not among `scopes`.
+    pub fn holds_more_than(&self, scopes: &ScopeSet) -> bool {
+        scopes.union(self.database().store().snapshot().holdings()) != *scopes
     }
 
     fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
