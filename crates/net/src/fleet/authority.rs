@@ -171,14 +171,23 @@ impl siding_sync::Authority for Authority {
         })
     }
 
-    /// A depot may. A node that was given no depot to call has to trust the peers that it was given.
+    /// A depot may. A node that was given no depot to call has to trust the peers that it was given,
+    /// but only once a depot has signed for its commits there. Such a peer may be lost before it has delivered them.
     fn may_take_over(&self, peer: &NodeId) -> bool {
         let is_depot = |node: &NodeId| {
             self.rights(node)
                 .is_some_and(|rights| rights.read == ScopeSet::Everything)
         };
         let dialled = self.dialled.lock().clone();
-        is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
+        if is_depot(peer) {
+            return true;
+        }
+        if !dialled.contains(peer) || dialled.iter().any(is_depot) {
+            return false;
+        }
+        let is_safe = |node| is_depot(&node) && !self.has_left(&node);
+        self.rights(&self.store.node())
+            .is_some_and(|own| !self.store.has_unsynced_outside(&own.read, &is_safe))
     }
 
     fn may_go_back(&self, peer: &NodeId) -> bool {

@@ -312,6 +312,8 @@ impl Node {
             if self.store.note_heads(depot, &heads, only_given_up) {
                 self.replica.note_loss(depot);
             }
+            // A scope that is to be given up may have been waiting for this.
+            self.wakers.sessions.notify_one();
             if !other_runs.is_empty() && !is_stranger {
                 state.own = None;
             }

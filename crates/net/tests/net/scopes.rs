@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use siding_fleet::Link;
 use siding_members::Scopes;
 
 use crate::node::{Node, eventually, write};
@@ -78,6 +79,53 @@ fn a_tablet_gives_a_scope_up_to_a_regional_depot_only_if_it_calls_no_other_depot
     eventually("the other has given the old one to the depot", || {
         !near.has(1)
     });
+}
+
+/// The tablet hears through its only peer that it is to move, and that peer has no link to the depot.
+fn tablet_that_is_moved_behind_a_mate() -> (Node, Link, Node, Node) {
+    let depot = Node::founder();
+    depot.put(2, "4", "new region");
+    let uplink = depot.link();
+    let mate = depot.tablet("mate", &["3", "4"]).peers(&[uplink.address()]);
+    let mate = mate.listening().ready();
+    let link = mate.link();
+    let tablet = depot.tablet("tablet", &["3"]).peers(&[link.address()]);
+    let tablet = tablet.ready();
+    tablet.sync();
+    mate.sync();
+    link.cut();
+    tablet.put(3, "3", "the last write");
+    let membership = depot.network.membership();
+    membership
+        .set_scopes("tablet", &Scopes::only(["4"]))
+        .unwrap();
+    mate.sync();
+    uplink.cut();
+    let tablet = tablet.stop().peers(&[mate.address()]).ready();
+    eventually("the tablet has its new region", || {
+        tablet.has(2) && mate.has(3)
+    });
+    for _ in 0..3 {
+        tablet.sync();
+    }
+    (depot, uplink, mate, tablet)
+}
+
+#[test]
+fn the_last_writes_in_a_scope_outlive_the_mate_that_was_to_deliver_them() {
+    let (depot, _uplink, mate, tablet) = tablet_that_is_moved_behind_a_mate();
+    drop(mate);
+    let tablet = tablet.stop().peers(&[depot.address()]).ready();
+    eventually("the depot has the last write", || depot.has(3));
+    eventually("the tablet has given the scope up", || !tablet.has(3));
+}
+
+#[test]
+fn a_tablet_gives_a_scope_up_through_a_mate_once_a_depot_has_its_last_writes() {
+    let (depot, uplink, _mate, tablet) = tablet_that_is_moved_behind_a_mate();
+    uplink.heal();
+    eventually("the tablet has given the scope up", || !tablet.has(3));
+    assert!(depot.has(3));
 }
 
 #[test]
