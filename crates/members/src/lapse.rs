@@ -8,7 +8,7 @@
 //! before it. It limits whom *news* is taken from. What one depot has accepted, every other takes from it.
 //! Late news of an enrolment is made harmless rather than refused (`disowning.rs`).
 
-use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet, Store};
+use siding_store::{Cell, Item, NodeId, ScopeId, ScopeSet, Store, TableId};
 
 use crate::certificate::{Certificate, InviteId};
 use crate::disowning::{self, Verdict};
@@ -137,6 +137,10 @@ impl Roster {
         member: impl Fn(NodeId) -> Option<M>,
         now: u64,
     ) -> Result<Option<M>> {
+        // A depot lists lost attachments by itself, and an honest tablet may be the only one to have heard.
+        if item.key.table == TableId::LOST_BLOBS {
+            return Ok(None);
+        }
         for (cell, signer) in self.late_cells(item, (receiver, sender), member, now)? {
             if !matches!(self.judge_late(item.key, cell, now)?, Verdict::Harmless) {
                 return Ok(Some(signer));

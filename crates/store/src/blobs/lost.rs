@@ -8,13 +8,13 @@
 //! depot says that it lacks it. So two nodes that cannot reach each other do not take turns at
 //! listing it and taking it back.
 //!
-//! The entries are not signed, and any member can write one. So the list is only ever shown. Nothing
-//! that fetches, offers, evicts or collects a blob may depend on it.
+//! The entries are signed as the membership is, so no tablet can hide or fake one. Still, the list is
+//! only ever shown. Nothing that fetches, offers, evicts or collects a blob may depend on it.
 
 use super::BlobId;
 use crate::{Cell, ColumnId, Location, Result, RowId, RowKey, Snapshot, Store, TableId, Version};
 
-const LOST_BLOBS: TableId = TableId(24);
+const LOST_BLOBS: TableId = TableId::LOST_BLOBS;
 const BLOB: ColumnId = ColumnId::FIRST_USER;
 const IS_LOST: ColumnId = ColumnId(ColumnId::FIRST_USER.0 + 1);
 

@@ -18,6 +18,8 @@ pub struct TableId(pub u32);
 
 impl TableId {
     pub const FIRST_MEMBERSHIP: Self = Self(8);
+    /// The list of lost attachments. It is signed as the membership is, and takes the same right.
+    pub const LOST_BLOBS: Self = Self(12);
     pub const FIRST_SYSTEM: Self = Self(16);
     pub const FIRST_USER: Self = Self(64);
 

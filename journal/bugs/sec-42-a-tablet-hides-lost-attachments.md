@@ -1,0 +1,15 @@
+# SEC-42: a stolen tablet could hide or fake the entries of lost attachments, in any scope
+
+**How it showed.** The thief deleted an entry for another region's photograph, and no node listed the loss again.
+
+**Cause.** The list was an unsigned table of the global scope, although only depots have reason to write it.
+
+**Fix.** It is one of the signed tables now, and takes the right to change the membership. An entry still counts when its depot's rights have lapsed, or a tablet
+that had heard of it would be refused.
+
+**Test.** `it_cannot_hide_a_lost_attachment_of_another_scope`.
+
+**Cost.** The disk format and the protocol change: the list is table 12, not 24, and each cell has a signature.
+
+**What is left.** Every node has the list, so altered software can read the row id, hash and length of a lost attachment in any scope, though nothing of its row.
+An entry would have to follow its row between scopes. That has not been tried, and has no test.
