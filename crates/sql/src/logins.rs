@@ -2,6 +2,13 @@
 //!
 //! Roles belong to the node, and are kept in the store's local key space as one value. A password is kept only as a
 //! SCRAM verifier, from which it cannot be recovered.
+//!
+//! A damaged database is replaced by what can be read of it, which may be an earlier value: a dropped login would be
+//! back. So a spare copy is kept in a file, and counts if the database has been replaced since it was written.
+//!
+//! ```text
+//! | BLAKE3 of the rest: 32 | the database's replacement number: 8 | the roles |
+//! ```
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -16,6 +23,9 @@ use siding_tables::Transaction;
 use siding_values::{Error, Result, bail};
 
 const KEY: &[u8] = b"sql/roles";
+
+/// A file in the node's folder.
+const SPARE: &str = "logins";
 
 /// PostgreSQL's choice. Clients do this work at every connection.
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).expect("it is not zero");
@@ -184,8 +194,23 @@ pub struct Logins {
 
 impl Logins {
     pub fn open(store: Arc<Store>) -> Result<Self> {
+        let roles = match spare_from_before_damage(&store)? {
+            Some(roles) => {
+                match write(&store, &roles) {
+                    // The next start tries again.
+                    Err(error) if error.is_bad_disk() => {}
+                    written => written.map_err(siding_tables::from_store)?,
+                }
+                Arc::new(roles)
+            }
+            None => {
+                let roles = read(&store)?;
+                keep_spare(&store, &roles);
+                roles
+            }
+        };
         Ok(Self {
-            roles: RwLock::new(read(&store)?),
+            roles: RwLock::new(roles),
             store,
             writing: Mutex::new(()),
         })
@@ -224,10 +249,12 @@ impl Logins {
             change.after.iter_mut().for_each(|role| role.oid = oid);
             change.apply(&mut roles);
         }
-        let outcome =
-            transaction.commit_with(KEY, postcard::to_stdvec(&roles).map_err(Error::internal)?);
+        let outcome = transaction.commit_with(KEY, encode(&roles));
         // In strict mode, a commit can have happened in spite of an error.
-        *self.roles.write() = read(&self.store)?;
+        if *read(&self.store)? == roles {
+            keep_spare(&self.store, &roles);
+            *self.roles.write() = Arc::new(roles);
+        }
         outcome
     }
 
@@ -252,16 +279,53 @@ impl Logins {
             settings,
         };
         roles.insert(name.to_owned(), role);
-        let mut draft = self.store.draft(&self.store.snapshot());
-        draft.put_local(KEY, &postcard::to_stdvec(&roles).map_err(Error::internal)?);
-        match self.store.commit(draft) {
+        match write(&self.store, &roles) {
             // The node must start on a full disk. It is given the password again at its next start.
             Err(error) if error.is_bad_disk() && !self.roles().is_empty() => {}
-            committed => _ = committed.map_err(siding_tables::from_store)?,
+            written => written.map_err(siding_tables::from_store)?,
         }
         *self.roles.write() = Arc::new(roles);
         Ok(())
     }
+}
+
+fn encode(roles: &Roles) -> Vec<u8> {
+    postcard::to_stdvec(roles).expect("roles can be serialised")
+}
+
+fn write(store: &Store, roles: &Roles) -> siding_store::Result<()> {
+    let mut draft = store.draft(&store.snapshot());
+    draft.put_local(KEY, &encode(roles));
+    store.commit(draft)?;
+    keep_spare(store, roles);
+    Ok(())
+}
+
+/// Brings the spare up to date with the stored `roles`. If it cannot, it removes it, since an old one would do harm.
+fn keep_spare(store: &Store, roles: &Roles) {
+    let kept = store.snapshot().replacement().and_then(|replacement| {
+        let content = [&replacement.to_be_bytes()[..], &encode(roles)].concat();
+        let hash = blake3::hash(&content);
+        store.keep_spare(SPARE, &[hash.as_bytes(), &content[..]].concat())
+    });
+    if kept.is_err() {
+        _ = std::fs::remove_file(store.folder().join(SPARE));
+    }
+}
+
+/// The roles in the spare, if it is sound and the database has been replaced since it was written.
+fn spare_from_before_damage(store: &Store) -> Result<Option<Roles>> {
+    let replacement = store.snapshot().replacement();
+    let replacement = replacement.map_err(siding_tables::from_store)?;
+    let decode = |spare: Vec<u8>| {
+        let (hash, content) = spare.split_first_chunk()?;
+        let (written_under, roles) = content.split_first_chunk()?;
+        if blake3::hash(content) != *hash || u64::from_be_bytes(*written_under) == replacement {
+            return None;
+        }
+        postcard::from_bytes(roles).ok()
+    };
+    Ok(store.spare(SPARE).and_then(decode))
 }
 
 fn read(store: &Store) -> Result<Arc<Roles>> {

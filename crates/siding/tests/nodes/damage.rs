@@ -184,6 +184,30 @@ impl Harm {
     }
 }
 
+/// The logins are one value, and its latest version is in a log that is lost. An earlier one can still be read.
+#[test]
+fn a_dropped_login_does_not_come_back_after_damage() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE notes (id int)");
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    tablet.run("CREATE USER dismissed PASSWORD 'known'");
+    // A start moves what is in the log to a table.
+    tablet.restart().unwrap();
+    tablet.run("DROP USER dismissed; CREATE USER hired PASSWORD 'new'");
+    tablet.kill();
+    for log in files_of_kind(&tablet, ".log") {
+        fs::remove_file(log).unwrap();
+    }
+    tablet.respawn().unwrap();
+    let logins = "SELECT rolname FROM pg_roles WHERE rolname IN ('dismissed', 'hired')";
+    let mut found = Vec::new();
+    wait_until(|| {
+        let rows = tablet.try_rows(logins);
+        rows.map(|rows| found = rows).is_ok()
+    });
+    assert_eq!(found, ["hired"]);
+}
+
 /// Each kind of file in a node's folder, by a part of its path.
 const KINDS: [&str; 12] = [
     ".sst",
