@@ -105,9 +105,9 @@ fn tablet_that_is_moved_behind_a_mate() -> (Node, Link, Node, Node) {
     eventually("the tablet has its new region", || {
         tablet.has(2) && mate.has(3)
     });
-    for _ in 0..3 {
-        tablet.sync();
-    }
+    tablet.sync();
+    // Time for a hand-over that must not happen.
+    std::thread::sleep(Duration::from_secs(2));
     (depot, uplink, mate, tablet)
 }
 
