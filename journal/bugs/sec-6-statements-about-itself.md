@@ -9,7 +9,7 @@ An invite that many keys have claimed is read once for each roster, and not once
 
 A thief could still list any number of shut-out keys, or of admissions. A batch is now refused if its sender, with all the keys of its invite, has signed more
 than 16 MB of the membership, or more than 16 keys for one invite (`members/src/allowance.rs`). The count is of what the node has, whoever brought it. Every
-statement must be signed by a member, even one that proves itself, so that somebody answers for it.
+statement must be signed by a member, even one that proves itself, so that somebody answers for it. A tablet may add no rows to the membership's other tables.
 
 **Tests.** `many_statements_about_itself_do_not_stop_a_depots_merges` and `a_tablet_cannot_list_shut_out_keys_without_end`.
 

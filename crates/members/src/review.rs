@@ -13,7 +13,7 @@ use siding_store::{Cell, ColumnId, Document, FleetId, Item, Location, NodeId, Ro
 use crate::certificate::{Certificate, Claim, fleet_of};
 use crate::lapse::Standing;
 use crate::latecomers::{Admission, admission_column};
-use crate::layout::{INVITES, Kind, decode, invite_row, node_row, takes_schema_right};
+use crate::layout::{INVITES, Kind, NODES, decode, invite_row, node_row, takes_schema_right};
 use crate::{Error, Result, Rights, Roster};
 
 /// The membership as it will be once a batch is merged. A first copy brings the signers along with what they signed.
@@ -135,7 +135,9 @@ impl Review {
             return Ok(false);
         }
         if cell.column.is_location() {
-            return Ok(Location::decode(&cell.value) == Some(Location::GLOBAL));
+            // Elsewhere a tablet has nothing to state, and no allowance counts its empty rows.
+            let may_add_rows = rights.members || [NODES, INVITES].contains(&key.table);
+            return Ok(may_add_rows && Location::decode(&cell.value) == Some(Location::GLOBAL));
         }
         if rights.members {
             return Ok(true);
