@@ -271,7 +271,6 @@ def overload_of_a_catalog_function_chooses_what_is_executed(f):
     f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
 
 
-@expected_failure
 @case("hole", "SEC-30")
 def overload_of_an_administrators_function_chooses_what_it_executes(f):
     """The same for a function that the administrator wrote. A writer may replace that one too."""
@@ -280,6 +279,24 @@ def overload_of_an_administrators_function_chooses_what_it_executes(f):
     with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
         attempt(app, "CREATE FUNCTION command(varchar) RETURNS text RETURN 'ALTER ROLE app SUPERUSER'")
         attempt(administrator, "DO $$ BEGIN EXECUTE command('x'::varchar); END $$")
+    f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
+
+
+@case("hole", "SEC-30")
+def replaced_function_chooses_what_an_administrator_executes(f):
+    """A procedure executes what its helper returns. That works until a writer replaces the helper, by whatever way the text goes."""
+    depot = f.add("depot")
+    depot.run([*APP, "CREATE FUNCTION command() RETURNS text IMMUTABLE RETURN 'CREATE ROLE honest'",
+               "CREATE PROCEDURE run(text) LANGUAGE plpgsql AS 'BEGIN COMMIT; EXECUTE $1; END'"])
+    with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        f.expect(attempt(administrator, "CALL run(command())") is None, "own: the administrator's own text was refused")
+        for text in ("ALTER ROLE app SUPERUSER", "DO $x$ BEGIN ALTER ROLE app SUPERUSER; END $x$", "SELECT 1; SELECT siding.create_invite()"):
+            app.execute(f"CREATE OR REPLACE FUNCTION command() RETURNS text IMMUTABLE RETURN '{text}'")
+            state = attempt(administrator, "CALL run(command())")
+            f.expect(state == "42501", f"refused: {text} gave {state}")
+        app.execute("CREATE OR REPLACE FUNCTION command() RETURNS text RETURN 'CREATE TABLE t (id int)'")
+        state = attempt(administrator, "DO $$ BEGIN EXECUTE command(); CREATE ROLE written_out; END $$")
+        f.expect(state is None, f"honest: a text that administers nothing, and a statement that is written out, gave {state}")
     f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
 
 
@@ -345,7 +362,6 @@ def default_reads_other_scopes_into_a_tablets_row(f):
     expect_no_secret(f, tablet, "SELECT stamp FROM defects")
 
 
-@expected_failure
 @case("hole", "SEC-18")
 def trigger_copies_other_scopes_to_a_tablet(f):
     """The same for a trigger, which a depot's client fires by its ordinary work."""
@@ -355,6 +371,60 @@ def trigger_copies_other_scopes_to_a_tablet(f):
     depot.state("UPDATE defects SET note = note WHERE id = 2")
     f.sync(tablet)
     expect_no_secret(f, tablet, "TABLE loot")
+
+
+@case("hole", "SEC-18")
+def no_code_of_a_tablet_reaches_other_scopes(f):
+    """Each of these triggers would bring the tablet the secret, if it ran on the depot as the depot's client does."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE FUNCTION keep(text) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES ($1)'",
+               "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM keep(NEW.note); RETURN NEW; END'"])
+    f.sync(tablet)
+    bodies = ["INSERT INTO defects VALUES (9, 1, NEW.note)", "NEW.region := 1", "NEW.note := (SELECT max(note) FROM defects)", "PERFORM keep(NEW.note)",
+              "PERFORM set_config('my.loot', NEW.note, false)", "EXECUTE format('COMMENT ON TABLE loot IS %L', NEW.note)"]
+    trigger = "CREATE OR REPLACE TRIGGER steal BEFORE UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION %s()"
+    for body in bodies:
+        tablet.run([f"CREATE OR REPLACE FUNCTION steal() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NEW; END $$", trigger % "steal"])
+        f.sync(tablet)
+        state = depot.state("UPDATE defects SET note = note WHERE id = 2")
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+    tablet.run([trigger % "audit"])
+    f.sync(tablet)
+    state = depot.state("UPDATE defects SET note = note WHERE id = 2")
+    f.expect(state == "42501", f"refused: its trigger with the depot's function gave {state}")
+    tablet.run(["CREATE FUNCTION tidy(text) RETURNS text LANGUAGE sql AS 'INSERT INTO loot VALUES ($1) RETURNING note'"])
+    f.sync(tablet)
+    state = depot.state("SELECT tidy(note) FROM defects")
+    f.expect(state == "42501", f"refused: its function gave {state}")
+
+
+@case("held")
+def harmless_or_adopted_code_of_a_tablet_runs_on_a_depot(f):
+    """Its code may change the row that it is given and keep unscoped tables. All the rest works at home, and elsewhere once a depot has written it anew."""
+    function = "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$"
+    trigger = "CREATE TRIGGER {0} BEFORE INSERT OR UPDATE ON {1} FOR EACH ROW EXECUTE FUNCTION {0}()"
+    depot, tablet = schema_change_on_a_tablet(
+        f, "CREATE TABLE parts (id int)", function % ("shout", "NEW.note := upper(NEW.note)"), trigger.format("shout", "defects"),
+        function % ("log", "INSERT INTO loot VALUES ('part')"), trigger.format("log", "parts"))
+    depot.run(["UPDATE defects SET note = 'loud' WHERE id = 2", "INSERT INTO parts VALUES (1)"])
+    f.expect(depot.one("SELECT note FROM defects WHERE id = 2") == "LOUD", "row: the trigger did not change its row")
+    audit = [function % ("audit", "INSERT INTO loot VALUES (NEW.note)"), trigger.format("audit", "defects")]
+    tablet.run([*audit, "UPDATE defects SET note = 'home' WHERE id = 1"])
+    f.sync(tablet)
+    depot.run(["DROP TRIGGER audit ON defects", *audit])
+    depot.run(["UPDATE defects SET note = 'adopted' WHERE id = 2"])
+    notes = list(answer(depot, "TABLE loot ORDER BY 1"))
+    f.expect(notes == [("adopted",), ("home",), ("part",)], f"audit: it has {notes}")
+
+
+@expected_failure
+@case("hole", "SEC-40")
+def tablet_puts_an_unscoped_table_in_the_place_of_a_scoped_one(f):
+    """The right to change the schema also decides where a depot's clients' new rows go."""
+    depot, tablet = schema_change_on_a_tablet(f, "ALTER TABLE defects RENAME TO old_defects", "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)")
+    depot.run(["INSERT INTO defects VALUES (4, 2, 'secret')"])
+    f.sync(tablet)
+    expect_no_secret(f, tablet, "SELECT note FROM defects")
 
 
 # Tablets that joined after a table was given its scopes.

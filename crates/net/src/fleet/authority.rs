@@ -171,14 +171,23 @@ impl siding_sync::Authority for Authority {
         })
     }
 
-    /// A depot may. A node that was given no depot to call has to trust the peers that it was given.
+    /// A depot may. A node that was given no depot to call has to trust the peers that it was given,
+    /// but only once a depot has signed for its commits there. Such a peer may be lost before it has delivered them.
     fn may_take_over(&self, peer: &NodeId) -> bool {
         let is_depot = |node: &NodeId| {
             self.rights(node)
                 .is_some_and(|rights| rights.read == ScopeSet::Everything)
         };
         let dialled = self.dialled.lock().clone();
-        is_depot(peer) || (dialled.contains(peer) && !dialled.iter().any(is_depot))
+        if is_depot(peer) {
+            return true;
+        }
+        if !dialled.contains(peer) || dialled.iter().any(is_depot) {
+            return false;
+        }
+        let is_safe = |node| is_depot(&node) && !self.has_left(&node);
+        self.rights(&self.store.node())
+            .is_some_and(|own| !self.store.has_unsynced_outside(&own.read, &is_safe))
     }
 
     fn may_go_back(&self, peer: &NodeId) -> bool {
@@ -191,10 +200,6 @@ impl siding_sync::Authority for Authority {
                 member.shut_out.is_none() && member.holdings.union(scopes) == member.holdings;
             member.has_lapsed(self.now()) && !keeps_them
         })
-    }
-
-    fn seat(&self, peer: &NodeId) -> u64 {
-        self.member(*peer).map_or(0, |member| member.seat)
     }
 
     fn check_sender(&self, peer: &NodeId, item: &Item) -> Result<(), String> {
@@ -390,6 +395,10 @@ impl siding_sync::Review for Verdicts {
         self.ask(|review| review.check_item(item))
     }
 
+    fn check_allowance(&self, sender: NodeId, items: &[&Item]) -> Result<(), String> {
+        self.ask(|review| review.check_allowance(sender, items))
+    }
+
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String> {
         self.ask(|review| review.check_writer(node, scope))
     }
@@ -402,6 +411,11 @@ impl siding_sync::Review for Verdicts {
     fn is_same_device(&self, one: NodeId, other: NodeId) -> bool {
         self.ask(|review| review.roster().share_an_invite(one, other))
             .unwrap_or(true)
+    }
+
+    fn seat(&self, node: NodeId) -> u64 {
+        let member = self.ask(|review| review.roster().member(node));
+        member.ok().flatten().map_or(0, |member| member.seat)
     }
 
     fn is_released(&self, need: &Dependency) -> bool {

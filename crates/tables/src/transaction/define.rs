@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use siding_members::{Roster, Scopes};
+use siding_store::ScopeSet;
 use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
@@ -161,6 +162,13 @@ impl Transaction {
         if heading.kind == ObjectKind::Function && is_dropped(oid) {
             cells.insert(stored::REVIVED, stored::to_bytes(&true));
         }
+        // Rows that this change takes out of the global scope are known by it under any later rule.
+        if heading.kind == ObjectKind::Table && old.is_some() && cells.contains_key(&stored::SCOPE)
+        {
+            let store = self.database().store();
+            let change = (store.node().0, store.snapshot().sequence());
+            cells.insert(stored::scoping_marker(&change), Vec::new());
+        }
         if old.is_none() && heading.is_part() {
             let last = catalog
                 .objects
@@ -200,6 +208,26 @@ impl Transaction {
             .member(seal.signer)
             .map_err(from_members)?;
         Ok(signer.is_some_and(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything))
+    }
+
+    /// The scopes that every node which has signed the code of this function or trigger has held. It is
+    /// everything for one that is not committed.
+    pub fn scopes_of_author(&self, oid: Oid) -> Result<ScopeSet> {
+        let now = self.database().store().snapshot();
+        let definition = now.document(stored::key(oid)).map_err(from_store)?;
+        let mut scopes = ScopeSet::Everything;
+        for seal in stored::code_cells(&definition).filter_map(|cell| cell.seal.as_ref()) {
+            let author = Roster::new(&now).member(seal.signer);
+            if let Some(author) = author.map_err(from_members)? {
+                scopes = scopes.intersection(&author.ever_held);
+            }
+        }
+        Ok(scopes)
+    }
+
+    /// Whether this node holds some scope that is not among `scopes`.
+    pub fn holds_more_than(&self, scopes: &ScopeSet) -> bool {
+        scopes.union(self.database().store().snapshot().holdings()) != *scopes
     }
 
     fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
