@@ -26,7 +26,7 @@ pub(crate) const KEY_FILE: &str = "node.key";
 
 pub(crate) struct Folder {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Folder {
@@ -49,7 +49,7 @@ impl Folder {
         }
         let folder = Self {
             path: path.to_owned(),
-            _lock: lock,
+            lock,
         };
         folder.check_format()?;
         // The folder itself stays, since a full disk might have no room for a new one.
@@ -157,5 +157,28 @@ impl Folder {
         file.persist(self.path.join(name))
             .map_err(|failure| failure.error)?;
         self.sync()
+    }
+}
+
+impl Drop for Folder {
+    /// To close the file is not enough. A child that another thread is starting has a copy of every open file until
+    /// it runs its program, and the lock lasts as long as any copy.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_folder_is_free_although_a_child_has_a_copy_of_its_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let folder = Folder::open(directory.path()).unwrap();
+        let _childs_copy = folder.lock.try_clone().unwrap();
+        assert!(Folder::open(directory.path()).is_err());
+        drop(folder);
+        assert!(Folder::open(directory.path()).is_ok());
     }
 }
