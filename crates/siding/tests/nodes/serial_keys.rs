@@ -555,7 +555,10 @@ fn nextval_is_above_a_late_key_that_a_busy_node_has_counted_to() {
     let founder = found(&fleet, "CREATE TABLE t (id serial PRIMARY KEY, n int)");
     // These take the larger shares, so that the tablets' are used up sooner.
     founder.run("SELECT siding.create_invites(30, ARRAY['3'])");
-    let [busy, other] = ["busy", "other"].map(|name| enrol(&fleet, name, &founder, &["3"]));
+    let mut tablets = ["one", "two"].map(|name| enrol(&fleet, name, &founder, &["3"]));
+    // One of them may have drawn slot 64, which has a depot's share. That begins below any ordinary one.
+    tablets.sort_by_cached_key(|(tablet, _)| tablet.number("SELECT nextval('t_id_seq')"));
+    let [other, busy] = tablets;
     busy.1.cut();
     insert(&busy.0, 3, 50_000);
     for node in [&other.0, &founder, &busy.0, &other.0] {
