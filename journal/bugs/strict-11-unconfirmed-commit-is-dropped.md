@@ -4,14 +4,16 @@
 
 **Cause.** The writer called every transaction that it did not know decided.
 
-**Fix.** A strict node records each of its writers, with the id of its directory, before a peer hears of that writer. Asked about a
-transaction of any other, it answers `Forgotten`. The peer then syncs, and keeps the copy in doubt unless it shows the transaction.
-`siding.settle` works on such a copy although its writer is connected.
+**Fix.** Before a peer hears of a transaction, a strict node records that it has begun: for each of its writers, the latest such time, with the id of its directory.
+Asked about a later transaction, or in another directory, it answers `Forgotten`. The peer then syncs, and keeps the copy in doubt unless it shows the transaction.
+`siding.settle` works on such a copy although its writer is connected. The first fix recorded only the writer, and so took a snapshot of the whole disk from the same run for a crash.
 
-**Tests.** The cases `unconfirmed_commit_is_dropped_for_a_restored_writer` and `unconfirmed_commit_outlives_a_backup_of_its_run`.
+**Tests.** The cases `unconfirmed_commit_is_dropped_for_a_restored_writer`, `unconfirmed_commit_outlives_a_backup_of_its_run` and `unconfirmed_commit_is_dropped_after_a_disk_snapshot`.
 
-**Cost.** A new message of the strict lane, and one more fsync for each writer of a strict node, which is about one a run. A copy of a
+**Cost.** A new message of the strict lane, a local record of another form, and a fourth fsync for each strict commit, which concurrent commits share. A copy of a
 refused transaction also stays in doubt if its writer is restored before the peer has heard.
 
-**What is left.** A snapshot of the whole disk that was taken during the very run of the commit cannot be told from a crash.
-The open case is `unconfirmed_commit_is_dropped_after_a_disk_snapshot`.
+**What is left, and why it cannot be fixed.** A snapshot of the whole disk that is taken *during* the commit, in the round trip between that record and the decision.
+Take two histories. In one the writer crashes at that moment. In the other it is snapshotted, commits, answers `08007`, and is put back. Its disk, and all that the peer
+has heard, are the same in both. In the first the copy must be dropped, since after a crash the two are promised to settle everything by themselves. In the second it must be kept.
+The open case is `unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst`.

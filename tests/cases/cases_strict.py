@@ -655,7 +655,6 @@ def revert_disk(node):
     shutil.copytree(f"{node.dir}.snapshot", node.dir, dirs_exist_ok=True, ignore=shutil.ignore_patterns("ORIGINAL-*"))
 
 
-@expected_failure
 @case("loss", "STRICT-11")
 def unconfirmed_commit_is_dropped_after_a_disk_snapshot(f):
     """A commit gets 08007, and its writer's disk goes back to a snapshot of the same run. The peer must show it or keep it in doubt."""

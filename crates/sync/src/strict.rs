@@ -115,7 +115,7 @@ pub enum Message {
         id: Version,
     },
 
-    /// From the writer, in place of `Decided`: my folder is a copy that has no record of it. It may
+    /// From the writer, in place of `Decided`: my folder is a copy or a snapshot that has no record of it. It may
     /// have been committed, so keep it in doubt unless sync brings it.
     Forgotten {
         /// The transaction.
@@ -141,8 +141,21 @@ pub struct Coordinator {
     desertions: AtomicU64,
     /// Tells this data directory from its copies.
     directory: AtomicU64,
+    /// By author, the time of the latest transaction that waits to be recorded as [`Begun`].
+    unrecorded: Mutex<HashMap<WriterId, u64>>,
+    /// Held while such a record is written, so that its time never goes back.
+    recording: Mutex<()>,
     /// The prepared transactions here whose writers have said that they do not know the outcome.
     forgotten: Mutex<BTreeSet<(NodeId, Version)>>,
+}
+
+/// What is stored for each of this node's authors of strict transactions.
+#[derive(Serialize, Deserialize)]
+struct Begun {
+    /// The id of the data directory in which it wrote.
+    directory: u64,
+    /// No peer has heard of a transaction of its with a later time, in microseconds.
+    until: u64,
 }
 
 struct Votes {
@@ -163,6 +176,8 @@ impl Coordinator {
             undecided: Mutex::default(),
             desertions: AtomicU64::new(0),
             directory: AtomicU64::new(0),
+            unrecorded: Mutex::default(),
+            recording: Mutex::default(),
             forgotten: Mutex::default(),
         })
     }
@@ -178,23 +193,41 @@ impl Coordinator {
         self.forgotten.lock().contains(&name)
     }
 
-    /// Whether `author` wrote in this very directory, which then has all that it ever committed. A
-    /// backup that was made while it wrote has the record too, but with its original's id.
-    fn is_witness_of(&self, author: WriterId) -> siding_store::Result<bool> {
-        let recorded = self.replica.store.snapshot().local(&author_key(author))?;
-        let own = self.directory.load(Ordering::Relaxed).to_be_bytes();
-        Ok(recorded.is_some_and(|id| id[..] == own))
+    /// Whether the transaction had begun on this very disk, which then has it if it was committed.
+    ///
+    /// A backup that was made since has its original's id in the record. A snapshot of the whole disk
+    /// has the same id, but if it was taken before the transaction, its record ends earlier.
+    fn is_witness_of(&self, id: Version) -> siding_store::Result<bool> {
+        let recorded = self
+            .replica
+            .store
+            .snapshot()
+            .local(&author_key(id.author))?;
+        let recorded = recorded.and_then(|bytes| postcard::from_bytes::<Begun>(&bytes).ok());
+        let own = self.directory.load(Ordering::Relaxed);
+        Ok(recorded.is_some_and(|it| it.directory == own && id.time.micros <= it.until))
     }
 
-    /// Records that `author` writes here, before any peer hears of a transaction of its.
-    fn record_author(&self, author: WriterId) -> siding_store::Result<()> {
-        if self.is_witness_of(author)? {
+    /// Records that a transaction has begun here, before any peer hears of it. Those that wait for
+    /// one fsync share the next.
+    fn record_beginning(&self, id: Version) -> siding_store::Result<()> {
+        let mut unrecorded = self.unrecorded.lock();
+        let latest = unrecorded.entry(id.author).or_default();
+        *latest = id.time.micros.max(*latest);
+        drop(unrecorded);
+
+        let _turn = self.recording.lock();
+        if self.is_witness_of(id)? {
             return Ok(());
         }
+        let latest = self.unrecorded.lock().remove(&id.author);
+        let begun = Begun {
+            directory: self.directory.load(Ordering::Relaxed),
+            until: id.time.micros.max(latest.unwrap_or(0)),
+        };
         let store = &self.replica.store;
         let mut write_set = store.draft(&store.snapshot());
-        let own = self.directory.load(Ordering::Relaxed).to_be_bytes();
-        write_set.put_local(&author_key(author), &own);
+        write_set.put_local(&author_key(id.author), &encode(&begun));
         store.commit(write_set).map(drop)
     }
 
@@ -212,7 +245,7 @@ impl Coordinator {
             votes.enquirers.insert(channel);
             return Ok(());
         }
-        if !self.is_witness_of(id.author)? {
+        if !self.is_witness_of(id)? {
             channel.send(Message::Forgotten { id });
             return Ok(());
         }

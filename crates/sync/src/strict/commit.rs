@@ -110,7 +110,7 @@ impl Commit {
         now: Instant,
     ) -> Result<Self> {
         let id = proposal.version;
-        coordinator.record_author(id.author)?;
+        coordinator.record_beginning(id)?;
         let (parts, rows, blobs) =
             encode_parts(proposal, coordinator.replica.config().part_bytes())?;
         let (stored, applied, without_room, enquirers, asked) = Default::default();
