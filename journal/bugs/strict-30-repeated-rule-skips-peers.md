@@ -8,9 +8,9 @@ transaction pass for one about roles.
 
 **Fix.** Those calls say so. Statements about roles are told by what they are.
 
-**Test.** The case `strict_retries_that_define_the_same_again`.
+Repeated DDL also did not wait if its transaction defined any temporary object. Each statement is now judged by itself.
 
-**Cost.** None beyond that of STRICT-4.
+**Tests.** The cases `strict_retries_that_define_the_same_again`, `strict_retry_beside_a_temporary_view_skips_peers` and `strict_retry_of_a_drop_beside_temporary_objects`.
 
-**What is left.** Repeated DDL does not wait if its transaction also defines a temporary object.
-The open case is `strict_retry_beside_a_temporary_view_skips_peers`.
+**Cost.** While a cut-off strict node has a commit that a required peer lacks, it refuses `DROP TABLE IF EXISTS` of a name that it does not find, even if the transaction goes on to make a
+temporary table of that name. The same goes for other DDL that changes nothing, unless it says TEMPORARY.

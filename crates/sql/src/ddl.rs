@@ -47,13 +47,22 @@ impl Runner {
         ) {
             self.check_may_write(&tag)?;
             if may_concern_peers(statement) {
-                self.transaction.note_schema_attempt();
-                if !matches!(statement, Written::CreateTableAs(create) if create.persistence == ast::Persistence::Temporary)
-                {
-                    self.transaction.follow_newest_schema();
+                self.transaction.follow_newest_schema();
+                if !creates_temporary_object(statement) {
+                    let define = || self.run_definition(statement, inputs, tag);
+                    return self.transaction.attempt_definition(define);
                 }
             }
         }
+        self.run_definition(statement, inputs, tag)
+    }
+
+    fn run_definition(
+        &self,
+        statement: &Written,
+        inputs: Inputs,
+        tag: Cow<'static, str>,
+    ) -> Result<Cow<'static, str>> {
         match statement {
             Written::CreateTable(create) => self.create_table(create),
             Written::CreateTableAs(create) => {
@@ -196,8 +205,18 @@ impl Runner {
 fn may_concern_peers(statement: &Written) -> bool {
     match statement {
         Written::CreateTable(create) => create.persistence != ast::Persistence::Temporary,
+        Written::CreateTableAs(create) => create.persistence != ast::Persistence::Temporary,
         Written::CreateRole { .. } | Written::DropRole { .. } | Written::GrantRole { .. } => false,
         _ => true,
+    }
+}
+
+/// Such a statement defines nothing if it is repeated, and still has nothing to do with peers.
+fn creates_temporary_object(statement: &Written) -> bool {
+    match statement {
+        Written::CreateView(create) => create.temporary,
+        Written::CreateSequence { persistence, .. } => *persistence == ast::Persistence::Temporary,
+        _ => false,
     }
 }
 

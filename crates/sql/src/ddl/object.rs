@@ -170,6 +170,10 @@ impl Runner {
                 }
             }
         }
+        // The others may be temporary, and the statement has still found some of its work done.
+        if found.len() < objects.len() {
+            self.transaction.note_schema_attempt();
+        }
         let catalog = self.catalog();
         found
             .iter()
