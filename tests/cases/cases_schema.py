@@ -1166,7 +1166,6 @@ def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
     f.expect(got[-1] == "COMMIT", f"finishes: {got}")
 
 
-@expected_failure
 @case("promise", "SCHEMA-12")
 def redefined_sequence_repeats_late_keys_without_an_index(f):
     """A depot has begun to count in a redefined sequence when a tablet's keys arrive. It must pass over them, though no index begins with the column."""
@@ -1177,6 +1176,21 @@ def redefined_sequence_repeats_late_keys_without_an_index(f):
     tablet.heal()
     f.settle()
     f.expect(not (state := depot.state("INSERT INTO notes DEFAULT VALUES")), f"no-collision: an insert gets {state}")
+
+
+@case("promise", "SCHEMA-12")
+def tablet_repeats_late_keys_without_an_index(f):
+    """Keys among a tablet's next values arrive while it counts, and again before a restart. No index begins with the column."""
+    depot, tablet = f.pair("CREATE TABLE notes (id serial, region int DEFAULT 1, PRIMARY KEY (region, id))")
+    for restarts in False, True:
+        last = tablet.one("INSERT INTO notes DEFAULT VALUES RETURNING id")
+        depot.rows(f"INSERT INTO notes SELECT generate_series({last + 2}, {last + 100}, 2)")
+        f.sync()
+        if restarts:
+            tablet.stop()
+            tablet.start()
+        state = tablet.state("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 100)")
+        f.expect(not state, f"no-collision: an insert gets {state}")
 
 
 @expected_failure

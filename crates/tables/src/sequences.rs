@@ -27,6 +27,7 @@ mod running;
 mod setval;
 #[cfg(test)]
 mod tests;
+mod unindexed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use siding_values::{Result, bail};
 use super::address_set::{self, AddressSet};
 use super::layout::{Address, Lane, Layout, RANK_LIMIT, Rank, steps_within};
 use super::loans::Need;
+use super::unindexed::Upcoming;
 use crate::catalog::Sequence;
 
 /// Two clones that each take `n` wide values collide with a chance of `n` in half of this.
@@ -223,6 +224,19 @@ impl Count {
     pub fn left(&self, terms: &Terms) -> u64 {
         let plain = self.plain_stretch(terms).map_or(0, |plain| plain.count);
         plain + address_set::total(&self.unused(terms, -RANK_LIMIT))
+    }
+
+    /// All that this node has left in the lanes, and up to `plain_values` of the plain count.
+    pub fn upcoming(&self, terms: &Terms, plain_values: u64) -> Upcoming {
+        let plain = self.plain_stretch(terms).map_or(0..0, |plain| {
+            let count = i128::from(plain.count.min(plain_values));
+            plain.first..plain.first + count * terms.layout.step
+        });
+        Upcoming {
+            layout: terms.layout,
+            plain,
+            lanes: self.unused(terms, -RANK_LIMIT).into(),
+        }
     }
 
     fn first_stretch_from(&self, terms: &Terms, rank: Rank) -> Option<Stretch> {

@@ -3,6 +3,7 @@
 //! Counts and marks belong to one sequence under one layout, but keys outlive both. A tablet takes
 //! 1,000 keys offline while a depot replaces the sequence, and the new one has the same lanes and no
 //! marks. So a node also looks into the columns themselves, and passes over any key that is there.
+//! For a column that no index begins with, see `unindexed.rs`.
 //!
 //! The founder's plain count does so only in a sequence that another node may have made, or that has
 //! been redefined. Otherwise a key that is taken fails the insert, as in PostgreSQL.
@@ -79,20 +80,10 @@ impl HeldKeys {
         Ok(is_held)
     }
 
-    /// Gives `visit` each key in the columns that have no index. It reads their tables.
-    pub fn visit_unindexed(&self, rows: Rows, mut visit: impl FnMut(i64)) -> Result<()> {
-        for (table, position) in &self.columns {
-            if index_on(table, *position).is_none() {
-                let mut scan = rows().scan(table, &[*position])?;
-                let mut row = table.empty_row();
-                while scan.next(&mut row)?.is_some() {
-                    if let Some(key) = row[*position].as_int() {
-                        visit(key);
-                    }
-                }
-            }
-        }
-        Ok(())
+    /// The columns that [`Self::contains`] cannot look into. A temporary table has no other node's keys.
+    pub fn unindexed(&self) -> impl Iterator<Item = (&Arc<Table>, usize)> {
+        let columns = self.columns.iter().map(|(table, at)| (table, *at));
+        columns.filter(|(table, at)| !table.is_temporary() && index_on(table, *at).is_none())
     }
 }
 

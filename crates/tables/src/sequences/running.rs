@@ -20,6 +20,7 @@ use super::layout::{Lane, Layout};
 use super::loans::{self, Need, Request};
 use super::marks::{Mark, MarkKey, Run};
 use super::records::{self, LOANS, TABLET_FLOORS};
+use super::unindexed::UnindexedKeys;
 use crate::catalog::stored::to_bytes;
 use crate::catalog::{Oid, Sequence};
 use crate::derive::StoredSchema;
@@ -33,6 +34,9 @@ const COUNTS: &[u8] = b"sequence/";
 const SAVED_AHEAD_MIN: u64 = 32;
 const SAVED_AHEAD_MAX: u64 = 8192;
 const MARKED_AHEAD: u64 = 1024;
+
+/// How many values of the plain count one reading of a column without an index is good for.
+const PLAIN_READ_AHEAD_MIN: u64 = 1 << 16;
 
 /// What a node would like to have in hand. It asks for more at three quarters of this, which is
 /// still more than a crew inserts in a week.
@@ -121,7 +125,8 @@ pub(super) struct Running {
     stretch: Option<Stretch>,
     /// `None` until it is needed, and after a change of the schema.
     held: Option<HeldKeys>,
-    has_read_columns: bool,
+    /// By column. Shared, so that a clone of this is cheap.
+    unindexed: HashMap<Oid, Arc<UnindexedKeys>>,
     /// How many values this run has taken, and may take before the count must be saved again.
     taken: u64,
     saved_until: u64,
@@ -180,7 +185,7 @@ impl Running {
             column_max,
             stretch: None,
             held: None,
-            has_read_columns: false,
+            unindexed: HashMap::default(),
             taken: 0,
             saved_until: 0,
             marked_until: HashMap::default(),
@@ -346,7 +351,6 @@ impl Running {
             self.column_max = Columns::of(subject.catalog).largest_value(sequence.oid);
             self.stretch = None;
             self.held = None;
-            self.has_read_columns = false;
         }
         if let Some(held) = &mut self.held
             && snapshot.last_merge() > self.read_at
@@ -487,9 +491,6 @@ impl Running {
             self.extend_plain_count(sequence);
         }
         let is_shared = !is_alone && !sequence.cycle;
-        if is_shared && !self.has_read_columns && self.find_stretch() && self.is_in_lane() {
-            self.look_at_columns(subject, rows)?;
-        }
         if is_shared && !self.find_stretch() {
             self.borrow_if_low(subject, true)?;
             if !self.find_stretch() {
@@ -524,29 +525,6 @@ impl Running {
         Ok(Next::Value { value, warning })
     }
 
-    fn is_in_lane(&self) -> bool {
-        self.stretch.is_some_and(|stretch| stretch.is_in_lane())
-    }
-
-    /// A column without an index cannot be asked for each value. So it is read once, when this node
-    /// first counts in the lanes of a layout. That finds the keys of an earlier sequence or layout.
-    fn look_at_columns(&mut self, subject: Subject, rows: Rows) -> Result<()> {
-        let (held, layout) = (HeldKeys::new(subject), self.terms.layout);
-        if !layout.is_wide() && !self.is_in_use() {
-            let (lane, share) = (self.terms.lane(), self.count.share_mut(&self.terms));
-            held.visit_unindexed(rows, |key| {
-                if let Some((found_in, address)) = layout.address_at(layout.rank(key))
-                    && (Some(found_in) == lane || share.borrowed.contains(address))
-                {
-                    share.marked.insert(address..address + 1);
-                }
-            })?;
-            self.turn();
-        }
-        self.has_read_columns = true;
-        Ok(())
-    }
-
     /// Whether the first value of the stretch is a key already, and is to be passed over.
     fn is_next_held(&mut self, subject: Subject, rows: Rows) -> Result<bool> {
         let Some(stretch) = self
@@ -558,7 +536,34 @@ impl Running {
         let layout = self.terms.layout;
         let last = stretch.first + i128::from(stretch.count.min(LOOKED_AHEAD) - 1) * layout.step;
         let held = self.held.get_or_insert_with(|| HeldKeys::new(subject));
-        held.contains(layout.value(stretch.first), layout.value(last), rows)
+        let value = layout.value(stretch.first);
+        if held.contains(value, layout.value(last), rows)? {
+            return Ok(true);
+        }
+        // Each run leaps in a wide lane, so that is not worth reading a table for.
+        if stretch.is_in_lane() && layout.is_wide() {
+            return Ok(false);
+        }
+        for column @ (table, position) in held.unindexed() {
+            let oid = table.columns[position].oid;
+            let known = self.unindexed.get(&oid);
+            if !known.is_some_and(|keys| keys.covers(&layout, value)) {
+                let rows = rows();
+                // The larger the table, the less often it is read.
+                let plain_values = rows.rough_rows(table).max(PLAIN_READ_AHEAD_MIN);
+                let upcoming = self.count.upcoming(&self.terms, plain_values);
+                let keys = UnindexedKeys::read(&rows, column, upcoming)?;
+                self.unindexed.insert(oid, Arc::new(keys));
+            }
+            let keys = self.unindexed.get_mut(&oid).expect("they were just read");
+            if keys.is_outdated(&subject.store.snapshot(), table) {
+                Arc::make_mut(keys).update(subject.store, &rows(), column)?;
+            }
+            if keys.contains(value) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Tells whether there is a value left.
