@@ -247,6 +247,8 @@ impl<'a> Frame<'a> {
             return Err(error);
         };
         self.runner.roll_back_to(&mark);
+        // A write that failed may have found its work done, as a repeated INSERT finds its key.
+        self.runner.transaction.keep_attempts();
         self.runner.take_steps(HANDLER_STEPS)?;
         if self.runner.check_interrupt().is_err_and(|raised| {
             raised.state == SqlState::QUERY_CANCELED && raised.state == error.state

@@ -42,6 +42,8 @@ enum Remedy {
 impl Transaction {
     /// `siding.dismiss`. False if the row has no entry that can be dismissed.
     pub fn dismiss(&self, row: RowId) -> Result<bool> {
+        // It may have been dismissed already, by a commit that a strict node's peers lack.
+        self.note_attempt(siding_store::Attempt::Rows);
         let has_accepted_parent = self.accept_parents(row)? | self.accept_heir(row)?;
         let latest = self.latest();
         let catalog = latest.catalog();
