@@ -11,4 +11,8 @@ then only if every `--peer` has been caught up with, or, with no `--peer`, if no
 
 **Cost.** An empty depot with no `--peer` answers nobody until another depot has called it.
 If none is left, it needs a `--peer`, and its refusal says so.
+The case `emptied_depot_answers_once_it_is_told_to_make_do_with_a_tablet` takes that way out, and revokes the dead depot.
+
+**Why it cannot do so by itself.** A depot that is dead and one that is cut off look the same for any length of time, and a tablet cannot say which scopes exist beyond its own. If the other depot is
+dead, to answer is right. If it is cut off, to answer is this very bug: 0 of 100,002 rows. A time limit only chooses how long a cut must last for that. So the node takes the safe side, and an operator decides.
 The open case is `emptied_depot_waits_for_a_dead_one`.

@@ -10,7 +10,7 @@ import time
 
 import fleet
 from cases_store import flip, manifest, records
-from rig import LAN, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, until
+from rig import LAN, Link, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)",
            "SELECT siding.set_scope_column('defects', 'region')"]
@@ -650,6 +650,32 @@ def rows_beyond_the_staging_limit_never_arrive(f):
     tablet.run([bulk(1, 5000, first) for first in range(0, 100_000, 5000)])
     tablet.heal()
     comes_to(f, "delivers", depot, "SELECT count(*) FROM defects", [("100000",)], 15)
+
+
+@case("stuck", "SYNC-7")
+def emptied_depot_answers_once_it_is_told_to_make_do_with_a_tablet(f):
+    """Both depots are lost, and one is replaced. It does what its refusal says, and names a tablet in --peer."""
+    a = founder(f, *DEFECTS, name="a")
+    b = f.add("b", [a])
+    tablet = f.add("tablet", [a], (1,))
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'a')")
+    a.invite = b.one("SELECT siding.create_invite()")
+    f.settle()
+    a.kill()
+    b.kill()
+    tablet.stop()
+    tablet.sync_port = fleet.free_port()
+    tablet.start()
+    a.enrol(wait=False)
+    f.require(until(lambda: not a.usable() and "--peer" in str(getattr(a, "refusal", "")), 60, 0.2), "explained: its refusal names no way out")
+    a.stop()
+    a.peers, a.links = [tablet], {tablet.name: Link(f.emu, tablet.sync_port, LAN)}
+    a.start(wait=False)
+    f.require(until(a.usable, 60, 0.2), f"answers: {getattr(a, 'refusal', None)}")
+    f.expect(a.one("SELECT count(*) FROM defects") == 1, "catches-up-first: it lacks the tablet's row")
+    a.rows("SELECT siding.revoke('b')")
+    state = a.state("INSERT INTO defects VALUES (2, 2, 'a')")
+    f.expect(not state, f"writes: an insert in a scope that nobody has left gets {state}")
 
 
 @expected_failure
