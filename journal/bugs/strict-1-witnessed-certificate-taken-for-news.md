@@ -18,5 +18,4 @@ and lapsed from the start, and gives no scope.
 accepted; it then needs a new invite. A thief with a depot's key and a tablet that is not revoked can have slots set aside, so that later nodes borrow.
 
 **What is left.** A tablet that carries any other change of the lapsed depot's that no depot has (of the schema, of scopes, a revocation, a `setval`, or the
-enrolment of a node with rights) is still refused with all its work. That is STRICT-22, which is open: see the case
-`tablet_with_a_distrusted_depots_schema_cannot_deliver`. `docs/security.md` says how to get that work out.
+enrolment of a node with rights) was still refused with all its work. That is [STRICT-22](strict-22-late-change-shuts-a-tablet-out.md).

@@ -14,3 +14,8 @@
 same part, or if it is a snapshot of the whole disk and so does not know that it is a copy. It cannot know of those rows, and they are listed as `unique`. Once it has them, it
 passes over their keys.
 The open cases are `tablet_repeats_keys_after_a_second_restore` and `tablet_repeats_keys_after_a_disk_snapshot`.
+The case `keys_that_a_disk_snapshot_repeats_are_listed` shows the listing, and that the repeats end.
+
+**Why that cannot be fixed.** An offline tablet that starts from a given disk cannot tell what other runs from that same disk have done: nothing, as after a crash, or anything that it might do itself.
+Whichever values it may choose, such a run may have chosen too. Randomness only lowers the chance, and with a share of 262,000 values two runs of 100,000 have little room to miss each other.
+To jump at every start would hide a snapshot more often, but would send a tablet's keys backwards after its third restart.

@@ -4,6 +4,7 @@
 //! store can write them in the same atomic step as the row, for commits and merges alike.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::bytes::put_sized;
@@ -56,6 +57,11 @@ pub trait Schema: Any + Send + Sync {
     /// The foreign keys that point to `table`.
     fn referrers(&self, _table: TableId) -> Vec<Referrer> {
         Vec::new()
+    }
+
+    /// Whether a node that lacks some of these documents of schema tables could misread the row, or not show all of it.
+    fn rests_on(&self, _key: RowKey, _row: &Document, definitions: &BTreeSet<RowKey>) -> bool {
+        !definitions.is_empty()
     }
 
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.

@@ -392,6 +392,13 @@ impl Replica {
         awaited.unwrap_or_default()
     }
 
+    /// Why a batch of this peer's is held back, if that is for a change which has come too late.
+    pub fn refusal(&self, peer: &NodeId) -> Option<String> {
+        let inbox = self.inbox.lock();
+        let mut of_peer = inbox.transfers.iter().filter(|it| it.peer == *peer);
+        of_peer.find_map(Transfer::refusal).map(str::to_owned)
+    }
+
     /// What this peer's batches wait for here, and on the nodes that have told this one and cannot
     /// release them themselves. `siding.release` records these.
     pub fn releasable(&self, peer: &NodeId) -> Vec<Dependency> {

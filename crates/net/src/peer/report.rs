@@ -216,6 +216,17 @@ impl Node {
         let shares_name = node.is_some_and(|node| self.has_live_namesake(node));
         let members =
             || members.get_or_init(|| self.membership.roster().members().unwrap_or_default());
+        let refusal = match node.and_then(|node| self.replica.refusal(&node)) {
+            Some(reason) => Some(format!("a batch from this peer is refused: {reason}")),
+            None if status.peer_holds_back => status
+                .peer_refusal
+                .as_ref()
+                .map(|reason| format!("this peer refuses a batch of ours: {reason}")),
+            None => None,
+        };
+        let refusal = refusal.map(|it| {
+            it + "; the sender's own work that does not rest on it is delivered meanwhile"
+        });
         let waiting = match node {
             Some(node) if held_back => Some(format!(
                 "a batch from this peer is held back {}",
@@ -265,6 +276,7 @@ impl Node {
             last_error: pause
                 .or(shortage)
                 .or(debt)
+                .or(refusal)
                 .or(waiting)
                 .or(trouble.map(|trouble| trouble.to_string()))
                 .or(is_hiding.then(|| HIDING.to_owned()))

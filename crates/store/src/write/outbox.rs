@@ -182,16 +182,60 @@ impl Snapshot {
     /// freed its unique keys, or the parents that it deletes (`vacancies.rs`).
     pub fn separable(&self, peer: &PeerView<'_>, after: u64, size: u64) -> Result<Separable> {
         let mut found = Separable::default();
-        let mut pending = self.pending(peer, after)?;
+        let pending = self.pending(peer, after)?;
         if pending.is_empty() {
             return Ok(found);
         }
         // Any row may have been written under that change of the schema.
-        if let Some(place) = self.lacking_schema_cell(peer)? {
+        if let Some((_, place)) = self.lacking_definitions(peer)?.pop_first() {
             found.blockers.insert(place);
             return Ok(found);
         }
+        self.separate(pending, peer, size, found)
+    }
 
+    /// The same for a peer that refuses some change of the schema or the membership, and so may never have
+    /// the definitions that it lacks. Only the transactions whose rows rest on those wait for them.
+    pub fn separable_from_catalog(
+        &self,
+        peer: &PeerView<'_>,
+        after: u64,
+        size: u64,
+    ) -> Result<Separable> {
+        let mut found = Separable::default();
+        let mut pending = self.pending(peer, after)?;
+        if pending.is_empty() {
+            return Ok(found);
+        }
+        let lacking = self.lacking_definitions(peer)?;
+        let definitions = BTreeSet::from_iter(lacking.keys().copied());
+        for transaction in &mut pending {
+            let Footprint {
+                written, parents, ..
+            } = &transaction.footprint;
+            let mut keys = written.decode().ok_or_else(damaged)?;
+            // It may be a record of what the peer refuses.
+            transaction.is_blocked = keys.iter().any(|key| key.table.is_catalog());
+            keys.extend(parents.decode().ok_or_else(damaged)?);
+            if !definitions.is_empty() {
+                for key in keys {
+                    let row = self.document(key)?;
+                    transaction.is_blocked |= self.schema().rests_on(key, &row, &definitions);
+                }
+            }
+        }
+        found.blockers.extend(lacking.into_values());
+        self.separate(pending, peer, size, found)
+    }
+
+    /// Adds to `found` those of the `pending` transactions that lack no row, and are not blocked already.
+    fn separate(
+        &self,
+        mut pending: Vec<Pending>,
+        peer: &PeerView<'_>,
+        size: u64,
+        mut found: Separable,
+    ) -> Result<Separable> {
         // By the last place of each range, the position before its first and its transaction.
         let mut owners = BTreeMap::new();
         for (index, transaction) in pending.iter().enumerate() {
@@ -262,17 +306,20 @@ impl Snapshot {
         Ok(true)
     }
 
-    fn lacking_schema_cell(&self, peer: &PeerView<'_>) -> Result<Option<(ScopeId, Dot)>> {
+    /// The documents of the schema of which the peer lacks something, each with one such place.
+    fn lacking_definitions(&self, peer: &PeerView<'_>) -> Result<BTreeMap<RowKey, (ScopeId, Dot)>> {
+        let mut lacking = BTreeMap::new();
         for table in (0..TableId::FIRST_MEMBERSHIP.0).map(TableId) {
             let (rows, graves) = (self.rows(table), self.graves(table));
             for row in rows.documents().chain(graves.documents()) {
-                let mut places = row?.1.places().into_iter();
+                let (key, definition) = row?;
+                let mut places = definition.places().into_iter();
                 if let Some(place) = places.find(|&(scope, place)| peer.lacks(scope, place)) {
-                    return Ok(Some(place));
+                    lacking.insert(key, place);
                 }
             }
         }
-        Ok(None)
+        Ok(lacking)
     }
 
     /// The places that a transaction depends on and the peer lacks, its own among them. With each,

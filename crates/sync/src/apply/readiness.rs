@@ -281,6 +281,14 @@ impl<'a> Judge<'a> {
         scopes: &ScopeSet,
         join: &mut Join,
     ) -> Result<Option<Blocker>> {
+        if let Some(change) = &transfer.late_change
+            && self
+                .authority
+                .check_sender(&transfer.peer, &change.item)
+                .is_err()
+        {
+            return Ok(Some(Blocker::LateChange));
+        }
         if self.heeds_dependencies && transfer.lacks_blobs() {
             return Ok(Some(Blocker::Blobs));
         }

@@ -160,6 +160,9 @@ pub(crate) struct Request {
     pub early: DotSet,
     /// The scopes in which your batches wait for something. They are only for your operator.
     pub awaited: Vec<ScopeId>,
+    /// Why I do not take some change of the schema or the membership that you carry. Do not wait
+    /// for me to have it.
+    pub refusal: Option<String>,
 }
 
 /// A stretch of a lane, and what this node has there.

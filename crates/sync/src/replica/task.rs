@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use siding_store::{DotSet, NodeId, ScopeId, ScopeSet, Snapshot};
 
-use crate::apply::merge::{find_forbidden, merge};
+use crate::apply::merge::{find_forbidden, find_late_change, merge};
 use crate::apply::scheduler::ApplyTurn;
 use crate::error::{Error, Result};
 use crate::replica::Replica;
@@ -97,6 +97,15 @@ fn apply(
     let charges = match verdict {
         Ok(charges) => charges,
         Err((culprit, error)) => {
+            let forbidden = transfers.iter().find(|it| it.id == culprit);
+            if let Some(change) = forbidden.and_then(|it| find_late_change(&*replica.authority, it))
+            {
+                let mut inbox = inbox.lock();
+                let transfer = inbox.transfers.get_mut(culprit);
+                transfer.expect("nobody else may end it").late_change = Some(Arc::new(change));
+                inbox.stop_applying(std::mem::take(claimed), |_| None);
+                return Ok(());
+            }
             // The others may have counted on it, so they are judged again.
             let outcome = |id| (id == culprit).then(|| TransferState::Failed(error.clone()));
             inbox.lock().stop_applying(std::mem::take(claimed), outcome);

@@ -16,6 +16,9 @@
 //! - **Early transactions** are the sender's own, in the other scopes, that share no row with
 //!   anything that the receiver lacks (`outbox.rs` in the store). They are sent at new dots
 //!   (`replica/reissue.rs`), and so reach the receiver's other peers as any work does.
+//!
+//! A batch is also held if it carries a change by a depot whose rights have lapsed. Every snapshot
+//! of the sender's has that, so only early transactions pass, and they go without its schema.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -42,6 +45,9 @@ const GRACE: Duration = Duration::from_secs(2);
 /// The least time between two requests, unless the answer to the first was one part of a backlog.
 const PAUSE: Duration = Duration::from_millis(200);
 
+/// How much of a peer's reason is shown to the operator.
+const REASON_CHARS_MAX: usize = 500;
+
 /// The receiver's side, for one round.
 #[derive(Default)]
 pub(crate) struct Requester {
@@ -58,6 +64,7 @@ pub(crate) struct Requester {
     told_heads: BTreeMap<Lane, Seq>,
     told_early: DotSet,
     awaited: Vec<ScopeId>,
+    told_refusal: Option<String>,
 }
 
 impl Requester {
@@ -96,7 +103,11 @@ impl Requester {
         let heads = self.untold_heads(&replica.view(), &*replica.authority, receiver)?;
         let early = self.untold_early(&replica.inbox, receiver);
         let is_first = self.requests == 0;
-        let has_news = !heads.is_empty() || !early.is_empty() || self.batches < receiver.begun();
+        let refusal = replica.refusal(&peer);
+        let has_news = !heads.is_empty()
+            || !early.is_empty()
+            || self.batches < receiver.begun()
+            || refusal != self.told_refusal;
         if !is_first && !has_news && !receiver.has_more_to_ask_for {
             return Ok(None);
         }
@@ -109,6 +120,7 @@ impl Requester {
                 .insert((head.scope, head.writer), head.position);
         }
         self.told_early.insert_all(&early);
+        self.told_refusal.clone_from(&refusal);
         self.requests += 1;
         self.batches = receiver.begun();
         receiver.expects_answer = true;
@@ -119,6 +131,7 @@ impl Requester {
             heads,
             early,
             awaited: self.awaited.clone(),
+            refusal,
         }))
     }
 
@@ -208,6 +221,8 @@ pub(crate) struct Responder {
     asked: Option<Request>,
     /// The scopes in which the peer last said that it waits for something.
     pub awaited: Vec<ScopeId>,
+    /// Why it last said that it does not take a change of the schema or the membership.
+    pub refusal: Option<String>,
     peer_heads: BTreeMap<Lane, Seq>,
     /// Whole scopes and early transactions take turns, so that neither starves the other.
     has_sent_scopes_last: bool,
@@ -236,7 +251,8 @@ impl Responder {
         if self.asked.is_some() || Arc::strong_count(&self.search) > 1 {
             return Err(Error::Malformed("it asks again before it is answered"));
         }
-        let peer_early = &mut self.search.lock().peer_early;
+        let search = &mut *self.search.lock();
+        let peer_early = &mut search.peer_early;
         peer_early.insert_all(&request.early);
         for head in &request.heads {
             self.peer_heads
@@ -246,6 +262,12 @@ impl Responder {
             return Err(Error::Malformed("it lists too much"));
         }
         self.awaited.clone_from(&request.awaited);
+        // What has waited for the schema need not any more.
+        if self.refusal.is_none() && request.refusal.is_some() {
+            search.examined = 0;
+        }
+        let shorten = |reason: &String| reason.chars().take(REASON_CHARS_MAX).collect();
+        self.refusal = request.refusal.as_ref().map(shorten);
         self.asked = Some(request);
         Ok(())
     }
@@ -279,6 +301,7 @@ impl Responder {
             scopes,
             behind,
             has_scopes,
+            is_catalog_refused: self.refusal.is_some(),
         }))
     }
 
@@ -298,6 +321,9 @@ impl Responder {
         let mut spans = Vec::new();
         // Each pair is a scope, and one that must be sent with it.
         let (mut blocked, mut ties) = (BTreeSet::new(), BTreeSet::new());
+        if self.refusal.is_some() {
+            blocked.insert(ScopeId::GLOBAL);
+        }
         for (&lane @ (scope, writer), &from) in behind {
             let head = snapshot.head(scope, writer)?;
             let Some(head) = head.filter(|head| from < head.position) else {
@@ -364,6 +390,7 @@ pub(crate) struct Search {
     behind: BTreeMap<Lane, Seq>,
     /// Whether there are whole scopes for the next answer.
     has_scopes: bool,
+    is_catalog_refused: bool,
 }
 
 impl Search {
@@ -383,7 +410,10 @@ impl Search {
         }
         // A broken transfer of these is not resumed, so they go about a chunk at a time.
         let size = source.replica.config().chunk_positions;
-        let mut found = snapshot.separable(&peer, state.examined, size)?;
+        let mut found = match self.is_catalog_refused {
+            true => snapshot.separable_from_catalog(&peer, state.examined, size)?,
+            false => snapshot.separable(&peer, state.examined, size)?,
+        };
         let mut nonces = BTreeSet::new();
         let lanes = BTreeSet::from_iter(found.places.ranges().map(|(lane, _, _)| lane));
         for (scope, writer) in lanes {

@@ -79,6 +79,17 @@ pub(crate) enum Blocker {
     Source(TransferId),
     /// Large values that it refers to are being fetched, or those of a transfer that it follows.
     Blobs,
+    /// It carries a [`LateChange`].
+    LateChange,
+}
+
+/// A change of the schema or the membership that a tablet took from a depot whose rights have since
+/// lapsed. The tablet cannot leave it out of its batches. So those are held back rather than
+/// failed, and the tablet's own work overtakes them.
+pub(crate) struct LateChange {
+    pub item: Arc<Item>,
+    /// Why it is refused, for the administrator.
+    pub reason: String,
 }
 
 /// What must be true before a transfer is applied, besides its manifest. It grows with each frame.
@@ -291,6 +302,8 @@ pub(crate) struct Transfer {
     pub is_resumable: bool,
     /// Whether it is interrupted, and the rows that it has were applied from elsewhere.
     pub is_overtaken: bool,
+    /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
+    pub late_change: Option<Arc<LateChange>>,
 
     pub cursor: Cursor,
     /// Where the frames that have been checked end in its file, or less.
@@ -332,6 +345,7 @@ impl Transfer {
             is_lent: false,
             attempt: 0,
             is_overtaken: false,
+            late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
             file_length: 0,
@@ -408,6 +422,13 @@ impl Transfer {
             TransferState::Blocked(_) => true,
             _ => false,
         }
+    }
+
+    /// The reason, if it is held back for a [`LateChange`].
+    pub(crate) fn refusal(&self) -> Option<&str> {
+        let is_refused = matches!(self.state, TransferState::Blocked(Blocker::LateChange));
+        let change = self.late_change.as_ref().filter(|_| is_refused)?;
+        Some(&change.reason)
     }
 
     /// Whether it refers to ordinary large values that are not here.

@@ -1,0 +1,22 @@
+# STRICT-22: a lapsed depot's last change shut a tablet out with all its work
+
+**How it showed.** A depot changed the schema, and was lost before it had told any other depot. Once it was distrusted, each batch of a tablet that had the change was refused, and
+the tablet's own rows with it. A revocation, a `setval` or an invite for a depot did the same.
+
+**Cause.** A batch is a whole snapshot, so the tablet cannot leave the change out, and a refusal ended the connection.
+
+**Fix.** Such a batch of a tablet's is now held back, like half a transaction, and the tablet's own transactions [overtake](../../docs/protocol.md#overtaking) it. The request tells the tablet why. It then
+sends those that do not rest on a definition which the depot lacks: their table's, that of a column in which they have a value, or a type's. The change itself is never applied, relayed or passed on, unless
+an administrator accepts it. The tablet stays connected, and so goes on receiving. A lapsed node that brings its own change is hung up on, as before.
+
+**Tests.** The cases `tablet_with_a_distrusted_depots_schema_cannot_deliver`, `tablet_with_a_distrusted_depots_other_changes_cannot_deliver` and `rows_that_rest_on_a_distrusted_depots_schema_wait_for_it`.
+
+**Cost.** The peers' protocol has one more field in `Overtake`. The held batches take room in the depot's staging.
+
+**What is left.** The tablet keeps the change, and never comes into step.
+
+- `siding.reached_depot()` stays false there, although its rows have arrived. No fix has been tried. The open case is `tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe`.
+- What cannot overtake stays on the tablet: rows that rest on the change or that the lapsed depot last wrote, moves between scopes, and transactions older than its 16 MB of footprints.
+- A tablet that carries a *move* which the lapsed depot signed is still refused with all its work, since moves are checked as their frames arrive. So is a node that holds everything.
+
+To have the depot overrule the change with a DROP would bring the tablet into step. That was not done: another depot may have accepted the same table, and crews have filled it.
