@@ -29,6 +29,13 @@ pub(crate) struct Folder {
     lock: File,
 }
 
+impl Drop for Folder {
+    /// Closing the file is not enough: a child that another thread is starting shares the lock until it executes its program.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
+}
+
 impl Folder {
     /// Opens the folder for this process alone, making it if need be. A folder of another format is left untouched.
     pub(crate) fn open(path: &Path) -> Result<Self> {
@@ -160,25 +167,17 @@ impl Folder {
     }
 }
 
-impl Drop for Folder {
-    /// To close the file is not enough. A child that another thread is starting has a copy of every open file until
-    /// it runs its program, and the lock lasts as long as any copy.
-    fn drop(&mut self) {
-        _ = self.lock.unlock();
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_closed_folder_is_free_although_a_child_has_a_copy_of_its_lock() {
-        let directory = tempfile::tempdir().unwrap();
-        let folder = Folder::open(directory.path()).unwrap();
-        let _childs_copy = folder.lock.try_clone().unwrap();
-        assert!(Folder::open(directory.path()).is_err());
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path()).unwrap();
+        let _inherited = folder.lock.try_clone().unwrap();
+        assert!(matches!(Folder::open(path.path()), Err(Error::InUse(_))));
         drop(folder);
-        assert!(Folder::open(directory.path()).is_ok());
+        Folder::open(path.path()).unwrap();
     }
 }
