@@ -18,5 +18,6 @@ an administrator accepts it. The tablet stays connected, and so goes on receivin
 - `siding.reached_depot()` stays false there, although its rows have arrived. No fix has been tried. The open case is `tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe`.
 - What cannot overtake stays on the tablet: rows that rest on the change or that the lapsed depot last wrote, moves between scopes, and transactions older than its 16 MB of footprints.
 - A tablet that carries a *move* which the lapsed depot signed is still refused with all its work, since moves are checked as their frames arrive. So is a node that holds everything.
+  No fix has been tried. The open case is `tablet_with_a_distrusted_depots_move_cannot_deliver`.
 
 To have the depot overrule the change with a DROP would bring the tablet into step. That was not done: another depot may have accepted the same table, and crews have filled it.

@@ -680,6 +680,15 @@ def tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe(f):
     f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 5, 0.2), "reached_depot: false, although the founder has all")
 
 
+@expected_failure
+@case("stuck", "STRICT-22")
+def tablet_with_a_distrusted_depots_move_cannot_deliver(f):
+    """A tablet has a row that only its distrusted depot knew to have moved. It must deliver its own rows."""
+    founder, tablet = carry_late_changes(f, "INSERT INTO defects (region) VALUES (2)", "UPDATE defects SET region = 1")
+    tablet.rows(add_defects(10))
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 8, 0.2), f"delivers: {errors(tablet)}")
+
+
 @case("wrong", "STRICT-22")
 def rows_that_rest_on_a_distrusted_depots_schema_wait_for_it(f):
     """What the founder would misread or show in part stays on the tablet, which does not call it safe, until the depot is trusted again."""

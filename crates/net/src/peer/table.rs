@@ -90,12 +90,21 @@ pub(crate) struct Peer {
     pub totals: Totals,
     pub address: Option<SocketAddr>,
     pub last_synced_at: Option<SystemTime>,
+    /// See [`Connection::last_applied`].
+    last_applied: Option<u64>,
     pub trouble: Option<Trouble>,
     /// Held while a very large frame of this peer's is in memory, so that there is only ever one.
     pub large_frame: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Peer {
+    /// The sequence of the last snapshot that it was known to show in this run, on any connection.
+    pub fn last_applied(&self) -> Option<u64> {
+        let mut newest_first = self.connections.iter().rev();
+        let live = newest_first.find_map(|it| *it.last_applied.lock());
+        live.or(self.last_applied)
+    }
+
     /// When it was last in sync, on any connection.
     pub fn latest_sync(&self) -> Option<SystemTime> {
         let times = self.connections.iter().map(|it| it.last_synced_at());
@@ -203,6 +212,7 @@ impl Peers {
             .retain(|connection| !Arc::ptr_eq(connection, ended));
         peer.totals.add(ended, &ended.status());
         peer.last_synced_at = peer.last_synced_at.max(ended.last_synced_at());
+        peer.last_applied = ended.last_applied.lock().or(peer.last_applied);
         if !trouble.passes() || (peer.connections.is_empty() && !trouble.is_duplicate()) {
             peer.trouble = Some(trouble);
         }

@@ -6,12 +6,14 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use siding_store::{
-    Admission, Attempt, CommitHook, Error, NodeId, Proposal, Receipt, Result, Snapshot, Unchanged,
+    Admission, Attempt, CommitHook, Error, NodeId, Proposal, Receipt, Result, Snapshot, TableId,
+    Unchanged,
 };
 use siding_sync::strict::{Commit, Count, Required};
 
 use crate::Strict;
 use crate::node::Node;
+use crate::peer::table::Peer;
 use crate::signal::Signal;
 
 /// How soon a waiting commit notices a new connection.
@@ -103,7 +105,9 @@ impl StrictGate {
         let peers = node.peers.lock();
         for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
             let connection = peers.connection_for(dial).cloned();
-            required.push((dial.address.clone(), dial.node, connection));
+            let met = dial.node.and_then(|node| peers.met.get(&node));
+            let last_applied = met.and_then(Peer::last_applied).unwrap_or(0);
+            required.push((dial.address.clone(), dial.node, connection, last_applied));
         }
         drop(peers);
         let needed = self.strict.quorum.unwrap_or(required.len()).max(1);
@@ -119,7 +123,7 @@ impl StrictGate {
             && required.iter().filter(|it| holds_all(it.1)).count() >= needed;
 
         let (mut showing, mut missing) = (BTreeSet::new(), Vec::new());
-        for (address, peer, connection) in required {
+        for (address, peer, connection, last_applied) in required {
             let Some(member) = member(peer).filter(|it| it.shut_out.is_none()) else {
                 missing.push(address);
                 continue;
@@ -134,9 +138,11 @@ impl StrictGate {
                     && !it.line.is_silent()
                     && it.status().peer_applied >= Some(snapshot.sequence())
             });
-            // An application that makes sure of its tables at each start must be able to start offline.
+            // An application that makes sure of its tables at each start must be able to start offline. The peer
+            // has them if it has this node's commits, and the schema that others have brought here.
             let is_old_schema = unchanged.attempt == Attempt::Schema
-                && node.store.unsynced(&|it| it == member.node).is_none();
+                && node.store.unsynced(&|it| it == member.node).is_none()
+                && !snapshot.merged_since(last_applied).any(TableId::is_schema);
             if fits && (has_applied || is_old_schema) {
                 showing.insert(member.node);
             } else {
