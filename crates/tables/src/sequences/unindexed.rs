@@ -97,9 +97,11 @@ impl UnindexedKeys {
         }
 
         let mut scan = rows.scan(table, &[position])?;
+        let own_writers = store.writers();
         for (lane @ (scope, writer), last) in moved {
             let known = self.positions.get(&lane).copied().unwrap_or(0);
-            if last <= known {
+            // This run's own keys came from this count, or a client chose them.
+            if last <= known || own_writers.contains(&writer) {
                 continue;
             }
             let places = Dot::new(writer, known + 1)..=Dot::new(writer, last);
