@@ -1333,6 +1333,19 @@ def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
     f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
 
 
+@case("held", "SCHEMA-28")
+def delete_after_a_look_up_lists_nothing(f):
+    """An update arrives between a query and a delete. It is not listed if the query only found a key, or if the delete returns the value."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE notes (body text)", "INSERT INTO readings VALUES (1, 10), (2, 10)")
+    for n, (query, returning) in enumerate([("SELECT id FROM readings WHERE mm = 10", ""), ("TABLE readings", "RETURNING mm")], 1):
+        with connect(depot.port) as conn:
+            conn.execute(f"BEGIN; {query}; INSERT INTO notes VALUES ('tidying')")
+            tablet.rows(f"UPDATE readings SET mm = 7002 WHERE id = {n}")
+            f.sync()
+            conn.execute(f"DELETE FROM readings WHERE id = {n} {returning}; COMMIT")
+        f.expect(not listed(depot), f"nothing-listed: after {query} there is {listed(depot)}")
+
+
 @case("loss", "SCHEMA-28")
 def copy_through_the_client_and_delete_destroys_merged_rows(f):
     """One transaction reads a table, inserts what it read, and deletes the rows. What a tablet delivers in between must be kept or listed."""

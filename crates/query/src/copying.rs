@@ -2,9 +2,10 @@
 //!
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
-use siding_tables::{Copying, Table, TableLock};
+use siding_tables::{Copying, Showing, Table, TableLock};
 use siding_values::{Expr, ExprKind};
 
+use crate::Command;
 use crate::bind::Bound;
 use crate::plan::{Action, Step, Write, WriteTarget};
 
@@ -27,6 +28,37 @@ pub(crate) fn of_result(bound: &Bound) -> Copying {
         }
     }
     copying
+}
+
+/// The values that the statement's result shows. `None` if it only finds rows, or is an insert or an update.
+pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
+    if has_only_keys(bound) {
+        return None;
+    }
+    match &bound.plan.root.step {
+        Step::Write(write) if write.command == Command::Delete => {
+            Some(Showing::Deleted(write.target.oid()))
+        }
+        Step::Write(_) => None,
+        _ => {
+            let locks = bound.uses.locks.iter();
+            let read = locks.filter(|(_, mode)| *mode == TableLock::AccessShare);
+            Some(Showing::Queried(read.map(|(table, _)| *table).collect()))
+        }
+    }
+}
+
+/// Whether each column of the result is part of the primary key of a table that has other columns too.
+fn has_only_keys(bound: &Bound) -> bool {
+    let is_key = |(table, number)| {
+        let table = bound.catalog.table(table)?;
+        let parts = &table.primary_key()?.keys;
+        let mut positions = parts.iter().filter_map(|part| part.position());
+        let is_part = positions.any(|position| table.columns[position].number == number);
+        Some(is_part && parts.len() < table.columns.len())
+    };
+    let mut columns = bound.columns.iter();
+    columns.all(|column| column.origin.and_then(is_key) == Some(true))
 }
 
 /// What the statement copies by its own writes. `None` if it neither inserts nor updates.

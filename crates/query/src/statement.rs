@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_syntax::ast;
 use siding_tables::catalog::Sources;
-use siding_tables::{Copying, Oid, Snapshot, TableLock, Wait};
+use siding_tables::{Copying, Oid, Showing, Snapshot, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
@@ -78,6 +78,7 @@ pub enum Command {
 pub struct Prepared {
     bound: Bound,
     copying: Option<Copying>,
+    showing: Option<Showing>,
     /// The last used first.
     plans: Mutex<Vec<Arc<Planned>>>,
 }
@@ -146,6 +147,7 @@ impl Prepared {
         simplify(&mut bound.plan, host);
         Self {
             copying: copying::of_writes(&bound),
+            showing: copying::shown(&bound),
             bound,
             plans: Mutex::default(),
         }
@@ -261,9 +263,12 @@ impl Prepared {
             return Ok(false);
         }
         let is_current = self.is_current(host);
+        if is_current && let Some(showing) = &self.showing {
+            transaction.note_showing(showing);
+        }
         if is_current && let Some(copying) = &self.copying {
             transaction.note_copying(copying);
-        } else if is_current && transaction.may_be_migrating() {
+        } else if is_current && self.showing.is_some() && transaction.may_be_migrating() {
             transaction.note_query(&copying::of_result(&self.bound));
         }
         Ok(is_current)

@@ -36,7 +36,7 @@ pub use attachments::Attachment;
 pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
-pub use copies::Copying;
+pub use copies::{Copying, Showing};
 pub(crate) use copies::{LastCopies, cell_for_overwritten};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;

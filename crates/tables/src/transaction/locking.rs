@@ -169,9 +169,6 @@ impl Transaction {
             );
         }
         self.catch_up_with_table(relation);
-        if mode == TableLock::AccessShare {
-            self.state.lock().copies.queried.insert(relation);
-        }
         if mode >= TableLock::Exclusive && self.locks_held() > place {
             self.state.lock().exclusive.push((relation, place));
         }
