@@ -70,6 +70,8 @@ SELECT siding.set_scope_parent('parts', 'asset'), siding.set_scope_parent('notes
 SELECT siding.set_attachment('photos', 'jpeg');
 CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'deleted %', to_jsonb(OLD); RETURN NULL; END $$;
 CREATE TRIGGER tell AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION tell();
+CREATE FUNCTION tell_code() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'renumbered %', NEW.uid; RETURN NULL; END $$;
+CREATE TRIGGER tell_code AFTER UPDATE ON notes FOR EACH ROW WHEN (OLD.code <> NEW.code) EXECUTE FUNCTION tell_code();
 ALTER TABLE duty ADD total bigint GENERATED ALWAYS AS (a + b) STORED;
 CREATE TABLE audit (txn bigint);
 CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (NEW.txn); RETURN NULL; END $$;
@@ -381,7 +383,9 @@ def codes(t):
     elif choice < 7:
         field = ["code", "lo", "hi", rng.choice(["lo", "hi"]), "note"][choice - 2]
         row = t.one("codes", region, hot=1 if field in ("lo", "hi") else None)
+        t.sql.notices.clear()
         t.update("codes", row, **{field: {"code": code, "note": rng.choice([None, f"n{t.id}"])}.get(field, rng.randrange(30))})
+        t.event["cascaded"] = [int(n.split()[1]) for n in t.sql.notices if n.startswith("renumbered ")]
     elif choice == 7:
         t.insert("uses", region, code=code) if len(t.node.shown.get("uses", ())) < 8 else t.delete("uses", t.one("uses"))
     else:
@@ -1250,6 +1254,10 @@ class Checker:
                     self.writes[w["uid"], field][t["id"]] = (value, saw, w)
         self.finals, self.first_shown = {}, {}
         self.new_codes = {tuple(t["new_code"]) for t in self.txns.values() if "new_code" in t and t["outcome"] != "no"}
+        self.cascades = defaultdict(list)
+        for t in self.txns.values():
+            for uid in t.get("cascaded", ()):
+                self.cascades[uid].append(t)
         for step in self.snapshots, self.answers, self.after_loss, self.lost_updates, self.dropped_columns, self.calls, self.open_transactions, self.photographs, self.lost_attachments, self.agreement:
             step()
 
@@ -1681,7 +1689,9 @@ class View:
         for kind, table, *_, data, _ in s["conflicts"]:
             self.c.figures[f"listed {kind}"] += 1
             # A client's change of a note's parent is listed, with the code that it gave, if a cascade has overwritten it.
-            is_overwritten = (kind, table) == ("schema", "notes") and (json.loads(data)["uid"], json.loads(data)["code"]) in self.c.new_codes
+            note = json.loads(data) if (kind, table) == ("schema", "notes") else None
+            is_overwritten = note and (note["uid"], note["code"]) in self.c.new_codes and any(map(self.may_show, self.c.cascades[note["uid"]]))
+            self.c.figures["listed under a cascade"] += bool(is_overwritten)
             if kind == "schema" and table != "extras" and not is_overwritten:
                 self.broke("D26", f"a value that fits is listed as schema: {table} {data}", (kind, table, data[:30]))
 
@@ -1749,6 +1759,12 @@ def corruptions(events):
     def newer_edition(es):
         last_read(es)[1] = [[uid, str(uid + 10**8), 10**8] for uid, _, _ in last_read(es)[1]]
 
+    def list_without_cascade(es):
+        uid, code = first("txn", lambda t: "new_code" in t and t["outcome"] == "yes")(es)["new_code"]
+        for t in [t for t in es if uid in t.get("cascaded", ())]:
+            t["cascaded"].remove(uid)
+        first("snapshot", lambda s: s["final"])(es)["conflicts"].append(["schema", "notes", None, "0", json.dumps({"uid": uid, "code": code}), "depot1"])
+
     strict, free = acked("pulse", lambda t: t["node"] == "strict"), acked("pulse", lambda t: t["node"] != "strict")
 
     def delay(es, t, seconds):
@@ -1768,6 +1784,7 @@ def corruptions(events):
         ("D17", "broken checks are not listed", lambda es: unlist(es, "check")),
         ("D17", "NULLs are not listed", lambda es: unlist(es, "not_null")),
         ("D16", "lost updates are not listed", lambda es: unlist(es, "update_delete")),
+        ("D26", "a new parent is listed, and no cascade overwrote it", list_without_cascade),
         ("B14", "a refused commit is visible", lambda es: strict(es).update(outcome="no", state="58000")),
         ("B14", "a strict commit succeeds while cut off", cut_strict),
         ("D35", "a strict commit goes with its folder", confirm_lost),
