@@ -196,6 +196,24 @@ def scoping_a_table_lists_sound_attachments_as_lost(f):
     f.expect(not (found := until(lambda: listed(depot), 25)), f"not-lost: {found}")
 
 
+@expected_failure
+@by_hand("it must see the entry before the delete arrives")
+@case("wrong", "PROM-71")
+def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f):
+    """The author has deleted the row and freed the file. The delete is in a backlog that takes a while."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    f.sync()
+    go_offline(tablet)
+    tablet.run(["INSERT INTO photos (id, region, note) SELECT i, 1, md5(i::text) FROM generate_series(2, 80000) i; DELETE FROM photos WHERE id = 1"])
+    f.require(until(lambda: not files(tablet), 60), "set-up: the file was not freed")
+    set_mode(tablet, "all")
+    tablet.heal(Profile(0.5, 20, 0))
+    f.require(until(lambda: listed(depot) or not count(depot, "id = 1"), 120), "set-up: the delete did not arrive")
+    f.expect(not (found := listed(depot)), f"not-lost: {found}")
+
+
 def repair_lost_attachment(f, key):
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH)
     set_mode(tablet, "rows")

@@ -651,6 +651,44 @@ def update_is_listed_although_a_plain_select_saw_it(f):
     f.expect(not listed(depot), f"listed: the transaction had read the update, and the depot lists {listed(depot)}")
 
 
+def update_that_collection_overlooks(f, scope, *on_depot):
+    """What is listed once a tablet that was revoked with an update of a row, which was deleted and collected meanwhile, has joined again with this scope."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'open')", flags=QUICK_COLLECTION)
+    tablet.cut()
+    tablet.rows("UPDATE defects SET note = 'cracked'")
+    tablet.stop()
+    depot.run([*on_depot, "DELETE FROM defects", "SELECT siding.revoke('tablet')"])
+    f.require(until(lambda: not depot.rows("SELECT * FROM siding.collection"), 60), "set-up: nothing was collected")
+    tablet.invite = depot.one(f"SELECT siding.create_invite(ARRAY['{scope}'])")
+    tablet.heal()
+    tablet.start().ready()
+    f.sync()
+    return lambda: [row for row, in depot.rows("SELECT row_data FROM siding.conflicts WHERE kind = 'update_delete'")]
+
+
+@expected_failure
+@case("wrong", "PROM-70")
+def beaten_update_of_a_collected_row_is_listed(f):
+    """D16: a later update had beaten the tablet's, and the delete saw that one. Before the row is collected nothing would be listed."""
+    entries = update_that_collection_overlooks(f, 1, "UPDATE defects SET note = 'mended'")
+    f.expect(not until(entries, 5), f"not-listed: {entries()}")
+
+
+@expected_failure
+@case("wrong", "PROM-70")
+def update_of_a_collected_row_is_listed_without_its_key(f):
+    """D16: the tablet comes back with another scope. It still has the row, so its entry could say which defect was cracked."""
+    entries = update_that_collection_overlooks(f, 2)
+    f.expect(until(lambda: [row.get("id") for row in entries()] == [1], 20), f"has-key: {entries()}")
+
+
+@case("held")
+def control_update_of_a_collected_row_is_listed_with_its_key(f):
+    """The same if it comes back with the scope that it had."""
+    entries = update_that_collection_overlooks(f, 1)
+    f.expect(until(lambda: [row.get("id") for row in entries()] == [1], 60), f"has-key: {entries()}")
+
+
 def depot_lost_after_delete_met_move(f, first_region):
     other = f.add("other")
     other.run([*DEFECTS, f"INSERT INTO defects VALUES (1, {first_region}, 'open')", "UPDATE defects SET region = 2"])
