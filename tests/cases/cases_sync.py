@@ -721,12 +721,14 @@ def generated_key_overtakes_the_update_that_freed_it(f):
 
 @case("promise", "SYNC-13")
 def throttled_udp_is_kept_for_values_that_come_down(f):
-    """The same network as for the photograph that goes up. A tablet is sent ordinary large values, whose few rows cross at once."""
-    depot, tablet = f.pair("CREATE TABLE photos (id int PRIMARY KEY, jpeg bytea)")
-    with_tcp(f, tablet, depot)
-    tablet.heal(Profile(0.032, 20, 0, 400))
+    """The same network as for the photograph that goes up. A second depot, which is the caller, fetches attachments."""
+    depot = founder(f, "CREATE TABLE photos (id int PRIMARY KEY, jpeg bytea)", "SELECT siding.set_attachment('photos', 'jpeg')")
+    second = f.add("second", [depot])
+    f.settle()
+    with_tcp(f, second, depot)
+    second.heal(Profile(0.032, 20, 0, 400))
     depot.rows("INSERT INTO photos VALUES (1, %s), (2, %s)", [os.urandom(1_500_000), os.urandom(1_500_000)])
-    comes_to(f, "converges", tablet, "SELECT count(*) FROM photos", [("2",)], 120)
+    comes_to(f, "delivers", second, "SELECT count(*) FROM siding.attachments WHERE is_local", [("2",)])
 
 
 @case("stuck", "SYNC-15")
