@@ -791,7 +791,6 @@ def view_survives_rename_of_a_table_named_like_its_with(f):
                                 "ALTER TABLE t RENAME TO u"], "TABLE v", [("2",)])
 
 
-@expected_failure
 @case("wrong", "SCHEMA-24")
 def row_star_in_materialized_view_keeps_its_columns(f):
     """ROW(t.*) in a materialized view stands for the columns that the table had."""
@@ -799,7 +798,22 @@ def row_star_in_materialized_view_keeps_its_columns(f):
                                 "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "TABLE m", [("(1)",)])
 
 
-@expected_failure
+@case("wrong", "SCHEMA-24")
+def whole_row_beside_a_row_star_gains_columns(f):
+    """A whole row does gain them, also in the same view."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)", "CREATE MATERIALIZED VIEW m AS SELECT ROW(t.*)::text AS a, t::text AS b FROM t",
+                                "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "TABLE m", [("(1)", "(1,)")])
+
+
+@case("wrong", "SCHEMA-24")
+def nested_stars_in_materialized_view_keep_their_columns(f):
+    """The same in a subquery, in VALUES and in a condition."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)",
+                                "CREATE MATERIALIZED VIEW m AS SELECT (SELECT ROW(t.*, 2)::text) AS a FROM t WHERE ROW(t.*) IS NOT NULL "
+                                "UNION ALL SELECT v::text FROM t, LATERAL (VALUES (t.*)) AS v",
+                                "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "SELECT a FROM m ORDER BY length(a)", [("(1)",), ("(1,2)",)])
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_sequence_blocks_inserts(f):
     """One depot drops an unused sequence while another uses it in a default. The table still takes rows."""
@@ -822,6 +836,26 @@ def delete_after_for_update_lists_just_what_it_did_not_read(f):
         conn.execute("DELETE FROM readings WHERE id = 4 RETURNING id; COMMIT")
     got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
     f.expect(got == [("7003",), ("7004",)], f"listed-unless-seen: {got}")
+
+
+@case("wrong", "PROM-9")
+def delete_after_for_update_lists_just_what_no_plain_select_returned(f):
+    """A peer's update arrives after FOR UPDATE. A plain SELECT counts as seeing it only if it returns that row, and reads that column."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int, ref int)", "CREATE INDEX ON readings (mm)",
+                           "INSERT INTO readings SELECT id, 0, id FROM generate_series(1, 7) id")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT * FROM readings FOR UPDATE")
+        tablet.rows("UPDATE readings SET mm = 7000 + id")
+        f.sync()
+        for query, wanted in [("SELECT mm FROM readings ORDER BY mm + 0 DESC LIMIT 1 OFFSET 6", [(7001,)]),
+                              ("SELECT a.mm FROM readings a JOIN readings b ON b.ref = a.id + 1 WHERE b.id = 3", [(7002,)]),
+                              ("SELECT id FROM readings WHERE id = 4", [(4,)]),
+                              ("SELECT mm FROM readings WHERE mm > 7005 ORDER BY mm DESC", [(7007,), (7006,)])]:
+            f.expect((got := conn.execute(query).fetchall()) == wanted, f"answer: {query} gives {got}")
+        conn.execute("EXPLAIN ANALYZE SELECT mm FROM readings WHERE id = 5")
+        conn.execute("DELETE FROM readings; COMMIT")
+    got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [("7003",), ("7004",), ("7005",)], f"listed-unless-seen: {got}")
 
 
 @case("wrong", "SCHEMA-25")
@@ -849,7 +883,6 @@ def lock_hides_merges_from_a_stable_function(f):
         f.expect((got := ask(conn, "SELECT total()")) == [("1",)], f"read-committed: {got}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-50")
 def update_from_a_copy_erases_a_row_that_passed_the_lock(f):
     """A migration copies a column, and writes it back with a function. A row that a tablet delivers in between must keep its value, or be listed."""
@@ -912,7 +945,27 @@ def catalogs_show_a_snapshots_tables_after_a_rebuild(f):
         f.expect((got := [ask(reader, sql) for sql in steps]) == before, f"one-snapshot: {before} was read as {got}")
 
 
-@expected_failure
+@case("wrong", "SCHEMA-34")
+def snapshot_reads_rewritten_and_new_tables_in_turn(f):
+    """A reader goes to and fro between a table that was rewritten after its snapshot, the catalogs, and newer objects. Each answer stays the same."""
+    node, peer = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)", "INSERT INTO notes VALUES ('a')")
+    steps = {"TABLE notes": [("a", "3")], "TABLE visits": [("1", "5")], "TABLE fresh": [], "SELECT count(*) FROM pg_class WHERE relname = 'fresh'": [("0",)],
+             "SELECT two()": [("2",)], "SELECT body, seen FROM notes, visits": [("a", "5")], "SELECT pages FROM notes": [("3",)]}
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int DEFAULT 3", "CREATE TABLE fresh (n int)",
+                  "CREATE FUNCTION two() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'"])
+        for column in "author", "place":
+            for prepares, (sql, wanted) in itertools.product([False, False, True, True], steps.items()):
+                got = [tuple(map(str, row)) for row in conn.execute(sql, prepare=prepares)]
+                f.expect(got == wanted, f"one-snapshot: {sql} gives {got}")
+            f.sync()
+            peer.rows(f"ALTER TABLE notes ADD {column} text")
+            f.sync()
+        conn.execute("TABLE visits")
+        f.expect((got := ask(conn, "INSERT INTO fresh VALUES (1)")) == "INSERT 0 1", f"as-postgresql: {got}")
+
+
 @case("wrong", "SCHEMA-34")
 def reading_the_catalogs_takes_a_snapshots_new_column_away(f):
     """One table is rewritten after a snapshot, and another gets a column. A read of the catalogs must not make that column unknown."""
@@ -922,7 +975,7 @@ def reading_the_catalogs_takes_a_snapshots_new_column_away(f):
         conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()", "ALTER TABLE notes ADD pages int DEFAULT 3"])
         got = [ask(conn, sql) for sql in ("SELECT pages FROM notes", "SELECT count(*) > 0 FROM pg_class", "SELECT pages FROM notes")]
-    f.expect(got == [[("3",)], [("t",)], [("3",)]], f"as-postgresql: {got}")
+    f.expect(got == [[("3",)], [("True",)], [("3",)]], f"as-postgresql: {got}")
 
 
 @case("promise", "SCHEMA-26")
@@ -1011,7 +1064,6 @@ def cascade_deletes_child_that_is_older_than_the_twin(f):
     renumber_one_twin_and_delete_the_other(f, north)
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
     """The same where the twin came first, so that nothing tells whose the child is. It goes with the wrong one, unlisted."""
@@ -1020,7 +1072,6 @@ def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
     renumber_one_twin_and_delete_the_other(f, north)
 
 
-@expected_failure
 @case("promise", "SCHEMA-2")
 def check_that_met_a_type_change_does_not_restore(f):
     """One depot changes a column's type while another adds a CHECK for the old one. What pg_dump would write for the table's constraints must be valid."""
@@ -1030,7 +1081,30 @@ def check_that_met_a_type_change_does_not_restore(f):
         f.expect(not (state := north.state(f"CREATE TEMP TABLE restored (LIKE visits, {definition})")), f"restores: {definition} gets {state}")
 
 
+@case("promise", "SCHEMA-2")
+def index_and_generated_column_that_met_a_type_change_restore(f):
+    """The same for an index, a generated column, and a CHECK of which one part still fits. That part is enforced."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["CREATE INDEX by_day ON visits ((seen / 86400)) WHERE seen > 0", "ALTER TABLE visits ADD CHECK (seen > 0 AND id > 0)",
+                                                  "ALTER TABLE visits ADD day int GENERATED ALWAYS AS (seen / 86400) STORED"])
+    f.sync()
+    check = north.one("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'")
+    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again").replace("public.visits", "restored")
+    day = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
+    for sql in (f"CREATE TABLE restored (id int, seen timestamptz, day int GENERATED ALWAYS AS ({day}) STORED, {check})", index, "INSERT INTO restored VALUES (1, now())"):
+        f.expect(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+    f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
+
+
 @expected_failure
+@case("promise", "SCHEMA-70")
+def index_that_casts_back_by_the_time_zone_does_not_restore(f):
+    """One depot gives a column a time zone while another indexes its date. What pg_dump would write for the index must be valid."""
+    north, _ = apart(f, ["CREATE TABLE visits (seen timestamp)"], ["ALTER TABLE visits ALTER seen TYPE timestamptz"], ["CREATE INDEX by_day ON visits ((seen::date))"])
+    f.sync()
+    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again")
+    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
@@ -1040,13 +1114,23 @@ def dropped_extension_blocks_inserts(f):
     f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-16")
 def label_in_composite_literal_ignores_rename(f):
     """A default is the text of a composite value with a label in it. It must follow RENAME VALUE, and not take the label that gets the old name."""
     differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE finding AS (sev sev, mm int)", "CREATE TABLE jobs (finding finding DEFAULT '(high,1)')",
                                 "ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
                             "INSERT INTO jobs DEFAULT VALUES RETURNING *", [("(urgent,1)",)])
+
+
+@case("wrong", "SCHEMA-16")
+def labels_at_any_depth_follow_rename(f):
+    """Labels in a domain, in nested arrays and composites, and in a table's row type, beside text that only looks like one."""
+    differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE DOMAIN grade AS sev", "CREATE TYPE finding AS (sevs sev[], note text)",
+                                "CREATE TABLE marks (sev sev, note text)", "CREATE TABLE t (fs finding[])",
+                                """INSERT INTO t VALUES ('{"(\\"{high,low}\\",high)"}')""",
+                                """CREATE VIEW v AS SELECT 'high'::grade::text AS a, '(high,high)'::marks::text AS b, fs = '{"(\\"{high,low}\\",high)"}' AS c FROM t""",
+                                "ALTER TYPE sev RENAME VALUE 'high' TO 'very high'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
+                            "TABLE v", [("very high", '("very high",high)', "t")])
 
 
 @case("wrong", "SCHEMA-25")
@@ -1062,13 +1146,13 @@ def lock_on_a_child_hides_its_merged_parents(f):
             conn.execute("ROLLBACK")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
-def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
+def restored_tablets_delete_is_undone_by_a_collected_rebuild(f, rebuild="CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings",
+                                                             on_tablet=False):
     """A table is rebuilt and its old rows are collected. A tablet is then restored to before that, and deletes a row. It must go, or be listed."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1)", flags=("--collect-every-ms", "200"))
     tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
-    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings; COMMIT"])
+    (tablet if on_tablet else depot).run([f"BEGIN; {rebuild}; COMMIT"])
     f.sync()
     f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
     tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
@@ -1078,7 +1162,49 @@ def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
     f.expect(not depot.rows("TABLE readings") or listed(depot), "kept-or-listed: the row is back, and nothing is listed")
 
 
+@case("loss", "SCHEMA-5")
+def late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed(f):
+    """The same in a scoped table, for a row that has moved and one that has not. Rows that the tablet leaves alone are not listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('readings', 'region')",
+                           "INSERT INTO readings VALUES (1, 1), (2, 2), (3, 1), (4, 1)", flags=("--collect-every-ms", "200"))
+    depot.run(["UPDATE readings SET region = 1", "DELETE FROM readings WHERE id = 4"])
+    f.sync()
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    tablet.rows("DELETE FROM readings WHERE id < 3")
+    tablet.heal()
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts ORDER BY 1", [("1", "true"), ("2", "true")])
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT count(*) FROM siding.conflicts", [("0",)])
+
+
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_refill(f):
+    """The same where the table is emptied and filled again."""
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy")
+
+
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_reinsert(f):
+    """The same with DELETE in the place of TRUNCATE."""
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy")
+
+
 @expected_failure
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_tablets_collected_refill(f):
+    """The same where a tablet empties and fills the table, which may not record that in the schema."""
+    refill = "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy"
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, refill, on_tablet=True)
+
+
 @case("loss", "SCHEMA-1")
 def copy_and_drop_in_two_transactions_destroys_merged_rows(f):
     """A migration copies a table, and drops it in its next transaction. What a tablet delivers in between must be kept or listed."""
@@ -1092,7 +1218,145 @@ def copy_and_drop_in_two_transactions_destroys_merged_rows(f):
     expect_kept(f, depot, ["7001", "7002"], "rebuilt")
 
 
-@expected_failure
+@case("loss", "SCHEMA-1")
+def removal_in_a_later_transaction_lists_what_the_copy_missed(f):
+    """A table or a column is copied, and removed by a later transaction. What arrived between them must be listed, and nothing that came before."""
+    depot, tablet = f.pair("CREATE TABLE archive (id int, mm int)")
+    migrations = [("INSERT INTO archive TABLE {}", "TRUNCATE {}"), ("INSERT INTO archive TABLE {}", "DELETE FROM {}"),
+                  ("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", "ALTER TABLE {} DROP mm"),
+                  ("CREATE TABLE rebuilt AS TABLE {}", "BEGIN; SELECT count(*) FROM {0}; DROP TABLE {0}; COMMIT")]
+    for n, (copy, removal) in enumerate(migrations):
+        table = f"readings{n}"
+        depot.rows(f"CREATE TABLE {table} (id int PRIMARY KEY, mm int)")
+        f.sync()
+        tablet.rows(f"INSERT INTO {table} VALUES (1, 10), (2, 20)")
+        f.sync()
+        with connect(depot.port) as admin:
+            admin.execute(copy.format(table))
+            tablet.run([f"INSERT INTO {table} VALUES (3, 7001)", f"UPDATE {table} SET mm = 7002 WHERE id = 1"])
+            f.sync()
+            admin.execute(removal.format(table))
+        f.sync()
+        for node in depot, tablet:
+            arrives(f, node, f"SELECT row_data->>'mm' FROM siding.conflicts WHERE table_name = '{table}' ORDER BY 1", [("7001",), ("7002",)])
+    f.expect((left := answer(depot, "TABLE readings0")) == [], f"truncates: {left} are left")
+
+
+@case("loss", "SCHEMA-1")
+def drop_remembers_a_copy_in_batches_across_a_restart(f):
+    """One session copies a table in two batches, and the depot restarts. A drop must list what came after the first batch, and a delete of a copied row."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE rebuilt (id int, mm int)",
+                           "INSERT INTO readings SELECT i, 10 FROM generate_series(1, 400) i")
+    with connect(depot.port) as admin:
+        admin.execute("INSERT INTO rebuilt SELECT * FROM readings WHERE id <= 200")
+        tablet.run(["UPDATE readings SET mm = 7002 WHERE id = 1", "DELETE FROM readings WHERE id = 2"])
+        f.sync()
+        admin.execute("INSERT INTO rebuilt SELECT * FROM readings WHERE id > 200")
+    depot.stop()
+    depot.start()
+    depot.rows("DROP TABLE readings")
+    arrives(f, depot, "SELECT row_data->>'id', row_data->>'mm', row_data->>'_deleted' FROM siding.conflicts ORDER BY 1", [("1", "7002", None), ("2", None, "true")])
+
+
+@case("loss", "SCHEMA-1")
+def drop_lists_what_came_after_the_copy_of_an_empty_table(f):
+    """A table is still empty when it is copied, so that the copy writes nothing. A later drop must list what has arrived since."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE rebuilt (id int, mm int)")
+    depot.rows("INSERT INTO rebuilt TABLE readings")
+    tablet.rows("INSERT INTO readings VALUES (2, 7001)")
+    f.sync()
+    depot.rows("DROP TABLE readings")
+    expect_kept(f, depot, ["7001"], "rebuilt")
+
+
+@case("loss", "SCHEMA-1")
+def drop_goes_by_a_whole_copy_although_a_part_was_copied_since(f):
+    """A table is copied, a tablet's update arrives, and another session copies half of the rows. A drop must still list the update."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 400) i")
+    with connect(depot.port) as admin, connect(depot.port) as clerk:
+        admin.execute("CREATE TABLE rebuilt AS TABLE readings")
+        tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+        f.sync()
+        clerk.execute("CREATE TABLE report AS SELECT * FROM readings WHERE id > 200")
+        admin.execute("DROP TABLE readings")
+    expect_kept(f, depot, ["7002"], "rebuilt")
+
+
+@case("loss", "SCHEMA-1")
+def drop_lists_what_a_copy_through_the_client_missed(f):
+    """As Django does, one session creates, copies through the client and drops, in three transactions. What arrives before the drop is listed."""
+    depot, tablet = f.pair(*[f"CREATE TABLE {name} AS SELECT 1 AS id, 10 AS mm" for name in ("readings", "gaps", "unread")])
+    migrations = [("readings", "ALTER TABLE readings ADD depth int", "UPDATE readings SET depth = 10 WHERE id = 1", "ALTER TABLE readings DROP mm"),
+                  ("gaps", "CREATE TABLE rebuilt (id int, mm int)", "INSERT INTO rebuilt VALUES (1, 10)", "DROP TABLE gaps"),
+                  ("unread", "CREATE TABLE unused (id int)", "UPDATE unread SET mm = 11", "DROP TABLE unread")]
+    for table, create, fill, drop in migrations:
+        with connect(depot.port) as admin:
+            for sql in create, "BEGIN", f"SELECT id, mm FROM {table}", fill, "COMMIT":
+                admin.execute(sql)
+            f.sync()
+            tablet.rows(f"UPDATE {table} SET mm = 7002")
+            f.sync()
+            admin.execute(drop)
+    arrives(f, depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gaps", "7002"), ("readings", "7002")])
+
+
+@case("held", "SCHEMA-1")
+def archiving_in_rounds_lists_nothing(f):
+    """One session archives most of a table and deletes those rows, again and again. What arrived between two rounds was copied, and is not listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int)", "CREATE TABLE archive (id int)", "INSERT INTO readings VALUES (0)")
+    steps = ["INSERT INTO archive SELECT * FROM readings WHERE id > 0", "DELETE FROM readings WHERE id > 0"]
+    with connect(depot.port) as job:
+        for statements in steps, steps, ["; ".join(steps)], ["; ".join(steps)], steps:
+            tablet.rows("INSERT INTO readings SELECT generate_series(1, 9)")
+            f.sync()
+            for sql in statements:
+                job.execute(sql)
+    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+
+
+@case("held", "SCHEMA-1")
+def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
+    """A second copy has what the first one missed, and a look-up is no copy. Nor does a copy concern other sessions' deletes, or other columns."""
+    depot, tablet = f.pair(*[f"CREATE TABLE {name} AS SELECT i AS id, 10 AS mm, 0 AS junk FROM generate_series(1, 9) i" for name in ("twice", "looked", "other")],
+                           "CREATE TABLE archive (id int, mm int)")
+    with connect(depot.port) as admin, connect(depot.port) as clerk:
+        admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM looked WHERE id = 1")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM other")
+        tablet.run([f"UPDATE {name} SET mm = 7002, junk = 1 WHERE id = 1" for name in ("twice", "looked", "other")])
+        f.sync()
+        clerk.execute("ALTER TABLE other DROP junk")
+        clerk.execute("DELETE FROM other")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
+        admin.execute("DROP TABLE twice, looked")
+    f.sync()
+    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+
+
+@case("loss", "SCHEMA-28")
+def copy_through_the_client_and_delete_destroys_merged_rows(f):
+    """One transaction reads a table, inserts what it read, and deletes the rows. What a tablet delivers in between must be kept or listed."""
+    depot = merged_during(f, ["CREATE TABLE archive (id int, mm int)", "BEGIN", "TABLE readings", "INSERT INTO archive VALUES (1, 10)"], ["DELETE FROM readings"], True)
+    expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
+
+
+@case("loss", "SCHEMA-50")
+def update_from_a_copy_undoes_a_late_update(f):
+    """A transaction writes a column back from a copy. A tablet's update that it overwrites is listed until it is dismissed, and one that it reads is not."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int, gap int)", "INSERT INTO readings VALUES (1, 1, 1), (2, 2, 2)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; CREATE TEMP TABLE scratch AS TABLE readings")
+        tablet.run(["UPDATE readings SET mm = 7002 WHERE id = 1", "UPDATE readings SET gap = 7003 WHERE id = 2"])
+        f.sync()
+        conn.execute("UPDATE readings r SET mm = s.mm * 10, gap = r.gap + 1 FROM scratch s WHERE s.id = r.id; COMMIT")
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind, row_data->>'id', row_data->>'mm' FROM siding.conflicts", [("schema", "1", "7002")])
+    tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    arrives(f, depot, "SELECT kind FROM siding.conflicts", [])
+    arrives(f, depot, "SELECT * FROM readings ORDER BY id", [("1", "10", "2"), ("2", "20", "7004")])
+    f.expect(not (wrong := answer(depot, "SELECT * FROM siding.check()")), f"check: {wrong}")
+
+
 @case("loss", "SCHEMA-28")
 def copy_through_a_function_and_delete_destroys_merged_rows(f):
     """One transaction archives what a function reads from a table, and empties the table. What a tablet delivers in between must be kept or listed."""
@@ -1107,8 +1371,6 @@ def copy_through_a_function_and_delete_destroys_merged_rows(f):
     expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
 
 
-@expected_failure
-@by_hand("it must give the depot time to put the child under the other twin")
 @case("loss", "SCHEMA-7")
 def cascade_deletes_children_of_a_renumbered_twin_in_its_scope(f):
     """Two defects of one region share a key, and one is renumbered with no cascade. Deleting the other must not take the first one's remarks."""
@@ -1120,7 +1382,80 @@ def cascade_deletes_children_of_a_renumbered_twin_in_its_scope(f):
     f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
 
 
+@case("loss", "SCHEMA-7")
+def renumbered_twin_keeps_its_children_in_every_order(f):
+    """One twin is renumbered with no cascade, and the other is deleted: in one transaction or two, with or without a note of the parent,
+    and where the other had itself been renumbered. The first one's remark must stay, and be listed."""
+    forms = list(itertools.product(("together", "apart"), ("noted", "unnoted"), ("inserted", "renumbered")))
+    schema, on_south, on_north = [], [], []
+    for n, (_, note, twin) in enumerate(forms):
+        key = f"ALTER TABLE remarks{n} ADD FOREIGN KEY (defect) REFERENCES defects{n} ON DELETE CASCADE"
+        schema += [f"CREATE TABLE defects{n} (id int PRIMARY KEY, note text)", f"CREATE TABLE remarks{n} (defect int)",
+                   f"CREATE TABLE photos{n} (defect int REFERENCES defects{n})", *[key] * (note == "noted")]
+        on_south += [f"INSERT INTO defects{n} VALUES ({7 if twin == 'inserted' else 6}, 'south')", f"UPDATE defects{n} SET id = 7"]
+        on_north += [f"INSERT INTO defects{n} VALUES (7, 'north')", f"INSERT INTO remarks{n} VALUES (7)", *[key] * (note == "unnoted")]
+    _, north = apart(f, schema, on_south, on_north)
+    f.sync()
+    for n, form in enumerate(forms):
+        steps = [f"UPDATE defects{n} SET id = 8 WHERE note = 'north'", f"DELETE FROM defects{n} WHERE note = 'south'"]
+        north.run([f"BEGIN; {'; '.join(steps)}; COMMIT"] if form[0] == "together" else steps)
+        kept = north.rows(f"TABLE remarks{n}"), north.one(f"SELECT count(*) FROM siding.conflicts WHERE table_name::text = 'remarks{n}'")
+        f.expect(kept == ([(7,)], 1), f"kept-and-listed: {form} gives {kept}")
+
+
+@case("held", "SCHEMA-7")
+def twins_renumbered_at_once_take_their_own_children(f):
+    """One statement renumbers both twins, with a cascade. Each must take its own remarks."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text)", "CREATE TABLE remarks (defect int, note text)", CASCADE],
+                     *([f"INSERT INTO {table} VALUES (7, '{name}')" for table in ("defects", "remarks")] for name in ("north", "south")))
+    f.sync()
+    north.rows("UPDATE defects SET id = CASE note WHEN 'north' THEN 8 ELSE 9 END")
+    remarks = north.rows("TABLE remarks ORDER BY note")
+    f.expect(remarks == [(8, "north"), (9, "south")] and not listed(north), f"right-parent: {remarks}, {listed(north)}")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_spares_old_children_of_an_unseen_twin(f):
+    """A defect and its order are older than the fleet. A tablet of another region inserts and deletes a defect with that key. The order must stay,
+    while that of the tablet's own old defect goes with it."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "CREATE TABLE orders (defect int)", "INSERT INTO orders VALUES (6), (7)", "INSERT INTO defects VALUES (6, 1), (7, 2)",
+                           "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE")
+    tablet.run(["INSERT INTO defects VALUES (7, 1)", "DELETE FROM defects"])
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
+
+
 @expected_failure
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
+    """The other region's order is newer than the tablet's defect, and older than its foreign key. Nothing on the tablet tells that it is not its own."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')", "CREATE TABLE orders (defect int)")
+    tablet.cut()
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    depot.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)", "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE"])
+    tablet.heal()
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+@case("held", "SCHEMA-7")
+def cascade_reaches_children_that_are_older_than_a_renumbered_twin(f):
+    """A twin came and was renumbered. The first row's old remarks still go with it, also in a transaction that makes its keys anew."""
+    depot, tablet = f.pair(*TWINS, *NORTHS_DEFECT, "INSERT INTO defects VALUES (1, 'other')", "INSERT INTO remarks VALUES (1)")
+    tablet.cut()
+    tablet.run(["INSERT INTO defects VALUES (9, 'south')"])
+    depot.run(["UPDATE defects SET id = 9 WHERE id = 7"])
+    tablet.heal()
+    f.sync()
+    depot.run(["UPDATE defects SET id = 8 WHERE note = 'south'", "DELETE FROM defects WHERE note = 'north'",
+               f"BEGIN; ALTER TABLE defects DROP CONSTRAINT defects_pkey CASCADE; ALTER TABLE defects ADD PRIMARY KEY (id); {CASCADE};"
+               "UPDATE defects SET id = 2 WHERE id = 1; COMMIT"])
+    f.expect(depot.rows("TABLE remarks") == [(2,)] and not listed(depot), f"cascades: {depot.rows('TABLE remarks')}, {listed(depot)}")
+
+
 @case("wrong", "SCHEMA-6")
 def second_create_table_brings_a_dropped_not_null_back(f):
     """One depot creates a table, and drops its key's NOT NULL. Another runs only the first step, later. The column must still take NULL."""
@@ -1130,7 +1465,17 @@ def second_create_table_brings_a_dropped_not_null_back(f):
     f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL)")), f"stays-dropped: an insert gets {state}")
 
 
-@expected_failure
+@case("wrong", "SCHEMA-6")
+def second_creation_undoes_nothing_by_its_later_steps(f):
+    """The same for a generated column, and for changes in the first creation's transaction. A key that only one of two creations has keeps its NOT NULL."""
+    create = "CREATE TABLE assets (code int PRIMARY KEY, twice int GENERATED ALWAYS AS (code * 2) STORED)"
+    changes = "ALTER TABLE assets ALTER twice DROP EXPRESSION; ALTER TABLE assets DROP CONSTRAINT assets_pkey; ALTER TABLE assets ALTER code DROP NOT NULL"
+    north, _ = apart(f, [], [f"BEGIN; {create}; {changes}; COMMIT", "CREATE TABLE crews (id int PRIMARY KEY)"], [create, "CREATE TABLE crews (id int)"])
+    f.sync()
+    f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL, 1)")), f"stays-dropped: an insert gets {state}")
+    f.expect(north.state("INSERT INTO crews VALUES (NULL)") == "23502", "enforced: a primary key takes NULL")
+
+
 @case("wrong", "SCHEMA-9")
 def row_that_met_a_check_in_its_own_time_zone_is_listed(f):
     """A client in Tokyo inserts a row that meets a CHECK in its time zone. It must not be listed as breaking it."""
@@ -1140,7 +1485,22 @@ def row_that_met_a_check_in_its_own_time_zone_is_listed(f):
     f.expect(not listed(node), f"listed-rightly: {listed(node)}")
 
 
-@expected_failure
+@case("wrong", "SCHEMA-9")
+def peers_judge_a_row_in_its_writers_time_zone(f):
+    """The same for an update, a function and a peer. A row that a merge has broken in every time zone is still listed."""
+    north, south = two_depots(f, "CREATE FUNCTION day_of(timestamptz) RETURNS date LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END'",
+                              "CREATE TABLE shifts (id int, began timestamptz, day date, CHECK (began::date <= day), CHECK (day_of(began) >= day - 9), CHECK (id <> 1 OR day_of(began) = day))",
+                              "INSERT INTO shifts VALUES (1, '2027-07-01 12:00', '2027-07-01'), (2, '2027-07-01 12:00', '2027-07-09')")
+    south.cut()
+    north.run(["BEGIN; SET LOCAL timezone = 'America/Denver'; UPDATE shifts SET began = '2027-07-01 23:30' WHERE id = 1;"
+               "UPDATE shifts SET began = '2027-07-09 23:30' WHERE id = 2; COMMIT"])
+    south.rows("UPDATE shifts SET day = '2027-07-02' WHERE id = 2")
+    south.heal()
+    f.sync()
+    for node in north, south:
+        arrives(f, node, "SELECT row_data ->> 'id' FROM siding.conflicts", [("2",)])
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_function_behind_a_kept_one_blocks_inserts(f):
     """One depot drops two unused functions while another uses the one that calls the other in a CHECK. The table still takes rows."""
@@ -1151,7 +1511,53 @@ def dropped_function_behind_a_kept_one_blocks_inserts(f):
     f.expect(not (state := north.state("INSERT INTO gauges VALUES (1435)")), f"usable: a valid insert gets {state}")
 
 
-@expected_failure
+@case("held", "SCHEMA-15")
+def words_that_call_nothing_keep_no_extension(f):
+    """A column, a string or a function of the user's has the name of a dropped extension's function. The extension stays dropped."""
+    differs_from_postgresql(f, ["CREATE EXTENSION pgcrypto", "DROP EXTENSION pgcrypto", "CREATE FUNCTION hmac(int) RETURNS int LANGUAGE sql RETURN $1",
+                                "CREATE TABLE t (digest text DEFAULT 'crypt' CHECK (digest <> ''), n int DEFAULT hmac(1), id uuid DEFAULT gen_random_uuid())"],
+                            "SELECT extname FROM pg_extension WHERE extname = 'pgcrypto'", [])
+
+
+@case("stuck", "SCHEMA-15")
+def kept_sequence_and_extension_go_with_their_last_use(f):
+    """What is kept can be used, also from a kept function and in a dropped schema, cannot be dropped unasked, and goes when its users do."""
+    north, south = apart(f, ["CREATE SCHEMA old", "CREATE SEQUENCE old.tickets", "CREATE SEQUENCE inner_tickets", 'CREATE EXTENSION "uuid-ossp"',
+                             "CREATE FUNCTION ticket() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN nextval('inner_tickets'); END$$",
+                             "CREATE TABLE jobs (a bigint, b bigint, c uuid)"],
+                         ["DROP SCHEMA old CASCADE", "DROP FUNCTION ticket", "DROP SEQUENCE inner_tickets", 'DROP EXTENSION "uuid-ossp"'],
+                         ["ALTER TABLE jobs ALTER a SET DEFAULT nextval('old.tickets'), ALTER b SET DEFAULT ticket(), ALTER c SET DEFAULT uuid_generate_v4()",
+                          "INSERT INTO jobs DEFAULT VALUES"])
+    f.sync()
+    for node in north, south:
+        f.expect(not (state := node.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert on {node.name} gets {state}")
+    f.sync()
+    f.expect(north.rows("SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c) FROM jobs") == [(3, 3, 3)], f"distinct: {north.rows('TABLE jobs')}")
+    for drop in "DROP SEQUENCE old.tickets", 'DROP EXTENSION "uuid-ossp"':
+        f.expect((state := north.state(drop)) == "2BP01", f"refused: {drop} gets {state}")
+    north.run(['DROP EXTENSION "uuid-ossp" CASCADE', "ALTER TABLE jobs DROP a, ALTER b DROP DEFAULT", "INSERT INTO jobs DEFAULT VALUES"])
+    f.sync()
+    left = "SELECT relname FROM pg_class WHERE relkind = 'S' UNION ALL SELECT extname FROM pg_extension WHERE extname = 'uuid-ossp' UNION ALL SELECT nspname FROM pg_namespace WHERE nspname = 'old'"
+    for node in north, south:
+        f.expect(not node.rows(left), f"gone: {node.name} has {node.rows(left)}")
+
+
+@case("stuck", "SCHEMA-25")
+def new_foreign_key_lists_the_children_of_parents_that_went_late(f):
+    """A tablet deletes one parent and renumbers another during a migration. Their children are listed, but an older orphan still fails the new key."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE bridges (id int PRIMARY KEY)", "CREATE TABLE surveys (bridge int)",
+                           "INSERT INTO bridges VALUES (1), (2), (3)", "INSERT INTO surveys VALUES (1), (2), (3), (4)")
+    add = "ALTER TABLE surveys ADD FOREIGN KEY (bridge) REFERENCES bridges"
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; LOCK TABLE bridges, surveys; TABLE bridges; TABLE surveys; SAVEPOINT s")
+        tablet.run(["DELETE FROM bridges WHERE id = 1", "UPDATE bridges SET id = 20 WHERE id = 2"])
+        f.sync()
+        depot.rows("INSERT INTO notes VALUES ('busy')")
+        got = [ask(admin, sql) for sql in (add, "ROLLBACK TO s", "DELETE FROM surveys WHERE bridge = 4", add, "COMMIT")]
+    f.expect((got[0], got[-1]) == ("ERROR 23503", "COMMIT"), f"finishes: {got}")
+    arrives(f, depot, "SELECT row_data->>'bridge' FROM siding.conflicts ORDER BY 1", [("1",), ("2",)])
+
+
 @case("stuck", "SCHEMA-25")
 def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
     """A tablet's delete of a parent arrives while a migration holds both tables, and another session commits. The new foreign key must not fail for it."""
@@ -1166,7 +1572,6 @@ def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
     f.expect(got[-1] == "COMMIT", f"finishes: {got}")
 
 
-@expected_failure
 @case("promise", "SCHEMA-12")
 def redefined_sequence_repeats_late_keys_without_an_index(f):
     """A depot has begun to count in a redefined sequence when a tablet's keys arrive. It must pass over them, though no index begins with the column."""
@@ -1179,7 +1584,40 @@ def redefined_sequence_repeats_late_keys_without_an_index(f):
     f.expect(not (state := depot.state("INSERT INTO notes DEFAULT VALUES")), f"no-collision: an insert gets {state}")
 
 
-@expected_failure
+@case("promise", "SCHEMA-26")
+def snapshot_obeys_the_keys_of_a_table_that_was_rewritten(f):
+    """An insert into a table that was converted after the snapshot meets the converted keys. It cannot read or update half of the change."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["UPDATE visits SET seen = 6", "ALTER TABLE visits ALTER id TYPE int USING id + 100"])
+        conn.execute("INSERT INTO visits VALUES (1, 7) ON CONFLICT DO NOTHING; SAVEPOINT s")
+        got = []
+        for sql in ("INSERT INTO visits VALUES (101, 7)", "INSERT INTO visits VALUES (101, 7) ON CONFLICT (id) DO UPDATE SET seen = visits.seen + 1",
+                    "INSERT INTO visits SELECT id + 1, seen FROM visits", "UPDATE visits SET seen = 0", "WITH gone AS (DELETE FROM visits RETURNING 9) INSERT INTO notes TABLE gone"):
+            got.append(ask(conn, sql))
+            conn.execute("ROLLBACK TO s")
+        conn.execute("COMMIT")
+    f.expect(got == ["ERROR 23505", *["ERROR 40001"] * 4], f"refuses: {got}")
+    f.expect((got := answer(node, "TABLE visits ORDER BY id")) == [("1", "7"), ("101", "6")], f"inserts: {got}")
+
+
+@case("promise", "SCHEMA-12")
+def tablet_repeats_late_keys_without_an_index(f):
+    """Keys among a tablet's next values arrive while it counts, and again before a restart. No index begins with the column."""
+    depot, tablet = f.pair("CREATE TABLE notes (id serial, region int DEFAULT 1, PRIMARY KEY (region, id))")
+    for restarts in False, True:
+        last = tablet.one("INSERT INTO notes DEFAULT VALUES RETURNING id")
+        depot.rows(f"INSERT INTO notes SELECT generate_series({last + 2}, {last + 100}, 2)")
+        f.sync()
+        if restarts:
+            tablet.stop()
+            tablet.start()
+        state = tablet.state("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 100)")
+        f.expect(not state, f"no-collision: an insert gets {state}")
+
+
 @case("promise", "SCHEMA-26")
 def snapshot_cannot_insert_into_a_table_that_was_rewritten(f):
     """Another session rewrites a table after a REPEATABLE READ snapshot was taken. An insert into it must succeed, as in PostgreSQL."""

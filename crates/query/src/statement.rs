@@ -7,11 +7,12 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_syntax::ast;
 use siding_tables::catalog::Sources;
-use siding_tables::{Oid, Snapshot, TableLock, Wait};
+use siding_tables::{Copying, Oid, Snapshot, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
-use crate::bind::{Binder, Bound};
+use crate::bind::{Binder, Bound, watching};
+use crate::copying;
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
 use crate::plan::Step;
@@ -76,6 +77,7 @@ pub enum Command {
 /// itself anew whenever its tables or its parameters call for that.
 pub struct Prepared {
     bound: Bound,
+    copying: Option<Copying>,
     /// The last used first.
     plans: Mutex<Vec<Arc<Planned>>>,
 }
@@ -91,6 +93,40 @@ impl Prepared {
             Binder::new(host, parameters).bind_statement(statement)?,
             host,
         ))
+    }
+
+    /// Calls `bind` under the schema that suits the statement.
+    ///
+    /// A reader whose node has rewritten a table since its snapshot needs the snapshot's schema for that table, and for
+    /// the catalogs. For other tables it takes the newest, as in PostgreSQL.
+    pub fn under_fitting_schema(host: &dyn Host, bind: impl Fn() -> Result<Self>) -> Result<Self> {
+        let transaction = host.transaction();
+        if !transaction.has_two_schemas() {
+            return bind();
+        }
+        transaction.take_newer_schema();
+        let newer = match bind().ok().filter(|plan| plan.can_read_snapshot(host)) {
+            Some(plan) if !plan.bound.uses.locks.is_empty() => return Ok(plan),
+            // One with no table may be asking about names and OIDs that it has from the catalogs.
+            newer => newer,
+        };
+        transaction.take_snapshots_schema();
+        match (bind(), newer) {
+            (Err(_), Some(newer)) => {
+                transaction.take_newer_schema();
+                Ok(newer)
+            }
+            (older, _) => older,
+        }
+    }
+
+    fn can_read_snapshot(&self, host: &dyn Host) -> bool {
+        let Bound { catalog, uses, .. } = &self.bound;
+        let mut tables = uses.locks.iter().filter_map(|(oid, _)| catalog.table(*oid));
+        // A writer takes the newest schema in any case.
+        uses.writes
+            || !uses.reads_catalogs
+                && tables.all(|table| host.transaction().can_read_snapshot(table))
     }
 
     /// Binds `SELECT expression`, for [`Self::evaluate`]. With a `target`, the result is cast to it as if assigned.
@@ -109,6 +145,7 @@ impl Prepared {
     fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
         simplify(&mut bound.plan, host);
         Self {
+            copying: copying::of_writes(&bound),
             bound,
             plans: Mutex::default(),
         }
@@ -151,17 +188,22 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
-    /// Whether it names a table that its latest run may read or write. A part that the planner dropped does not count.
+    /// Whether its latest run may read or write a table, itself or through views. A part that the planner dropped
+    /// does not count.
     pub fn uses_table(&self, table: Oid) -> bool {
-        if !self.bound.uses.dependencies.contains(&table) {
+        let locks = &self.bound.uses.locks;
+        if !locks.iter().any(|(relation, _)| *relation == table) {
             return false;
+        }
+        if self.targets().any(|target| target == table) {
+            return true;
         }
         // A function may ask this while the statement is being planned.
         let latest = self
             .plans
             .try_lock()
             .and_then(|plans| plans.first().cloned());
-        let Some(planned) = latest.filter(|_| !self.writes_or_locks()) else {
+        let Some(planned) = latest else {
             return true;
         };
         let mut is_read = false;
@@ -187,6 +229,12 @@ impl Prepared {
         sources
     }
 
+    /// Tells the transaction that the result is going to be stored in a table.
+    pub fn note_stored_result(&self, host: &dyn Host) {
+        let copying = copying::of_result(&self.bound);
+        host.transaction().note_copying(&copying);
+    }
+
     /// The tables that the statement inserts into, updates or deletes from.
     pub fn targets(&self) -> impl Iterator<Item = Oid> {
         let locks = self.bound.uses.locks.iter();
@@ -201,18 +249,6 @@ impl Prepared {
         for (relation, mode) in &self.bound.uses.locks {
             transaction.lock_table(*relation, *mode, Wait::Block)?;
         }
-        if let Step::Write(write) = &self.bound.plan.root.step
-            && matches!(
-                write.command,
-                crate::Command::Insert | crate::Command::Merge
-            )
-        {
-            for (relation, mode) in &self.bound.uses.locks {
-                if *mode == siding_tables::TableLock::AccessShare {
-                    transaction.note_copy(*relation);
-                }
-            }
-        }
         if self.bound.uses.reads_indirectly {
             transaction.catch_up_with_unlocked_tables();
         }
@@ -224,7 +260,27 @@ impl Prepared {
         {
             return Ok(false);
         }
+        let is_current = self.is_current(host);
+        if is_current && let Some(copying) = &self.copying {
+            transaction.note_copying(copying);
+        } else if is_current && transaction.may_be_migrating() {
+            transaction.note_query(&copying::of_result(&self.bound));
+        }
+        Ok(is_current)
+    }
+
+    /// Takes the table locks for a statement that is not to run yet, so that its parameters' types stay right.
+    /// False if the catalog has changed: then it must be prepared again.
+    pub fn reserve(&self, host: &dyn Host) -> Result<bool> {
+        for (relation, mode) in &self.bound.uses.locks {
+            host.transaction().reserve_table(*relation, *mode)?;
+        }
         Ok(self.is_current(host))
+    }
+
+    /// The version of the schema that it was bound against.
+    pub fn catalog_version(&self) -> u64 {
+        self.bound.catalog.version()
     }
 
     /// Whether it was bound against the schema that the transaction has now.
@@ -261,11 +317,47 @@ impl Prepared {
         plans[0].clone()
     }
 
+    /// The plan of a plain query that may show its transaction what was merged into a row after FOR UPDATE.
+    fn watching_plan(
+        &self,
+        host: &dyn Host,
+        snapshot: &Snapshot,
+        parameters: &[Value],
+    ) -> Option<Arc<Planned>> {
+        let is_watched = |table| host.transaction().may_have_unseen_merges(snapshot, table);
+        let mut tables = self.bound.uses.locks.iter();
+        if !tables.any(|(table, _)| is_watched(*table)) || self.writes_or_locks() {
+            return None;
+        }
+        let plan = watching(&self.bound.plan, is_watched)?;
+        let context = WithParameters {
+            host,
+            parameters,
+            hoisted: &plan.hoisted,
+        };
+        let facts = Facts::new(snapshot, &context);
+        Some(Arc::new(Planned::new(&plan, &self.bound.catalog, &facts)))
+    }
+
+    /// Whether it reads a table's rows from its snapshot. An INSERT checks its target's keys against the newest rows.
+    fn scans(&self, table: Oid) -> bool {
+        let mut is_read = false;
+        self.bound.plan.walk(&mut |node| {
+            is_read |= matches!(&node.step, Step::Scan(scan) | Step::Fetch(scan) if scan.slots.table.oid == table)
+        });
+        is_read
+    }
+
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
-        let tables = self.bound.uses.locks.iter().map(|(oid, _)| *oid);
+        let locks = self.bound.uses.locks.iter();
+        let read = locks.filter(|(oid, mode)| *mode != TableLock::RowExclusive || self.scans(*oid));
+        let tables = read.map(|(oid, _)| *oid);
         host.transaction().require_readable(&snapshot, tables)?;
-        let running = Running::new(self.plan(host, &snapshot, &parameters), |planned| {
+        let planned = self
+            .watching_plan(host, &snapshot, &parameters)
+            .unwrap_or_else(|| self.plan(host, &snapshot, &parameters));
+        let running = Running::new(planned, |planned| {
             Execution::new(planned, host, snapshot, parameters, None)
         });
         Ok(Rows {

@@ -85,6 +85,13 @@ impl<'a> Inputs<'a> {
 }
 
 impl Statement {
+    /// Takes the locks that preparing it again would. False if that might give something else.
+    pub fn reserve(&self, runner: &Runner) -> Result<bool> {
+        let plan = self.plan.0.borrow().as_ref().map(|it| Rc::clone(&it.plan));
+        let plan = plan.filter(|_| !runner.transaction.has_two_schemas());
+        plan.map_or(Ok(false), |plan| plan.reserve(runner))
+    }
+
     /// The parameters' types as they are now. An enum or a domain may have been altered since it was prepared.
     pub fn current_types(&self, runner: &Runner) -> Cow<'_, [Type]> {
         let types = &self.parameter_types;
@@ -164,17 +171,26 @@ impl Runner {
             return Ok(statement);
         };
         if let Some(part) = planned_part(&tree) {
-            let (catalog_version, types) = (self.catalog().version(), statement.parameter_types);
             let parameters = Parameters {
-                types,
+                types: statement.parameter_types,
                 extensible: true,
                 ..Parameters::default()
             };
-            self.binding_call
-                .set(matches!(tree, ast::Statement::Call(_)));
-            let plan = Prepared::new(self, &part, &parameters);
-            self.binding_call.set(false);
-            let (plan, search_path) = (Rc::new(plan?), self.written_search_path());
+            let plan = loop {
+                self.binding_call
+                    .set(matches!(tree, ast::Statement::Call(_)));
+                let plan = Prepared::under_fitting_schema(self, || {
+                    Prepared::new(self, &part, &parameters)
+                });
+                self.binding_call.set(false);
+                let plan = plan?;
+                if plan.reserve(self)? {
+                    break Rc::new(plan);
+                }
+                self.check_interrupt()?;
+            };
+            let (catalog_version, search_path) =
+                (plan.catalog_version(), self.written_search_path());
             statement.parameter_types = plan.parameter_types().to_vec();
             statement.columns = plan.columns().map(<[_]>::to_vec);
             let types = statement.parameter_types.clone();
@@ -260,6 +276,7 @@ impl Runner {
                 (self.catalog().version(), &self.written_search_path());
             let is_good = |cached: &&CachedPlan| {
                 cached.catalog_version == catalog_version
+                    && !self.transaction.has_two_schemas()
                     && cached.search_path == *search_path
                     && cached.types == inputs.types
             };
@@ -275,12 +292,13 @@ impl Runner {
                 None => {
                     let steps_left = || self.step_limit.as_ref().map(StepLimit::left);
                     let before = steps_left();
-                    let plan = Rc::new(bind(&inputs.parameters())?);
+                    let plan = Prepared::under_fitting_schema(self, || bind(&inputs.parameters()));
+                    let plan = Rc::new(plan?);
                     // Working out a check's constants takes steps, and their count must not
                     // depend on which rows this node has judged before.
                     if steps_left() == before {
                         inputs.cache.0.replace(Some(CachedPlan {
-                            catalog_version,
+                            catalog_version: plan.catalog_version(),
                             search_path: search_path.clone(),
                             types: inputs.types.to_vec(),
                             plan: plan.clone(),
@@ -388,6 +406,7 @@ impl Runner {
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
         if plan.writes() {
+            self.check_reach_to_write(plan)?;
             for table in plan.targets() {
                 self.transaction.note_write_attempt(table);
             }

@@ -4,6 +4,7 @@
 //! store can write them in the same atomic step as the row, for commits and merges alike.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::bytes::put_sized;
@@ -38,6 +39,11 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// Whether `table` was dropped, or ever emptied and filled again, so that its deleted rows may live on in copies.
+    fn may_have_been_copied(&self, _table: TableId) -> bool {
+        false
+    }
+
     /// Whether the rows of `table` belong in scopes.
     fn is_scoped(&self, _table: TableId) -> bool {
         false
@@ -62,6 +68,11 @@ pub trait Schema: Any + Send + Sync {
     /// The foreign keys that point to `table`.
     fn referrers(&self, _table: TableId) -> Vec<Referrer> {
         Vec::new()
+    }
+
+    /// Whether a node that lacks some of these documents of schema tables could misread the row, or not show all of it.
+    fn rests_on(&self, _key: RowKey, _row: &Document, definitions: &BTreeSet<RowKey>) -> bool {
+        !definitions.is_empty()
     }
 
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.

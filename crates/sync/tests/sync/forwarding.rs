@@ -1,9 +1,11 @@
 //! What a depot forwards to a row that has moved, when its two halves travel apart. Chance seldom brings these about.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use siding_store::{ColumnId, Location, RowKey};
 
+use crate::collection::delete;
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, scope};
 
 const FIRST: usize = 0;
@@ -130,6 +132,172 @@ fn forwarding_in_very_many_scopes_is_cheap_and_holds_no_bystander_back() {
     assert!(fleet.sync(IN_A, SECOND).ends[1].session.status().in_sync);
     assert!(fleet.sync(SECOND, FIRST).bytes() < 600_000);
     assert!(keys.iter().all(|key| shows(&fleet, SECOND, *key, b"late")));
+}
+
+/// Has `node` move each row to the scope of that name, in transactions that are not wide.
+fn scatter(fleet: &Fleet, node: usize, moves: &[(RowKey, char)]) {
+    let store = fleet.store(node);
+    for some in moves.chunks(100) {
+        let snapshot = store.snapshot();
+        let mut draft = store.draft(&snapshot);
+        for &(key, to) in some {
+            let (seen, location) = (snapshot.document(key).unwrap(), Location::of(scope(to)));
+            draft.update::<&[u8]>(key, &seen, location, []).unwrap();
+        }
+        store.commit(draft).unwrap();
+    }
+}
+
+/// One transaction writes a row that stays in scope b, and others of a and b that have moved to `count` scopes. The reader
+/// holds the first of those and one more, and hears from a mate of the first.
+#[test]
+fn a_transaction_that_is_forwarded_to_any_number_of_scopes_is_whole_from_a_mate() {
+    let (writer, mate, reader) = (1, 2, 3);
+    for (count, has_moved) in [(3, true), (3, false), (140, true), (140, false)] {
+        let names = Vec::from_iter(('\u{4e00}'..).take(count));
+        let other_name = if has_moved { names[1] } else { 'b' };
+        let held = [names[0].to_string(), format!("{}{other_name}", names[0])];
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", &held[0], &held[1]]);
+        let unmoved = fleet.insert(FIRST, "b", 1)[0];
+        let mut keys = fleet.insert(FIRST, "a", count - 1);
+        keys.extend(fleet.insert(FIRST, "b", 1));
+        fleet.sync(writer, FIRST);
+        let moves = Vec::from_iter(keys.iter().copied().zip(names));
+        scatter(&fleet, FIRST, &moves);
+        // A new run has heads that need nothing yet.
+        fleet.restart(FIRST);
+        fleet.sync(reader, FIRST);
+        fleet.update(writer, &[&[unmoved], &keys[..]].concat(), b"late");
+        fleet.sync(writer, FIRST);
+        fleet.sync(mate, FIRST);
+
+        let other = if has_moved { keys[1] } else { unmoved };
+        for peer in [mate, FIRST] {
+            fleet.sync(peer, reader);
+            let shown = [keys[0], other].map(|key| shows(&fleet, reader, key, b"late"));
+            assert_eq!(shown, [peer == FIRST; 2], "{count} scopes, {has_moved}");
+        }
+    }
+}
+
+const WRITER: usize = 2;
+const READER: usize = 3;
+const STALE: usize = 4;
+
+/// The first depot has forwarded one transaction to `count` scopes. The reader has its part in the first of those, and has just been
+/// given the second. The second depot has heard of none of it, nor has one more node, which holds the `stale` ones of those two.
+fn fleet_with_a_gain(count: usize, stale: Range<usize>) -> (Fleet, Vec<RowKey>) {
+    let names = Vec::from_iter(('\u{4e00}'..).take(count));
+    let [first, both, stale] = [0..1, 0..2, stale].map(|it| String::from_iter(&names[it]));
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", &first, &stale]);
+    let keys = fleet.insert(FIRST, "a", count);
+    fleet.sync(WRITER, FIRST);
+    let moves = Vec::from_iter(keys.iter().copied().zip(names));
+    scatter(&fleet, FIRST, &moves);
+    fleet.sync(SECOND, FIRST);
+    fleet.sync(STALE, FIRST);
+    fleet.update(WRITER, &keys, b"late");
+    fleet.sync(WRITER, FIRST);
+    fleet.sync(READER, FIRST);
+    assert!(shows(&fleet, READER, keys[0], b"late"));
+
+    fleet.set_scopes(READER, &both);
+    for node in FIRST..=STALE {
+        fleet.inform(node);
+    }
+    (fleet, keys)
+}
+
+#[test]
+fn a_gained_scope_waits_for_the_copies_that_go_with_those_already_shown() {
+    for count in [2, 140] {
+        for (peer, held) in [(STALE, 1..2), (STALE, 0..2), (SECOND, 0..2)] {
+            let (mut fleet, keys) = fleet_with_a_gain(count, held);
+            fleet.sync(peer, READER);
+            assert_eq!(fleet.rows(READER), 1, "{count} scopes, from {peer}");
+            assert!(!shows(&fleet, peer, keys[0], b"late"));
+            for node in [READER, peer] {
+                fleet.sync(FIRST, node);
+                assert!(shows(&fleet, node, keys[1], b"late"));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_gained_scope_does_not_wait_for_copies_that_are_lost_with_their_depot() {
+    for count in [2, 140] {
+        // The second depot forwards the transaction again, before it meets the reader or while it is connected.
+        for (peer, is_early) in [(SECOND, true), (SECOND, false), (STALE, true)] {
+            let (mut fleet, keys) = fleet_with_a_gain(count, 0..2);
+            if is_early {
+                fleet.sync(WRITER, SECOND);
+            }
+            fleet.connect(peer, READER);
+            fleet.settle();
+            if peer == STALE {
+                // The depot has not heard of the new scope, so it only takes the reader's part.
+                fleet.set_scopes(READER, "\u{4e00}");
+                fleet.inform(SECOND);
+                fleet.sync(READER, SECOND);
+                fleet.sync(STALE, SECOND);
+            }
+            fleet.sync(WRITER, SECOND);
+            fleet.settle();
+            let is_shown = shows(&fleet, READER, keys[1], b"late");
+            assert!(is_shown, "{count} scopes, from {peer}, {is_early}");
+        }
+    }
+}
+
+/// The depot's own copy of its delete, in a scope that the tablet lacks, is lost with it.
+#[test]
+fn a_delete_that_is_forwarded_again_needs_only_its_original() {
+    let tablet = 2;
+    for route in ["ab", "ba", "abd", "dab", "aba"] {
+        let last = route.chars().last().unwrap();
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", &format!("{last}c")]);
+        let key = fleet.insert(SECOND, &route[..1], 1)[0];
+        for name in route.chars().skip(1) {
+            scatter(&fleet, SECOND, &[(key, name)]);
+        }
+        fleet.sync(FIRST, SECOND);
+        fleet.sync(tablet, SECOND);
+        fleet.pass(Duration::from_secs(5));
+        scatter(&fleet, tablet, &[(key, 'c')]);
+        delete(&mut fleet, FIRST, &[key]);
+        fleet.sync(tablet, FIRST);
+
+        fleet.insert(tablet, "c", 1);
+        fleet.sync(tablet, SECOND);
+        let row = fleet.store(SECOND).snapshot().document(key).unwrap();
+        assert!(row.is_deleted() && fleet.rows(SECOND) == 1, "{route}");
+    }
+}
+
+/// The depot forwards its own update after one tablet's move, and again after another's, which wins. Then it is lost.
+#[test]
+#[should_panic(expected = "the tablet is held back")] // Open bug: SYNC-52
+fn an_update_that_is_forwarded_again_needs_only_its_original() {
+    let (loser, winner) = (2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "ab", "ac"]);
+    let key = fleet.insert(SECOND, "a", 1)[0];
+    for node in [FIRST, loser, winner] {
+        fleet.sync(node, SECOND);
+    }
+    for (tablet, to) in [(loser, 'b'), (winner, 'c')] {
+        fleet.pass(Duration::from_secs(5));
+        scatter(&fleet, tablet, &[(key, to)]);
+    }
+    fleet.update(FIRST, &[key], b"late");
+    // The depot has the move before the tablet can forward the update itself.
+    fleet.connect(loser, FIRST);
+    while fleet.exchange().unwrap() {}
+    fleet.stop(loser);
+    fleet.settle();
+    fleet.sync(winner, FIRST);
+    let status = fleet.sync(winner, SECOND).ends[1].session.status();
+    assert!(status.in_sync, "the tablet is held back");
 }
 
 /// The move is written in two scopes, and the copy must need both, whichever a node holds.

@@ -72,6 +72,12 @@ pub(crate) fn oid(kind: ObjectKind, parent: Oid, name: &str, generation: u32) ->
         * SPACING
 }
 
+/// An OID near the middle of the gap between two others, which leaves room on both sides.
+pub(crate) fn oid_between(low: Oid, high: Oid, name: &str) -> Option<Oid> {
+    let third = high.checked_sub(low)? / 3;
+    (third >= SPACING).then(|| hash_within(&name, low + third, high - third) / SPACING * SPACING)
+}
+
 pub(crate) fn temporary_oid(count: u32) -> Oid {
     FIRST_TEMPORARY_OID + count % (((1 << 31) - FIRST_TEMPORARY_OID) / SPACING) * SPACING
 }
@@ -87,7 +93,7 @@ pub(crate) fn is_temporary(oid: Oid) -> bool {
 
 /// The cells of a row that hold its columns.
 pub(crate) const COLUMN_CELLS: Range<u32> = ColumnId::FIRST_USER.0..1 << 28;
-/// Those of `witness.rs`, `read_marks.rs` and `choices.rs`.
+/// Those of `witness.rs`, `read_marks.rs`, `choices.rs` and `copies.rs`.
 pub(crate) const WITNESS_CELLS: Range<u32> = COLUMN_CELLS.end..1 << 29;
 /// Those of a parent and of a child in `renumbering.rs`.
 pub(crate) const FORMER_KEY_CELLS: Range<u32> = WITNESS_CELLS.end..1 << 30;

@@ -292,7 +292,8 @@ impl<'a> Describer<'a> {
             cell.erased || late.contains(&cell.column) || key_cells.contains(&cell.column)
         };
         let shown = document.columns().filter(|cell| {
-            cell.column != ColumnId::YIELDED && !cell.value.is_empty() && is_shown(cell)
+            let has_value = !cell.value.is_empty() && !document.is_withdrawal(cell);
+            cell.column != ColumnId::YIELDED && has_value && is_shown(cell)
         });
         // Of two cells with one name, the later write is shown.
         let mut shown = Vec::from_iter(shown);
@@ -480,6 +481,9 @@ impl<'a> Describer<'a> {
         let cell = choices
             .find(|it| it.chosen == cell)
             .map_or(cell, |it| it.column);
+        let layouts = self.catalog.table(table).map(|it| &it.layout).into_iter();
+        let mut overwritten = layouts.flat_map(|it| &it.overwritten);
+        let cell = overwritten.find(|it| it.0 == cell).map_or(cell, |it| it.1);
         let mut name = format!("column {}", cell.0);
         let mut typed = None;
         for (column, _) in self.catalog.columns_ever(table) {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use siding_members::{Roster, Scopes};
+use siding_store::ScopeSet;
 use siding_values::{Context, Error, Result, Settings, error};
 
 use super::Transaction;
@@ -57,6 +58,15 @@ impl Transaction {
         candidates
             .find(|oid| !is_taken(*oid))
             .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))
+    }
+
+    /// Runs one statement of DDL. All that it does to an object which it creates is part of that creation.
+    pub fn run_ddl<T>(&self, statement: impl FnOnce() -> Result<T>) -> Result<T> {
+        let start = self.connection.0.state.lock().tick;
+        let outcome = statement()?;
+        let end = self.connection.0.state.lock().tick;
+        self.state.lock().ddl_statements.push(start..end);
+        Ok(outcome)
     }
 
     /// Creates an object, or changes the one with its OID. Checks rights and that the name is free, takes the table's
@@ -152,6 +162,13 @@ impl Transaction {
         if heading.kind == ObjectKind::Function && is_dropped(oid) {
             cells.insert(stored::REVIVED, stored::to_bytes(&true));
         }
+        // Rows that this change takes out of the global scope are known by it under any later rule.
+        if heading.kind == ObjectKind::Table && old.is_some() && cells.contains_key(&stored::SCOPE)
+        {
+            let store = self.database().store();
+            let change = (store.node().0, store.snapshot().sequence());
+            cells.insert(stored::scoping_marker(&change), Vec::new());
+        }
         if old.is_none() && heading.is_part() {
             let last = catalog
                 .objects
@@ -191,6 +208,26 @@ impl Transaction {
             .member(seal.signer)
             .map_err(from_members)?;
         Ok(signer.is_some_and(|it| it.shut_out.is_none() && it.scopes == Scopes::Everything))
+    }
+
+    /// The scopes that every node which has signed the code of this function or trigger has held. It is
+    /// everything for one that is not committed.
+    pub fn scopes_of_author(&self, oid: Oid) -> Result<ScopeSet> {
+        let now = self.database().store().snapshot();
+        let definition = now.document(stored::key(oid)).map_err(from_store)?;
+        let mut scopes = ScopeSet::Everything;
+        for seal in stored::code_cells(&definition).filter_map(|cell| cell.seal.as_ref()) {
+            let author = Roster::new(&now).member(seal.signer);
+            if let Some(author) = author.map_err(from_members)? {
+                scopes = scopes.intersection(&author.ever_held);
+            }
+        }
+        Ok(scopes)
+    }
+
+    /// Whether this node holds some scope that is not among `scopes`.
+    pub fn holds_more_than(&self, scopes: &ScopeSet) -> bool {
+        scopes.union(self.database().store().snapshot().holdings()) != *scopes
     }
 
     fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
@@ -266,6 +303,11 @@ impl Transaction {
     /// Drops an object. A table takes its rows and parts with it, and a constraint its index. The caller first drops
     /// whatever else depends on it.
     pub fn drop_object(&self, oid: Oid) -> Result<()> {
+        self.drop_with_functions(oid, &[])
+    }
+
+    /// The same for an extension, which brings the built-in functions that have these names.
+    pub fn drop_with_functions(&self, oid: Oid, functions: &[&str]) -> Result<()> {
         let Some(definition) = self.catalog().definition(oid) else {
             return Ok(());
         };
@@ -279,7 +321,7 @@ impl Transaction {
                 if let Some(table) = catalog.table(oid) {
                     self.require_all_rows(table)?;
                 }
-                self.truncate(oid)?;
+                self.remove_rows(oid, self.seen_by_last_copy(oid, oid)?)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
@@ -290,10 +332,10 @@ impl Transaction {
             }
             Definition::Function(_) => {
                 cells.insert(stored::REVIVED, stored::to_bytes(&false));
-                cells.insert(
-                    stored::DROPPED,
-                    stored::to_bytes(&catalog.known_mentions(oid)),
-                );
+                cells.extend(catalog.record_of_drop(&definition, &[]));
+            }
+            Definition::Sequence(_) | Definition::Extension(_) => {
+                cells.extend(catalog.record_of_drop(&definition, functions));
             }
             // `public` may have no document yet.
             Definition::Schema(_) => cells.extend(stored::encode(&definition)),
