@@ -19,5 +19,13 @@ column, and a child that it had moved was taken back by a cascade.
 **Cost.** One more cell for each dropped row and for each such UPDATE. What is in a fingerprint has changed, so the formats on disk and between peers have.
 A late delete or NULL is listed also where nothing was copied.
 
-**What is left.** A delete by a restored or revoked node, for which collection has not waited, is not listed:
-`restored_tablets_delete_is_undone_by_a_collected_rebuild` is expected to fail.
+**After collection.** A restored node's delete was not listed if the dropped rows had been collected, since their marks had gone with them. That node is sent a live set,
+and now marks the row again if its table is dropped and it has a delete that the sender has not collected (`gc/live_set.rs`). If someone had deleted the row before the drop
+as well, nothing remembers that, and the late delete is listed needlessly.
+
+The same goes for a table that has ever been emptied and filled again. The first such transaction of a depot says so in the table's definition, so it counts as a change of the schema.
+The tests are the cases whose names begin with `restored_tablets_delete`, and `late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed`.
+
+**What is left.** A tablet that empties and fills a table leaves no such record, since it may not write to the schema. No fix for that has been tried, and
+`restored_tablets_delete_is_undone_by_a_tablets_collected_refill` is expected to fail. And the late node must meet a live set itself: nothing is listed
+if it hands its delete to a depot and never syncs again.
