@@ -18,9 +18,10 @@ use crate::cache::{ChangedKeys, ChangedRanges, Pages};
 use crate::packs::repack::{Backlog, LooseWrites};
 use crate::packs::{MARKER, Window};
 use crate::repair::salvage::LIMPING;
+use crate::rocks::collected_places::CollectionNote;
 use crate::rocks::data_directory::Folder;
 use crate::rocks::health::{
-    Health, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
+    Health, bytes_in, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
 };
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::own_heads::OwnHeads;
@@ -76,6 +77,7 @@ pub(crate) struct Engine {
     pub(crate) started_limping: bool,
     pub(crate) blobs: Arc<Blobs>,
     pub(crate) own_heads: Mutex<OwnHeads>,
+    pub(crate) collection_note: Mutex<CollectionNote>,
     watermark: Mutex<Watermark>,
     wal_padding: Mutex<WalPadding>,
     /// How many writes the log has ever had. It changes only while `wal_padding` is locked.
@@ -163,6 +165,7 @@ impl Engine {
             started_limping,
             blobs: Arc::new(Blobs::open(folder.blobs(), folder.scratch())),
             own_heads: Mutex::default(),
+            collection_note: Mutex::default(),
             watermark,
             wal_padding,
             logged_writes: AtomicU64::new(logged_writes),
@@ -240,7 +243,9 @@ impl Engine {
         written?;
         self.backlog.add(&writes.loose, Size::Small);
         self.logged_writes.store(number, Ordering::Relaxed);
+        self.own_heads.lock().note_write(number);
         self.raise_watermark(number);
+        self.watermark.lock().sync();
         if number.is_multiple_of(ROOM_LOOK_INTERVAL) {
             self.look_at_room();
         }
@@ -255,6 +260,10 @@ impl Engine {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         let paths = files.iter().map(|file| file.path.to_path_buf()).collect();
+        // A compaction may begin at once, and keeps the size of file that it began with.
+        let mut room = room_for(self.db.path());
+        room.used += bytes_in(files.iter().map(|file| file.path.to_path_buf()));
+        self.fit_files_to(room);
         self.watermark.lock().begin_ingestion();
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
@@ -274,6 +283,10 @@ impl Engine {
         self.change(DB::flush)?;
         *self.wal_padding.lock() = WalPadding::default();
         Ok(())
+    }
+
+    pub(crate) fn logged_writes(&self) -> u64 {
+        self.logged_writes.load(Ordering::Relaxed)
     }
 
     pub(crate) fn raise_watermark(&self, writes: u64) {
@@ -304,16 +317,7 @@ impl Engine {
         if self.is_levelled || self.health.is_damaged() {
             return;
         }
-        if self
-            .file_bytes
-            .fetch_max(room.file_bytes(), Ordering::Relaxed)
-            < room.file_bytes()
-        {
-            // This fails only on a bad disk.
-            _ = self
-                .db
-                .set_options(&[("target_file_size_base", &room.file_bytes().to_string())]);
-        }
+        self.fit_files_to(room);
         // Once a compaction has filled the disk, RocksDB waits for enough room to try that very one again.
         let is_stuck = || {
             let failures = self.db.property_int_value("rocksdb.background-errors");
@@ -340,6 +344,17 @@ impl Engine {
             || (room.is_tight() && is_stuck())
         {
             self.health.note_outgrown_disk();
+        }
+    }
+
+    /// Has compaction make larger files, if the database has grown into them.
+    fn fit_files_to(&self, room: Room) {
+        let bytes = room.file_bytes();
+        if !self.is_levelled && self.file_bytes.fetch_max(bytes, Ordering::Relaxed) < bytes {
+            // This fails only on a bad disk.
+            _ = self
+                .db
+                .set_options(&[("target_file_size_base", &bytes.to_string())]);
         }
     }
 

@@ -50,6 +50,114 @@ fn late_edits_and_late_descendants_follow_a_moved_row_in_the_same_publish() {
 }
 
 #[test]
+fn a_late_child_is_with_a_parent_that_has_come_back_whichever_news_comes_first() {
+    for (small_rows, is_drag_first) in [(0, false), (0, true), (512, false), (512, true)] {
+        let [depot, other] = [(); 2].map(|()| Node::depot());
+        let tablet = Node::new(ScopeSet::only([A]), small_rows);
+        let parent = depot.insert(Location::of(A), 1)[0];
+        tablet.pull(&depot);
+        let late = tablet.insert(child_of(parent, A), 1)[0];
+        tablet.insert(child_of(late, A), 1);
+        let expected = tablet.rows();
+        depot.relocate(parent, Location::of(B));
+        other.pull(&depot);
+        other.relocate(parent, Location::of(A));
+        depot.pull(&tablet);
+
+        let peers = if is_drag_first {
+            [&depot, &other]
+        } else {
+            [&other, &depot]
+        };
+        for peer in peers {
+            tablet.pull(peer);
+            tablet.assert_sound();
+        }
+        assert_eq!(tablet.rows(), expected);
+        depot.pull(&tablet);
+        assert_eq!(depot.rows(), expected);
+    }
+}
+
+#[test]
+fn a_child_that_has_changed_its_parent_or_died_elsewhere_does_not_come_back() {
+    for small_rows in [0, 512] {
+        let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A]), small_rows));
+        let parent = depot.insert(Location::of(A), 1)[0];
+        let other_parent = depot.insert(Location::of(B), 1)[0];
+        let children = depot.insert(child_of(parent, A), 2);
+        depot.relocate(parent, Location::of(B));
+        tablet.pull(&depot);
+        depot.relocate(children[0], child_of(other_parent, B));
+        depot.delete(children[1]);
+        depot.relocate(parent, Location::of(A));
+        tablet.pull(&depot);
+        assert_eq!(Vec::from_iter(tablet.rows().into_keys()), [parent]);
+        tablet.assert_sound();
+    }
+}
+
+/// The depot takes a row from the global scope to B. The tablet has not heard of that, nor of the row's last edit.
+fn withdrawn_behind_a_tablets_back() -> (Node, Node, RowKey) {
+    let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A]), 512));
+    let key = depot.insert(Location::GLOBAL, 1)[0];
+    depot.set(&[key], LEFT, 1);
+    depot.set(&[key], RIGHT, 1);
+    tablet.pull(&depot);
+    depot.set(&[key], LEFT, 2);
+    depot.commit(|draft, now| {
+        let seen = now.document(key).unwrap();
+        let moved = draft.update::<&[u8]>(key, &seen, Location::of(B), []);
+        moved.unwrap();
+        let mut cells = Vec::new();
+        for cell in seen.columns() {
+            cells.push(cell.withdrawal());
+            cells.push(Cell {
+                scope: B,
+                version: cell.version.converted(),
+                ..cell.clone()
+            });
+        }
+        draft.adopt(key, Document::from_cells(cells)).unwrap();
+    });
+    // The tablet's move must be the later one.
+    let rival = depot.store.snapshot().document(key).unwrap();
+    let rival = rival.location_cell().unwrap().version;
+    while system_clock() <= rival.time.micros + 2000 {
+        std::thread::yield_now();
+    }
+    (depot, tablet, key)
+}
+
+#[test]
+fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
+    let (depot, tablet, key) = withdrawn_behind_a_tablets_back();
+    tablet.relocate(key, Location::of(A));
+
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows(), [(key, (A, 1, 1))].into());
+    depot.pull(&tablet);
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows(), [(key, (A, 2, 1))].into());
+    [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
+#[test]
+fn a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_empty() {
+    let (depot, tablet, key) = withdrawn_behind_a_tablets_back();
+    let parent = tablet.insert(Location::GLOBAL, 1)[0];
+    tablet.relocate(key, child_of(parent, ScopeId::GLOBAL));
+
+    tablet.pull(&depot);
+    assert!(!tablet.store.snapshot().document(key).unwrap().is_visible());
+    tablet.assert_sound();
+    depot.pull(&tablet);
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows()[&key], (ScopeId::GLOBAL, 2, 1));
+    [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
+#[test]
 fn a_scope_is_dropped_only_as_it_was_delivered_and_can_come_back() {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A, B]), 512));
     let keys = [
