@@ -5,7 +5,7 @@
 //! it. A depot sends such a value to no node outside the row's scope, and erases the spared cell as
 //! soon as it has the bytes.
 
-use siding_store::{BlobId, Cell, CellValue, Document, ScopeId, ScopeSet, Snapshot};
+use siding_store::{BlobId, Cell, Document, ScopeId, ScopeSet, Snapshot};
 
 use super::Exchange;
 use super::records::{self, SPARED};
@@ -81,11 +81,7 @@ impl Exchange {
             let document = snapshot.document(id.row)?;
             let mut erasures = Vec::new();
             for (cell, _) in superseded_cells(&document, id) {
-                erasures.push(Cell {
-                    erased: true,
-                    value: CellValue::new(),
-                    ..cell.clone()
-                });
+                erasures.push(cell.withdrawal());
             }
             if !erasures.is_empty() {
                 let mut write_set = self.store.draft(&snapshot);
