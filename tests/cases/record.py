@@ -605,6 +605,22 @@ class Load:
         finally:
             self.log({**event, "t1": clock()})
 
+    def listen(self, sql, rng):
+        """Reads a table twice, and records whose values are new and whether siding_merges then named the table."""
+        table, heard = rng.choice(["assets", "parts", "codes", "uses", "photos", "refs", "duty", "later"]), set()
+        with Client(sql.node) as listener:
+            listener.conn.add_notify_handler(lambda notification: heard.add(notification.payload))
+            listener("LISTEN siding_merges")
+            stamps = lambda: {by for row in listener(scan(table)) for _, by in cells(table, row).values()}  # noqa: E731
+            before = stamps()
+            self.is_over.wait(rng.uniform(0.1, 1))
+            news = stamps() - before
+            for _ in range(20 * bool(news)):  # It counts answers and not seconds, since the node may be paused.
+                if table not in heard:
+                    time.sleep(0.1)
+                    listener("SELECT 1")
+            self.log({"e": "listen", **listener.who(), "t": clock(), "table": table, "news": [*news], "heard": table in heard})
+
     def forbidden(self, sql, rng):
         statement, state = rng.choice([*FORBIDDEN.items()])
         sql("BEGIN")
@@ -1119,7 +1135,7 @@ class Run(Load, Faults):
             writers += [(node, "bulk", lambda s, r: self.request(s, r, bulk), 15 if self.opts.seed % 3 == 1 else 40)] * ("bulk" not in self.opts.without)
             writers += [(node, "schema", lambda s, r: self.request(s, r, schema), 4)] * (node.name in ["depot1", "depot2"] + ["depot3"] * (self.opts.seed % 2) and "schema" not in self.opts.without)
             writers += [(node, "migrate", self.migrate, 5)] * (not node.scopes and "migrate" not in self.opts.without)
-            writers += [(node, "reader", self.snapshot, 0.4), (node, "linger", self.linger, 1)]
+            writers += [(node, "reader", self.snapshot, 0.4), (node, "linger", self.linger, 1), (node, "listener", self.listen, 2)]
             readers += [(node, "asker", self.ask, 1.5)]
         threads = [threading.Thread(target=self.each, args=args, daemon=True) for args in writers]
         threads += [threading.Thread(target=self.hurt, args=(i,), daemon=True) for i in range(self.rng.choice([2, 3, 4]))]
@@ -1462,6 +1478,10 @@ class Checker:
             self.figures[f"reached_depot {'true' if e['at_once'] else 'false'} on hearing of a depot {e['why']}"] += 1
             if "depots" in e and all(d and d["lacks"] for d in e["depots"]):
                 self.broke("D7 D53", f"{e['node']} had heard that its depot was {e['why']}, and reached_depot() was true of {self.name(e['txn'])}, which no depot showed")
+        for e in self.of["listen"]:
+            if merged := [txn for txn in e["news"] if txn in self.txns and self.txns[txn]["node"] != e["node"]]:
+                self.figures["merges that must be notified"] += 1
+                e["heard"] or self.broke("D53", f"{e['node']} at {e['t']:.2f} showed {self.name(merged[0])} in {e['table']}, and siding_merges did not say so")
         for e in self.of["forbidden"]:
             self.figures["forbidden statements"] += 1
             e["got"] == e["wanted"] or self.broke("D18", f"{e['node']} answered {e['got']} to {e['sql']}")
@@ -1801,6 +1821,7 @@ def corruptions(events):
         ("B9", "an open transaction finds a swapped table empty", lambda es: last_read(es)[1].clear()),
         ("B9", "an open snapshot shows a later migration", newer_edition),
         ("D18", "a statement breaks a constraint", lambda es: first("forbidden", bool)(es).update(got="success")),
+        ("D53", "merges are not notified", lambda es: [e.update(heard=False) for e in es if e["e"] == "listen"]),
         ("D46", "a trigger fires on a merge", lambda es: first("snapshot", bool)(es).update(derived=[0, 1])),
         ("D8", "wait_for_sync lies", lambda es: first("wait_for_sync", lambda e: e["answers"][0])(es)["answers"][0].update(lacks=[min(txns) * 4])),
         ("D31", "an attachment has other bytes", lambda es: first("look", lambda e: e.get("found") and e["field"] == "jpeg")(es)["found"][0].__setitem__(2, "0")),
