@@ -1335,7 +1335,7 @@ def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
 
 @case("held", "SCHEMA-28")
 def delete_after_a_look_up_lists_nothing(f):
-    """An update arrives between a query and a delete. It is not listed if the query only found a key, or if the delete returns the value."""
+    """An update arrives between a query and a delete. It is not listed if the query only found a key, or if RETURNING or FOR UPDATE shows the value."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE notes (body text)", "INSERT INTO readings VALUES (1, 10), (2, 10)")
     for n, (query, returning) in enumerate([("SELECT id FROM readings WHERE mm = 10", ""), ("TABLE readings", "RETURNING mm")], 1):
         with connect(depot.port) as conn:
@@ -1344,6 +1344,12 @@ def delete_after_a_look_up_lists_nothing(f):
             f.sync()
             conn.execute(f"DELETE FROM readings WHERE id = {n} {returning}; COMMIT")
         f.expect(not listed(depot), f"nothing-listed: after {query} there is {listed(depot)}")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; TABLE readings")
+        tablet.rows("INSERT INTO readings VALUES (3, 7003)")
+        f.sync()
+        conn.execute("SELECT * FROM readings FOR UPDATE; INSERT INTO notes VALUES ('seen'); DELETE FROM readings; COMMIT")
+    f.expect(not listed(depot), f"nothing-listed: after FOR UPDATE there is {listed(depot)}")
 
 
 @case("loss", "SCHEMA-28")
