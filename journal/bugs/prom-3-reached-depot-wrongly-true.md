@@ -12,6 +12,8 @@ marks of the nodes that are depots in good standing then. Own writes that come b
 everything or may invite. Behind any other peer, the node sends a signed enquiry, which depots answer with signed statements of their
 heads for as long as it stands (`net/src/fleet/delivery.rs`).
 
+The store first knew a backup, whose own writes are not "returned", by its local keys. SEC-5's fix gave ordinary merges such keys too, and so brought the third form back. A backup now says that it is one.
+
 **Tests.** The three cases `reached_depot_*` of `cases_promises.py`, and those of `cases_delivery.py`.
 
 **Cost.** The disk format of the count changes, and the peers' protocol has three new notices. Each commit writes about 100 bytes more.
