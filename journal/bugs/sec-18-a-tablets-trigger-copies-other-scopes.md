@@ -9,7 +9,7 @@ copied it into an unscoped table.
 and all that it calls can use only unscoped tables. If it is handed arguments or a scoped row it can write nothing, and cannot change the row's scope
 (`sql/src/reach.rs`). Following each value instead would not do: a setting, a sequence or the row itself can carry one to a later statement.
 
-**Tests.** The cases `trigger_copies_other_scopes_to_a_tablet` and `no_code_of_a_tablet_reaches_other_scopes`. The honest side is
+**Tests.** The cases `trigger_copies_other_scopes_to_a_tablet`, `no_code_of_a_tablet_reaches_other_scopes` and the one after it. The honest side is
 `harmless_or_adopted_code_of_a_tablet_runs_on_a_depot`.
 
 **Cost.** Honest code from a node with scopes is held to the same. An audit trigger, or a function that reads a scoped table, now fails with `42501` on depots and

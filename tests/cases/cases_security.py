@@ -398,6 +398,25 @@ def no_code_of_a_tablet_reaches_other_scopes(f):
     f.expect(state == "42501", f"refused: its function gave {state}")
 
 
+@case("hole", "SEC-18")
+def code_of_a_tablet_reaches_no_other_scope_by_a_cascade_or_a_cursor(f):
+    """Its function may write an unscoped table, and from there must not get at the rows of a scoped one."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE TABLE parts (id int PRIMARY KEY)", "INSERT INTO parts VALUES (1)", "ALTER TABLE defects ADD part int REFERENCES parts ON UPDATE CASCADE",
+               "UPDATE defects SET part = 1"])
+    f.sync(tablet)
+    tablet.run(["CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO loot VALUES (NEW.note); RETURN NEW; END'",
+                "CREATE TRIGGER audit BEFORE UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION audit()",
+                "CREATE FUNCTION renumber() RETURNS void LANGUAGE sql AS 'UPDATE parts SET id = id + 1'",
+                "CREATE FUNCTION peek() RETURNS void LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; n text; BEGIN FETCH c INTO n; INSERT INTO loot VALUES (n); END $$"])
+    f.sync(tablet)
+    with log_in(depot, "siding", fleet.PASSWORD) as client:
+        client.execute("DECLARE c CURSOR WITH HOLD FOR SELECT note FROM defects WHERE id = 2")
+        for call in ("renumber()", "peek()"):
+            state = attempt(client, f"SELECT {call}")
+            f.expect(state == "42501", f"refused: {call} gave {state}")
+
+
 @case("held")
 def harmless_or_adopted_code_of_a_tablet_runs_on_a_depot(f):
     """Its code may change the row that it is given and keep unscoped tables. All the rest works at home, and elsewhere once a depot has written it anew."""

@@ -16,6 +16,7 @@ use siding_values::{Context, Error, Result, Value, error};
 
 use crate::Format;
 use crate::memory::{Budget, statement_bytes};
+use crate::reach::Reach;
 use crate::runner::Runner;
 use crate::statement::{Inputs, Results, Statement};
 
@@ -348,6 +349,8 @@ impl Runner {
 
     /// FETCH, or MOVE if the rows are to be discarded.
     pub fn fetch(&self, name: &str, direction: FetchDirection, discard: bool) -> Result<Results> {
+        // It may be the client's, or hold a value that other such code has left in it.
+        self.check_reach(Reach::Everything, "read a cursor")?;
         let portal = self.session.portal(name, "cursor")?;
         let (mut rows, mut count, mut budget) = (Vec::new(), 0u64, Budget::new(self));
         let mut cursor = portal.cursor(self)?;

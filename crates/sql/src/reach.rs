@@ -22,33 +22,38 @@ pub enum Reach {
     Everything,
 }
 
+impl Reach {
+    /// That of limited code, which is or is not handed values that may come from another scope.
+    fn given(has_scoped_values: bool) -> Self {
+        if has_scoped_values {
+            Self::ReadUnscoped
+        } else {
+            Self::WriteUnscoped
+        }
+    }
+}
+
 impl Runner {
     /// The reach of `function` for a call with these arguments.
     pub fn reach_of_call(&self, function: &Function, arguments: &[Value]) -> Result<Reach> {
         let reach = self.reach.get();
-        if reach != Reach::Everything || !self.is_limited_function(function)? {
+        if reach == Reach::Everything && !self.is_limited_function(function)? {
             return Ok(reach);
         }
-        Ok(if arguments.is_empty() {
-            Reach::WriteUnscoped
-        } else {
-            Reach::ReadUnscoped
-        })
+        Ok(reach.min(Reach::given(!arguments.is_empty())))
     }
 
     /// The reach of a trigger, which is limited if either it or its function is by such a node.
     pub fn reach_of_trigger(&self, trigger: &Trigger, function: &Function) -> Result<Reach> {
         let reach = self.reach.get();
-        if reach != Reach::Everything
-            || !(self.has_narrower_author(trigger.oid)? || self.is_limited_function(function)?)
+        if reach == Reach::Everything
+            && !self.has_narrower_author(trigger.oid)?
+            && !self.is_limited_function(function)?
         {
             return Ok(reach);
         }
-        Ok(if self.is_for_all_nodes(trigger.table) {
-            Reach::WriteUnscoped
-        } else {
-            Reach::ReadUnscoped
-        })
+        // Limited code can set this off too, by a write that cascades to a scoped table.
+        Ok(reach.min(Reach::given(!self.is_for_all_nodes(trigger.table))))
     }
 
     fn is_limited_function(&self, function: &Function) -> Result<bool> {
