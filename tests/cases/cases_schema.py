@@ -791,7 +791,6 @@ def view_survives_rename_of_a_table_named_like_its_with(f):
                                 "ALTER TABLE t RENAME TO u"], "TABLE v", [("2",)])
 
 
-@expected_failure
 @case("wrong", "SCHEMA-24")
 def row_star_in_materialized_view_keeps_its_columns(f):
     """ROW(t.*) in a materialized view stands for the columns that the table had."""
@@ -799,7 +798,22 @@ def row_star_in_materialized_view_keeps_its_columns(f):
                                 "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "TABLE m", [("(1)",)])
 
 
-@expected_failure
+@case("wrong", "SCHEMA-24")
+def whole_row_beside_a_row_star_gains_columns(f):
+    """A whole row does gain them, also in the same view."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)", "CREATE MATERIALIZED VIEW m AS SELECT ROW(t.*)::text AS a, t::text AS b FROM t",
+                                "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "TABLE m", [("(1)", "(1,)")])
+
+
+@case("wrong", "SCHEMA-24")
+def nested_stars_in_materialized_view_keep_their_columns(f):
+    """The same in a subquery, in VALUES and in a condition."""
+    differs_from_postgresql(f, ["CREATE TABLE t (x int)", "INSERT INTO t VALUES (1)",
+                                "CREATE MATERIALIZED VIEW m AS SELECT (SELECT ROW(t.*, 2)::text) AS a FROM t WHERE ROW(t.*) IS NOT NULL "
+                                "UNION ALL SELECT v::text FROM t, LATERAL (VALUES (t.*)) AS v",
+                                "ALTER TABLE t ADD y int", "REFRESH MATERIALIZED VIEW m"], "SELECT a FROM m ORDER BY length(a)", [("(1)",), ("(1,2)",)])
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_sequence_blocks_inserts(f):
     """One depot drops an unused sequence while another uses it in a default. The table still takes rows."""
@@ -1011,7 +1025,6 @@ def cascade_deletes_child_that_is_older_than_the_twin(f):
     renumber_one_twin_and_delete_the_other(f, north)
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
     """The same where the twin came first, so that nothing tells whose the child is. It goes with the wrong one, unlisted."""
@@ -1020,7 +1033,6 @@ def cascade_deletes_unnoted_child_that_is_newer_than_both_twins(f):
     renumber_one_twin_and_delete_the_other(f, north)
 
 
-@expected_failure
 @case("promise", "SCHEMA-2")
 def check_that_met_a_type_change_does_not_restore(f):
     """One depot changes a column's type while another adds a CHECK for the old one. What pg_dump would write for the table's constraints must be valid."""
@@ -1030,7 +1042,30 @@ def check_that_met_a_type_change_does_not_restore(f):
         f.expect(not (state := north.state(f"CREATE TEMP TABLE restored (LIKE visits, {definition})")), f"restores: {definition} gets {state}")
 
 
+@case("promise", "SCHEMA-2")
+def index_and_generated_column_that_met_a_type_change_restore(f):
+    """The same for an index, a generated column, and a CHECK of which one part still fits. That part is enforced."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["CREATE INDEX by_day ON visits ((seen / 86400)) WHERE seen > 0", "ALTER TABLE visits ADD CHECK (seen > 0 AND id > 0)",
+                                                  "ALTER TABLE visits ADD day int GENERATED ALWAYS AS (seen / 86400) STORED"])
+    f.sync()
+    check = north.one("SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'visits'::regclass AND contype = 'c'")
+    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again").replace("public.visits", "restored")
+    day = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
+    for sql in (f"CREATE TABLE restored (id int, seen timestamptz, day int GENERATED ALWAYS AS ({day}) STORED, {check})", index, "INSERT INTO restored VALUES (1, now())"):
+        f.expect(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+    f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
+
+
 @expected_failure
+@case("promise", "SCHEMA-70")
+def index_that_casts_back_by_the_time_zone_does_not_restore(f):
+    """One depot gives a column a time zone while another indexes its date. What pg_dump would write for the index must be valid."""
+    north, _ = apart(f, ["CREATE TABLE visits (seen timestamp)"], ["ALTER TABLE visits ALTER seen TYPE timestamptz"], ["CREATE INDEX by_day ON visits ((seen::date))"])
+    f.sync()
+    index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again")
+    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
@@ -1040,13 +1075,23 @@ def dropped_extension_blocks_inserts(f):
     f.expect(not (state := north.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert gets {state}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-16")
 def label_in_composite_literal_ignores_rename(f):
     """A default is the text of a composite value with a label in it. It must follow RENAME VALUE, and not take the label that gets the old name."""
     differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE finding AS (sev sev, mm int)", "CREATE TABLE jobs (finding finding DEFAULT '(high,1)')",
                                 "ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
                             "INSERT INTO jobs DEFAULT VALUES RETURNING *", [("(urgent,1)",)])
+
+
+@case("wrong", "SCHEMA-16")
+def labels_at_any_depth_follow_rename(f):
+    """Labels in a domain, in nested arrays and composites, and in a table's row type, beside text that only looks like one."""
+    differs_from_postgresql(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE DOMAIN grade AS sev", "CREATE TYPE finding AS (sevs sev[], note text)",
+                                "CREATE TABLE marks (sev sev, note text)", "CREATE TABLE t (fs finding[])",
+                                """INSERT INTO t VALUES ('{"(\\"{high,low}\\",high)"}')""",
+                                """CREATE VIEW v AS SELECT 'high'::grade::text AS a, '(high,high)'::marks::text AS b, fs = '{"(\\"{high,low}\\",high)"}' AS c FROM t""",
+                                "ALTER TYPE sev RENAME VALUE 'high' TO 'very high'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'"],
+                            "TABLE v", [("very high", '("very high",high)', "t")])
 
 
 @case("wrong", "SCHEMA-25")
@@ -1062,13 +1107,13 @@ def lock_on_a_child_hides_its_merged_parents(f):
             conn.execute("ROLLBACK")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
-def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
+def restored_tablets_delete_is_undone_by_a_collected_rebuild(f, rebuild="CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings",
+                                                             on_tablet=False):
     """A table is rebuilt and its old rows are collected. A tablet is then restored to before that, and deletes a row. It must go, or be listed."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1)", flags=("--collect-every-ms", "200"))
     tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
-    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; ALTER TABLE rebuilt RENAME TO readings; COMMIT"])
+    (tablet if on_tablet else depot).run([f"BEGIN; {rebuild}; COMMIT"])
     f.sync()
     f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
     tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
@@ -1076,6 +1121,49 @@ def restored_tablets_delete_is_undone_by_a_collected_rebuild(f):
     tablet.heal()
     f.sync()
     f.expect(not depot.rows("TABLE readings") or listed(depot), "kept-or-listed: the row is back, and nothing is listed")
+
+
+@case("loss", "SCHEMA-5")
+def late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed(f):
+    """The same in a scoped table, for a row that has moved and one that has not. Rows that the tablet leaves alone are not listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('readings', 'region')",
+                           "INSERT INTO readings VALUES (1, 1), (2, 2), (3, 1), (4, 1)", flags=("--collect-every-ms", "200"))
+    depot.run(["UPDATE readings SET region = 1", "DELETE FROM readings WHERE id = 4"])
+    f.sync()
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    tablet.rows("DELETE FROM readings WHERE id < 3")
+    tablet.heal()
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts ORDER BY 1", [("1", "true"), ("2", "true")])
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT count(*) FROM siding.conflicts", [("0",)])
+
+
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_refill(f):
+    """The same where the table is emptied and filled again."""
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy")
+
+
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_collected_reinsert(f):
+    """The same with DELETE in the place of TRUNCATE."""
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy")
+
+
+@expected_failure
+@case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_by_a_tablets_collected_refill(f):
+    """The same where a tablet empties and fills the table, which may not record that in the schema."""
+    refill = "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy"
+    restored_tablets_delete_is_undone_by_a_collected_rebuild(f, refill, on_tablet=True)
 
 
 @expected_failure
@@ -1107,8 +1195,6 @@ def copy_through_a_function_and_delete_destroys_merged_rows(f):
     expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
 
 
-@expected_failure
-@by_hand("it must give the depot time to put the child under the other twin")
 @case("loss", "SCHEMA-7")
 def cascade_deletes_children_of_a_renumbered_twin_in_its_scope(f):
     """Two defects of one region share a key, and one is renumbered with no cascade. Deleting the other must not take the first one's remarks."""
@@ -1120,7 +1206,80 @@ def cascade_deletes_children_of_a_renumbered_twin_in_its_scope(f):
     f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
 
 
+@case("loss", "SCHEMA-7")
+def renumbered_twin_keeps_its_children_in_every_order(f):
+    """One twin is renumbered with no cascade, and the other is deleted: in one transaction or two, with or without a note of the parent,
+    and where the other had itself been renumbered. The first one's remark must stay, and be listed."""
+    forms = list(itertools.product(("together", "apart"), ("noted", "unnoted"), ("inserted", "renumbered")))
+    schema, on_south, on_north = [], [], []
+    for n, (_, note, twin) in enumerate(forms):
+        key = f"ALTER TABLE remarks{n} ADD FOREIGN KEY (defect) REFERENCES defects{n} ON DELETE CASCADE"
+        schema += [f"CREATE TABLE defects{n} (id int PRIMARY KEY, note text)", f"CREATE TABLE remarks{n} (defect int)",
+                   f"CREATE TABLE photos{n} (defect int REFERENCES defects{n})", *[key] * (note == "noted")]
+        on_south += [f"INSERT INTO defects{n} VALUES ({7 if twin == 'inserted' else 6}, 'south')", f"UPDATE defects{n} SET id = 7"]
+        on_north += [f"INSERT INTO defects{n} VALUES (7, 'north')", f"INSERT INTO remarks{n} VALUES (7)", *[key] * (note == "unnoted")]
+    _, north = apart(f, schema, on_south, on_north)
+    f.sync()
+    for n, form in enumerate(forms):
+        steps = [f"UPDATE defects{n} SET id = 8 WHERE note = 'north'", f"DELETE FROM defects{n} WHERE note = 'south'"]
+        north.run([f"BEGIN; {'; '.join(steps)}; COMMIT"] if form[0] == "together" else steps)
+        kept = north.rows(f"TABLE remarks{n}"), north.one(f"SELECT count(*) FROM siding.conflicts WHERE table_name::text = 'remarks{n}'")
+        f.expect(kept == ([(7,)], 1), f"kept-and-listed: {form} gives {kept}")
+
+
+@case("held", "SCHEMA-7")
+def twins_renumbered_at_once_take_their_own_children(f):
+    """One statement renumbers both twins, with a cascade. Each must take its own remarks."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text)", "CREATE TABLE remarks (defect int, note text)", CASCADE],
+                     *([f"INSERT INTO {table} VALUES (7, '{name}')" for table in ("defects", "remarks")] for name in ("north", "south")))
+    f.sync()
+    north.rows("UPDATE defects SET id = CASE note WHEN 'north' THEN 8 ELSE 9 END")
+    remarks = north.rows("TABLE remarks ORDER BY note")
+    f.expect(remarks == [(8, "north"), (9, "south")] and not listed(north), f"right-parent: {remarks}, {listed(north)}")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_spares_old_children_of_an_unseen_twin(f):
+    """A defect and its order are older than the fleet. A tablet of another region inserts and deletes a defect with that key. The order must stay,
+    while that of the tablet's own old defect goes with it."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "CREATE TABLE orders (defect int)", "INSERT INTO orders VALUES (6), (7)", "INSERT INTO defects VALUES (6, 1), (7, 2)",
+                           "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE")
+    tablet.run(["INSERT INTO defects VALUES (7, 1)", "DELETE FROM defects"])
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
+
+
 @expected_failure
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
+    """The other region's order is newer than the tablet's defect, and older than its foreign key. Nothing on the tablet tells that it is not its own."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')", "CREATE TABLE orders (defect int)")
+    tablet.cut()
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    depot.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)", "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE"])
+    tablet.heal()
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+@case("held", "SCHEMA-7")
+def cascade_reaches_children_that_are_older_than_a_renumbered_twin(f):
+    """A twin came and was renumbered. The first row's old remarks still go with it, also in a transaction that makes its keys anew."""
+    depot, tablet = f.pair(*TWINS, *NORTHS_DEFECT, "INSERT INTO defects VALUES (1, 'other')", "INSERT INTO remarks VALUES (1)")
+    tablet.cut()
+    tablet.run(["INSERT INTO defects VALUES (9, 'south')"])
+    depot.run(["UPDATE defects SET id = 9 WHERE id = 7"])
+    tablet.heal()
+    f.sync()
+    depot.run(["UPDATE defects SET id = 8 WHERE note = 'south'", "DELETE FROM defects WHERE note = 'north'",
+               f"BEGIN; ALTER TABLE defects DROP CONSTRAINT defects_pkey CASCADE; ALTER TABLE defects ADD PRIMARY KEY (id); {CASCADE};"
+               "UPDATE defects SET id = 2 WHERE id = 1; COMMIT"])
+    f.expect(depot.rows("TABLE remarks") == [(2,)] and not listed(depot), f"cascades: {depot.rows('TABLE remarks')}, {listed(depot)}")
+
+
 @case("wrong", "SCHEMA-6")
 def second_create_table_brings_a_dropped_not_null_back(f):
     """One depot creates a table, and drops its key's NOT NULL. Another runs only the first step, later. The column must still take NULL."""
@@ -1130,7 +1289,17 @@ def second_create_table_brings_a_dropped_not_null_back(f):
     f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL)")), f"stays-dropped: an insert gets {state}")
 
 
-@expected_failure
+@case("wrong", "SCHEMA-6")
+def second_creation_undoes_nothing_by_its_later_steps(f):
+    """The same for a generated column, and for changes in the first creation's transaction. A key that only one of two creations has keeps its NOT NULL."""
+    create = "CREATE TABLE assets (code int PRIMARY KEY, twice int GENERATED ALWAYS AS (code * 2) STORED)"
+    changes = "ALTER TABLE assets ALTER twice DROP EXPRESSION; ALTER TABLE assets DROP CONSTRAINT assets_pkey; ALTER TABLE assets ALTER code DROP NOT NULL"
+    north, _ = apart(f, [], [f"BEGIN; {create}; {changes}; COMMIT", "CREATE TABLE crews (id int PRIMARY KEY)"], [create, "CREATE TABLE crews (id int)"])
+    f.sync()
+    f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL, 1)")), f"stays-dropped: an insert gets {state}")
+    f.expect(north.state("INSERT INTO crews VALUES (NULL)") == "23502", "enforced: a primary key takes NULL")
+
+
 @case("wrong", "SCHEMA-9")
 def row_that_met_a_check_in_its_own_time_zone_is_listed(f):
     """A client in Tokyo inserts a row that meets a CHECK in its time zone. It must not be listed as breaking it."""
@@ -1140,7 +1309,22 @@ def row_that_met_a_check_in_its_own_time_zone_is_listed(f):
     f.expect(not listed(node), f"listed-rightly: {listed(node)}")
 
 
-@expected_failure
+@case("wrong", "SCHEMA-9")
+def peers_judge_a_row_in_its_writers_time_zone(f):
+    """The same for an update, a function and a peer. A row that a merge has broken in every time zone is still listed."""
+    north, south = two_depots(f, "CREATE FUNCTION day_of(timestamptz) RETURNS date LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END'",
+                              "CREATE TABLE shifts (id int, began timestamptz, day date, CHECK (began::date <= day), CHECK (day_of(began) >= day - 9), CHECK (id <> 1 OR day_of(began) = day))",
+                              "INSERT INTO shifts VALUES (1, '2027-07-01 12:00', '2027-07-01'), (2, '2027-07-01 12:00', '2027-07-09')")
+    south.cut()
+    north.run(["BEGIN; SET LOCAL timezone = 'America/Denver'; UPDATE shifts SET began = '2027-07-01 23:30' WHERE id = 1;"
+               "UPDATE shifts SET began = '2027-07-09 23:30' WHERE id = 2; COMMIT"])
+    south.rows("UPDATE shifts SET day = '2027-07-02' WHERE id = 2")
+    south.heal()
+    f.sync()
+    for node in north, south:
+        arrives(f, node, "SELECT row_data ->> 'id' FROM siding.conflicts", [("2",)])
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_function_behind_a_kept_one_blocks_inserts(f):
     """One depot drops two unused functions while another uses the one that calls the other in a CHECK. The table still takes rows."""
@@ -1149,6 +1333,37 @@ def dropped_function_behind_a_kept_one_blocks_inserts(f):
     north, _ = apart(f, [*functions, "CREATE TABLE gauges (mm int)"], ["DROP FUNCTION in_gauge, widest"], ["ALTER TABLE gauges ADD CHECK (in_gauge(mm))"])
     f.settle()
     f.expect(not (state := north.state("INSERT INTO gauges VALUES (1435)")), f"usable: a valid insert gets {state}")
+
+
+@case("held", "SCHEMA-15")
+def words_that_call_nothing_keep_no_extension(f):
+    """A column, a string or a function of the user's has the name of a dropped extension's function. The extension stays dropped."""
+    differs_from_postgresql(f, ["CREATE EXTENSION pgcrypto", "DROP EXTENSION pgcrypto", "CREATE FUNCTION hmac(int) RETURNS int LANGUAGE sql RETURN $1",
+                                "CREATE TABLE t (digest text DEFAULT 'crypt' CHECK (digest <> ''), n int DEFAULT hmac(1), id uuid DEFAULT gen_random_uuid())"],
+                            "SELECT extname FROM pg_extension WHERE extname = 'pgcrypto'", [])
+
+
+@case("stuck", "SCHEMA-15")
+def kept_sequence_and_extension_go_with_their_last_use(f):
+    """What is kept can be used, also from a kept function and in a dropped schema, cannot be dropped unasked, and goes when its users do."""
+    north, south = apart(f, ["CREATE SCHEMA old", "CREATE SEQUENCE old.tickets", "CREATE SEQUENCE inner_tickets", 'CREATE EXTENSION "uuid-ossp"',
+                             "CREATE FUNCTION ticket() RETURNS bigint LANGUAGE plpgsql AS $$BEGIN RETURN nextval('inner_tickets'); END$$",
+                             "CREATE TABLE jobs (a bigint, b bigint, c uuid)"],
+                         ["DROP SCHEMA old CASCADE", "DROP FUNCTION ticket", "DROP SEQUENCE inner_tickets", 'DROP EXTENSION "uuid-ossp"'],
+                         ["ALTER TABLE jobs ALTER a SET DEFAULT nextval('old.tickets'), ALTER b SET DEFAULT ticket(), ALTER c SET DEFAULT uuid_generate_v4()",
+                          "INSERT INTO jobs DEFAULT VALUES"])
+    f.sync()
+    for node in north, south:
+        f.expect(not (state := node.state("INSERT INTO jobs DEFAULT VALUES")), f"usable: an insert on {node.name} gets {state}")
+    f.sync()
+    f.expect(north.rows("SELECT count(DISTINCT a), count(DISTINCT b), count(DISTINCT c) FROM jobs") == [(3, 3, 3)], f"distinct: {north.rows('TABLE jobs')}")
+    for drop in "DROP SEQUENCE old.tickets", 'DROP EXTENSION "uuid-ossp"':
+        f.expect((state := north.state(drop)) == "2BP01", f"refused: {drop} gets {state}")
+    north.run(['DROP EXTENSION "uuid-ossp" CASCADE', "ALTER TABLE jobs DROP a, ALTER b DROP DEFAULT", "INSERT INTO jobs DEFAULT VALUES"])
+    f.sync()
+    left = "SELECT relname FROM pg_class WHERE relkind = 'S' UNION ALL SELECT extname FROM pg_extension WHERE extname = 'uuid-ossp' UNION ALL SELECT nspname FROM pg_namespace WHERE nspname = 'old'"
+    for node in north, south:
+        f.expect(not node.rows(left), f"gone: {node.name} has {node.rows(left)}")
 
 
 @expected_failure

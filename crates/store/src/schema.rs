@@ -38,6 +38,11 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// Whether `table` was dropped, or ever emptied and filled again, so that its deleted rows may live on in copies.
+    fn may_have_been_copied(&self, _table: TableId) -> bool {
+        false
+    }
+
     /// Whether the rows of `table` belong in scopes.
     fn is_scoped(&self, _table: TableId) -> bool {
         false

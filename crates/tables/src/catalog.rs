@@ -8,6 +8,7 @@ mod addition;
 mod advice;
 mod definition;
 pub(crate) mod identity;
+mod kept;
 mod objects;
 mod parts;
 mod resolve;
@@ -23,6 +24,7 @@ pub use advice::*;
 pub use definition::*;
 pub use identity::{ObjectKind, array_type_oid, is_users, row_type_oid};
 use objects::Objects;
+pub use parts::is_unfit;
 pub use spelling::mentions_column;
 
 use crate::layout::Layout;
@@ -346,6 +348,12 @@ impl Catalog {
         identity::stable_hash(&bodies)
     }
 
+    /// An OID for a new label that lies between two others, if there is one. Another node that asks the same gets the same.
+    pub fn label_oid_between(&self, low: Oid, high: Oid, name: &str) -> Option<Oid> {
+        let oid = identity::oid_between(low, high, name)?;
+        self.label_ever(oid).is_none().then_some(oid)
+    }
+
     /// The text of an enum's label, even if its type was dropped.
     pub(crate) fn label_ever(&self, oid: Oid) -> Option<&str> {
         self.objects.all().find_map(|definition| match definition {
@@ -375,7 +383,13 @@ impl Catalog {
 
     /// Any object by its OID, parts of tables included.
     pub fn definition(&self, oid: Oid) -> Option<Definition> {
-        // A function can outlast its drop.
+        // These can outlast their drops.
+        if let Some(sequence) = self.sequence(oid) {
+            return Some(Definition::Sequence(Sequence::clone(sequence)));
+        }
+        if let Some(extension) = self.extensions().find(|it| it.oid == oid) {
+            return Some(Definition::Extension(extension.clone()));
+        }
         if let Some(function) = self.function(oid) {
             return Some(Definition::Function(Function::clone(function)));
         }
