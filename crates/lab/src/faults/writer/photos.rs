@@ -31,6 +31,8 @@ impl Transaction<'_> {
             return Ok(());
         };
         let (other_region, content) = (self.any_region(), self.any_content());
+        // A merge waits for no lock, so the row may have left this node's scopes since. The statement
+        // then says that it has changed nothing, and the record must say the same.
         let action = match self.random.random_range(0..10) {
             0..3 if content != old as Content => {
                 let column = column_of(is_attachment == 1);
@@ -40,28 +42,32 @@ impl Transaction<'_> {
                 self.put(sql, content, Some(old as Content))?
             }
             3..6 if other_region != region => {
-                self.send(format!(
-                    "UPDATE photos SET region = {other_region} WHERE made = {made}"
-                ))?;
+                let sql = format!("UPDATE photos SET region = {other_region} WHERE made = {made}");
                 self.write.marks.push(other_region);
-                Action::Move
+                self.change_photo(sql, Action::Move)?
             }
             6..9 => {
-                self.send(format!("DELETE FROM photos WHERE made = {made}"))?;
-                Action::Delete
+                let sql = format!("DELETE FROM photos WHERE made = {made}");
+                self.change_photo(sql, Action::Delete)?
             }
             _ => {
                 let id = self.write.id;
-                self.send(format!("UPDATE photos SET seen = {id} WHERE made = {made}"))?;
-                Action::Touch
+                let sql = format!("UPDATE photos SET seen = {id} WHERE made = {made}");
+                self.change_photo(sql, Action::Touch)?
             }
         };
-        self.write.photo = Some(PhotoChange {
+        self.write.photo = action.map(|action| PhotoChange {
             made,
             region,
             action,
         });
         Ok(())
+    }
+
+    /// Sends `sql`, and gives `action` if it has changed a row.
+    fn change_photo(&mut self, sql: String, action: Action) -> Outcome<Option<Action>> {
+        let changed = self.send(format!("{sql} RETURNING made"))?;
+        Ok((!changed.is_empty()).then_some(action))
     }
 
     pub(super) fn take_photo(&mut self, region: Region, is_attachment: bool) -> Outcome {
@@ -71,6 +77,7 @@ impl Transaction<'_> {
             "INSERT INTO photos (made, region, content, {column}) VALUES ({made}, {region}, {content}, $1)"
         );
         let action = self.put(sql, content, None)?;
+        let action = action.expect("an INSERT that succeeds has written its row");
         self.write.marks.push(region);
         self.write.photo = Some(PhotoChange {
             made,
@@ -87,17 +94,21 @@ impl Transaction<'_> {
         photos::own_content(self.write.id)
     }
 
-    /// Sends `sql` with the bytes of `content` as its parameter.
-    fn put(&mut self, sql: String, content: Content, replaced: Option<Content>) -> Outcome<Action> {
+    /// Sends `sql` with the bytes of `content` as its parameter. `None` if it has changed no row.
+    fn put(
+        &mut self,
+        sql: String,
+        content: Content,
+        replaced: Option<Content>,
+    ) -> Outcome<Option<Action>> {
         let bytes = photos::bytes_of(content);
         let outcome = self.client.execute(&sql, &[&bytes]);
         self.write.sent.push(sql);
-        outcome?;
-        Ok(Action::Put {
+        Ok((outcome? > 0).then(|| Action::Put {
             content,
             digest: photos::digest(&bytes),
             replaced,
-        })
+        }))
     }
 }
 
