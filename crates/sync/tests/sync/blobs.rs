@@ -768,9 +768,9 @@ fn an_attachment_that_was_found_and_is_lost_again_is_listed_again() {
     }
 }
 
-/// Writes an entry of the list of lost attachments, as a lying tablet could.
+/// Writes an entry of the list of lost attachments, as a lying depot could.
 fn forge_loss(store: &Store, row: RowId, id: BlobId, is_lost: bool) {
-    let key = RowKey::new(TableId(24), row);
+    let key = RowKey::new(TableId::LOST_BLOBS, row);
     let seen = store.snapshot().document(key).unwrap();
     let mut write_set = store.draft(&store.snapshot());
     let values = [
@@ -785,7 +785,9 @@ fn forge_loss(store: &Store, row: RowId, id: BlobId, is_lost: bool) {
 
 #[test]
 fn a_forged_or_hidden_loss_costs_no_bytes_and_a_forged_one_does_not_last() {
-    let mut fleet = fleet(&["all", "a", "b"]);
+    // The liar may sign entries, and is no keeper.
+    let mut fleet = fleet(&["all", "a", "all"]);
+    fleet.configure(2, Some(0), false);
     fleet.configure(1, Some(0), false);
     let ids = [0, 1, 2].map(|n| fleet.photograph(1, 'a', &noise(n, MB), ATTACHMENT));
     fleet.nodes[&1].replica.blobs().set_rows_only(true);
