@@ -127,7 +127,7 @@ int fdatasync(int fd) { return sync_and_copy(SYS_fdatasync, fd); }
 """
 
 
-def power_cut_spoils_last_record(f, rows, file_of):
+def power_cut_spoils_last_record(f, rows, file_of, unsynced=()):
     depot, tablet = f.pair(*READINGS)
     tablet.stop()
     watermark, synced = tablet.dir / "rows" / "WATERMARK", f.dir / "synced"
@@ -136,8 +136,11 @@ def power_cut_spoils_last_record(f, rows, file_of):
     tablet.cut()
     tablet.start()
     file = file_of(tablet)
+    notes = {name: (tablet.dir / "rows" / name).read_bytes() for name in unsynced}
     tablet.rows(insert(1, rows))
     tablet.kill()
+    for name, earlier in notes.items():
+        (tablet.dir / "rows" / name).write_bytes(earlier)
     shutil.copy(synced, watermark)
     # The commit's record is the largest of the last few. Whatever the node wrote by itself afterwards is lost too.
     start, end = max(records(file)[-3:], key=lambda record: record[1] - record[0])
@@ -155,11 +158,16 @@ def power_cut_hides_damage_to_the_list_of_files(f):
     power_cut_spoils_last_record(f, 5000, manifest)
 
 
-@expected_failure
 @case("loss", "STORE-21")
 def power_cut_hides_damage_to_the_end_of_the_log(f):
     """The same with a commit of 50 rows, and its record in the log. The loss must be listed."""
     power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")))
+
+
+@case("loss", "STORE-21")
+def power_cut_takes_the_note_of_own_heads_back_too(f):
+    """The same, and the note of how far the node's own writers had come is out of date."""
+    power_cut_spoils_last_record(f, 50, lambda node: max((node.dir / "rows").glob("*.log")), ["OWN-HEADS"])
 
 
 @case("loss", "STORE-20")
@@ -218,7 +226,6 @@ def lost_file_revives_collected_rows(f):
     lose_file_with_a_delete(f, depot)
 
 
-@expected_failure
 @case("wrong", "STORE-23")
 def lost_file_revives_rows_that_no_other_node_had(f):
     """The same in a fleet of one."""
@@ -383,20 +390,31 @@ def mending_fills_holes_whose_entry_was_dismissed(f):
     comes_to(f, "durable", mend_from_a_salvaged_peer(f, is_dismissed=True), "SELECT count(*) FROM readings", [("20000",)])
 
 
-@expected_failure
 @case("loss", "STORE-20")
 def mending_copies_holes_after_a_missed_collection(f):
     """A damaged depot has missed one collected delete, and mends from a salvaged one. The rows that only it can read must stay."""
     comes_to(f, "durable", mend_from_a_salvaged_peer(f, misses_a_delete=True), "SELECT count(*) FROM readings", [("20000",)], 5)
 
 
-@expected_failure
 @case("wrong", "STORE-20")
 def rows_that_came_back_stay_listed_as_lost(f):
     """A second depot brings back every row that a salvage had lost. It must no longer list them as lost."""
     other = mend_from_a_salvaged_peer(f)
     f.require(other.one("SELECT count(*) FROM readings") == 20000, "set-up: rows are missing")
     comes_to(f, "listed-rightly", other, "SELECT kind FROM siding.conflicts", [], 5)
+
+
+@case("wrong", "STORE-20")
+def rows_that_repair_brought_back_stay_listed_as_lost(f):
+    """A depot is salvaged by itself, and a sound tablet gives its rows back. Neither may go on listing them as lost."""
+    depot, tablet = f.pair(*READINGS, insert(1, 20000))
+    depot.stop()
+    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 10)
+    f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
+    depot.start()
+    comes_to(f, "durable", depot, "SELECT count(*) FROM readings", [("20000",)])
+    for node in depot, tablet:
+        comes_to(f, "listed-rightly", node, "SELECT kind FROM siding.conflicts", [])
 
 
 @expected_failure
@@ -439,7 +457,6 @@ def mend_from_a_restored_depot(f):
     return depot
 
 
-@expected_failure
 @case("stuck", "STORE-40")
 def mate_waits_for_places_that_a_salvage_gave_up(f):
     """Nothing is lost, so the mate's work must reach the depot with no siding.release. CONTROL: nothing is collected."""
@@ -447,21 +464,34 @@ def mate_waits_for_places_that_a_salvage_gave_up(f):
     comes_to(f, "resumes", depot, "SELECT mm FROM readings WHERE id = -1", [("7",)], 20)
 
 
-@case("held")
-def release_ends_the_wait_for_places_that_a_salvage_gave_up(f):
-    """The way out of STORE-40."""
-    depot = mend_from_a_restored_depot(f)
-    has_arrived = lambda: depot.one("SELECT mm FROM readings WHERE id = -1") == 7  # noqa: E731
-    is_released = lambda: not depot.state("SELECT siding.release('mate')")  # noqa: E731
-    f.require(until(lambda: has_arrived() or is_released() and has_arrived(), 60, 1), f"released: {answer(depot, 'SELECT * FROM siding.peers')}")
-    f.sync()
-    f.agree(f.nodes, ["SELECT * FROM readings WHERE region = 1"])
-
-
-@expected_failure
 @case("wrong", "STORE-41")
 def mending_from_a_restored_depot_revives_a_collected_row(f):
-    """Only the damaged database still knows of the delete in scope 2. The row must stay deleted, or a loss be listed."""
+    """Only the damaged database still knows of the delete in scope 2. The row must stay deleted, and nothing be listed."""
     depot = mend_from_a_restored_depot(f)
-    is_right = lambda: not depot.rows("SELECT 1 FROM readings WHERE id = 20000") or listed(depot)  # noqa: E731
-    f.expect(until(is_right, 10, 0.5), "stays-deleted: the row is back, and nothing is listed")
+    comes_to(f, "stays-deleted", depot, "SELECT count(*), max(id) FROM readings", [("20001", "19999")], 10)
+    f.expect(not listed(depot), f"listed: {listed(depot)}")
+
+
+@by_hand("the other depot must come back within the ten seconds that the tablet waits")
+@case("wrong", "STORE-50")
+def mending_from_a_depot_that_is_catching_up_lists_a_false_loss(f):
+    """A tablet cannot read some rows that its restored depot lacks too. Another depot brings them three seconds later."""
+    founder = f.add("founder")
+    founder.run(READINGS)
+    depot = f.add("depot", [founder])
+    tablet = f.add("tablet", [depot], (1,))
+    f.settle()
+    back_up(f, depot)
+    founder.rows(insert(1, 20000))
+    f.sync()
+    tablet.stop()
+    depot.cut()
+    restore(f, depot)
+    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+    spoil_list(tablet)
+    tablet.start(wait=False)
+    time.sleep(3)
+    depot.heal()
+    is_mended(f, tablet)
+    f.expect("has_losses=false" in log(tablet), "listed-rightly: the salvage lists rows as lost that the founder has")
+    comes_to(f, "durable", tablet, "SELECT count(*) FROM readings", [("20000",)])

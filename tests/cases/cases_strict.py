@@ -48,7 +48,7 @@ def add_defects(count):
     return f"INSERT INTO defects (region) SELECT 1 FROM generate_series(1, {count})"
 
 
-def commit_unconfirmed(f, writer, peer, sql):
+def commit_unconfirmed(f, writer, peer, sql, meanwhile=lambda: None):
     """Cuts the link once the peer has stored the transaction, so that the writer commits it and answers 08007."""
     link, states = writer.links[peer.name], []
     link.heal(Profile(1000, 800, 0))
@@ -57,6 +57,7 @@ def commit_unconfirmed(f, writer, peer, sql):
         client.start()
         until(lambda: conn.execute("SELECT * FROM siding.in_doubt").fetchall() or states, 10, 0.005)
     link.cut(up=True, down=False)
+    meanwhile()
     client.join()
     link.cut()
     f.require(states == ["08007"], f"set-up: the commit got {states}")
@@ -629,13 +630,80 @@ def disowned_tablet_delivers_a_scope_that_its_new_invite_lacks(f):
     f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 10, 0.5), f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-22")
 def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):
     """A tablet has a change of the schema that only its distrusted depot knew of. With a new invite it must deliver its own rows, without that change."""
     founder, tablet, _ = outlive_the_inviter(f, is_distrusted=True, changes_schema=True)
     f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") >= 10, 20, 0.5), f"delivers: {errors(tablet)}")
     f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
+
+
+def carry_late_changes(f, *changes):
+    """A tablet has changes that only its depot knew of, and is pointed at the founder, which distrusts that depot."""
+    founder = f.add("founder")
+    founder.run(DEFECTS + ["CREATE TABLE limits (id int, speed int)"])
+    depot = f.add("depot", [founder])
+    tablet = f.add("tablet", [depot], (1,))
+    f.add("mate", [depot], (1,))
+    f.settle()
+    depot.cut()
+    depot.run(changes)
+    f.sync(tablet)
+    depot.kill()
+    founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    restart(tablet, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
+    f.require(until(lambda: "lapsed" in str(errors(tablet)), 60, 0.2), f"refused: {errors(tablet)}")
+    return founder, tablet
+
+
+@case("stuck", "STRICT-22")
+def tablet_with_a_distrusted_depots_other_changes_cannot_deliver(f):
+    """A tablet has its distrusted depot's revocation, setval and new depot. It delivers its rows, across restarts, and none of those."""
+    changes = ["SELECT siding.revoke('mate')", "SELECT setval('defects_id_seq', 5000)", "SELECT siding.create_invite()"]
+    founder, tablet = carry_late_changes(f, *changes)
+    for count, restarted in (10, founder), (20, tablet), (30, tablet):
+        tablet.rows(add_defects(10))
+        f.require(until(lambda: founder.one("SELECT count(*) FROM defects") == count, 60, 0.2), f"delivers: {errors(tablet)}")
+        restart(restarted)
+    f.expect(founder.one("SELECT nextval('defects_id_seq')") < 5000, "refused: the founder has taken the setval")
+    founder.rows("INSERT INTO defects (region, status) VALUES (1, 'down')")
+    f.expect(until(lambda: tablet.rows("SELECT FROM defects WHERE status = 'down'"), 60, 0.2), "receives: the founder's row")
+
+
+@expected_failure
+@case("stuck", "STRICT-22")
+def tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe(f):
+    """Its rows have passed the change that the founder refuses. It must say that a depot has them."""
+    founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)")
+    tablet.rows(add_defects(10))
+    f.require(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 5, 0.2), "reached_depot: false, although the founder has all")
+
+
+@expected_failure
+@case("stuck", "STRICT-22")
+def tablet_with_a_distrusted_depots_move_cannot_deliver(f):
+    """A tablet has a row that only its distrusted depot knew to have moved. It must deliver its own rows."""
+    founder, tablet = carry_late_changes(f, "INSERT INTO defects (region) VALUES (2)", "UPDATE defects SET region = 1")
+    tablet.rows(add_defects(10))
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 8, 0.2), f"delivers: {errors(tablet)}")
+
+
+@case("wrong", "STRICT-22")
+def rows_that_rest_on_a_distrusted_depots_schema_wait_for_it(f):
+    """What the founder would misread or show in part stays on the tablet, which does not call it safe, until the depot is trusted again."""
+    changes = ["ALTER TABLE defects ADD depth int", "ALTER TABLE limits ALTER speed TYPE int USING speed * 2", "CREATE TABLE late (id int)"]
+    founder, tablet = carry_late_changes(f, *changes)
+    tablet.run(["INSERT INTO limits VALUES (1, 100)", "INSERT INTO defects (region, depth) VALUES (1, 3)",
+                "INSERT INTO late VALUES (1); INSERT INTO limits VALUES (2, NULL)", "INSERT INTO limits VALUES (3, NULL)"])
+    f.require(until(lambda: founder.rows("TABLE limits"), 60, 0.2), f"delivers: {errors(tablet)}")
+    shown = founder.rows("SELECT id FROM limits UNION ALL SELECT id FROM defects")
+    f.expect(shown == [(3,)], f"whole: the founder shows {shown}")
+    f.expect(not tablet.one("SELECT siding.reached_depot()"), "safe: the tablet says that a depot has its work")
+    f.expect("lapsed" in str(errors(founder)), f"explained: {errors(founder)}")
+    founder.rows("SELECT siding.set_all_scopes('depot')")
+    f.require(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60, 0.2), f"delivers: {errors(tablet)}")
+    f.agree([founder, tablet], ["TABLE limits ORDER BY id", "TABLE defects ORDER BY id", "TABLE late"])
 
 
 def snapshot_disk(node):
@@ -655,7 +723,6 @@ def revert_disk(node):
     shutil.copytree(f"{node.dir}.snapshot", node.dir, dirs_exist_ok=True, ignore=shutil.ignore_patterns("ORIGINAL-*"))
 
 
-@expected_failure
 @case("loss", "STRICT-11")
 def unconfirmed_commit_is_dropped_after_a_disk_snapshot(f):
     """A commit gets 08007, and its writer's disk goes back to a snapshot of the same run. The peer must show it or keep it in doubt."""
@@ -668,11 +735,49 @@ def unconfirmed_commit_is_dropped_after_a_disk_snapshot(f):
     writer.heal(LAN)
     writer.start()
     is_gone = lambda: not depot.rows("TABLE siding.in_doubt") and not depot.rows("SELECT * FROM defects WHERE id = 3")
-    f.expect(not until(is_gone, 60), "durable: the only copy of a committed transaction was thrown away")
+    settle = "SELECT siding.settle(id, true) FROM siding.in_doubt"
+    # It is refused while the writer is connected and has yet to say that it has forgotten.
+    until(lambda: not depot.state(settle), 60)
+    f.expect(not is_gone(), "durable: the only copy of a committed transaction was thrown away")
 
 
 def take_keys(node, count):
     return {key for key, in node.rows(f"SELECT nextval('defects_id_seq') FROM generate_series(1, {count})")}
+
+
+@expected_failure
+@case("loss", "STRICT-11")
+def unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst(f):
+    """The same with a snapshot that is taken while the writer waits for its peer to store the transaction."""
+    depot, writer = strict_pair(f)
+    commit_unconfirmed(f, writer, depot, "INSERT INTO defects VALUES (3, 1, 'new')", lambda: snapshot_disk(writer))
+    revert_disk(writer)
+    writer.heal(LAN)
+    writer.start()
+    is_kept = not until(lambda: not depot.rows("TABLE siding.in_doubt"), 60)
+    if writer.rows("SELECT * FROM defects WHERE id = 3"):
+        raise Skip("the snapshot was taken after the commit")
+    f.expect(is_kept, "durable: the only copy of a committed transaction was thrown away")
+
+
+@case("promise", "STRICT-10")
+def keys_that_a_disk_snapshot_repeats_are_listed(f):
+    """An offline tablet cannot know what it delivered after a snapshot of its disk. Its repeats are listed, and end once it has synced."""
+    depot, tablet = f.pair(*DEFECTS)
+    snapshot_disk(tablet)
+    tablet.rows(add_defects(100))
+    f.sync()
+    tablet.cut()
+    revert_disk(tablet)
+    tablet.start().rows(add_defects(10))
+    tablet.heal()
+    f.settle()
+    tablet.rows(add_defects(200))
+    f.sync()
+    shared = depot.one("SELECT count(*) FROM defects WHERE id IN (SELECT id FROM defects GROUP BY id HAVING count(*) > 1)")
+    f.expect(shared <= 20 and depot.one("SELECT count(*) FROM defects") == 310, f"serial-keys: {shared} rows share a key")
+    count_listed = lambda: depot.one("SELECT count(*) FROM siding.conflicts WHERE kind = 'unique'")
+    f.expect(until(lambda: count_listed() == shared, 60, 0.2), f"listed: {count_listed()} of {shared} rows")
 
 
 @expected_failure

@@ -70,7 +70,7 @@ pub enum ExprKind {
         left: Box<Expr>,
         right: Box<Expr>,
     },
-    /// The list's items compare with the operand as in `Compare`.
+    /// The list's items compare with the operand as in `Compare`, but rows do so field by field, where a NULL is unknown.
     InList {
         operand: Box<Expr>,
         list: Vec<Expr>,
@@ -130,7 +130,11 @@ pub enum ExprKind {
         arguments: Vec<Expr>,
     },
     /// The operand's value, or NULL if the data make it fail. Only plans have it.
-    Attempt(Box<Expr>),
+    Attempt {
+        operand: Box<Expr>,
+        /// Whether it may call a function of the user's, whose effects a failure must undo.
+        runs_statements: bool,
+    },
 }
 
 /// A value within an expression, where `1.0` is not the same as `1.00`.

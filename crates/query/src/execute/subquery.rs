@@ -5,7 +5,9 @@
 
 use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, Value, bail};
 
-use super::buffer::{Buffer, KeyTable, Reservation, is_unchanged, restore, saved, size_of_row};
+use super::buffer::{
+    Buffer, KeyTable, Reservation, is_unchanged, looser, restore, saved, size_of_row,
+};
 use super::{Input, Run, evaluate_into};
 use crate::plan::{Slot, Subquery, SubqueryKind, reads_any};
 
@@ -23,7 +25,21 @@ pub struct Runner<'p> {
 pub fn evaluate<'p>(run: &Run<'_, 'p>, id: usize, arguments: &[Value]) -> Result<Value> {
     crate::check_stack()?;
     let mut runner = run.shared.subqueries[id].borrow_mut();
-    let runner = match &mut *runner {
+    let outcome = evaluate_with(&mut runner, run, id, arguments);
+    if outcome.is_err() {
+        // The error may be put off, and then operators that stopped halfway must not be used for the next row.
+        *runner = None;
+    }
+    outcome
+}
+
+fn evaluate_with<'p>(
+    runner: &mut Option<Runner<'p>>,
+    run: &Run<'_, 'p>,
+    id: usize,
+    arguments: &[Value],
+) -> Result<Value> {
+    let runner = match runner {
         Some(runner) => runner,
         None => runner.insert(Runner::new(run, id)?),
     };
@@ -133,7 +149,7 @@ impl<'p> Runner<'p> {
                 &self.frame,
                 run,
             )?;
-            if hashed.keys.find(&hashed.key).is_some() {
+            if hashed.keys.find(&hashed.key)?.is_some() {
                 return Ok(Value::Bool(true));
             } else if !hashed.key.iter().any(Value::is_null) {
                 // Only a row with a NULL can still make the answer unknown, and with one column any such row does.
@@ -198,8 +214,11 @@ impl<'p> Kept<'p> {
         slots.retain(|slot| !subquery.operands.contains(slot) && !subquery.outer.contains(slot));
         let memory = &run.shared.memory;
         let mut rows = Buffer::new(slots.len(), memory);
-        let hashed = |pairs: Vec<_>| Hashed {
-            keys: KeyTable::new(pairs.len(), memory),
+        let hashed = |pairs: Vec<(&'p Expr, &'p Expr)>| Hashed {
+            keys: KeyTable::comparing(
+                pairs.iter().map(|(left, right)| looser(left, right)),
+                memory,
+            ),
             pairs,
             with_nulls: Vec::new(),
             key: Vec::new(),
