@@ -15,3 +15,4 @@ Nodes that could still work go back to their damaged databases (STORE-6).
 **What is left: STORE-15, open.** Two nodes that have both lost blocks of rows are not mended without an operator, although between them they may have every row. Those that can work do so, apart from each attempt.
 The case is `two_depots_with_bad_blocks_never_mend_each_other`. It is enough for the operator to salvage one of them (STORE-20). Neither does so by itself, since it would show rows missing where it now gives an error.
 Two nodes with no copy refuse each other at the greeting, and have no roster by which to trust each other's word.
+No fix has been tried. A safe one has one node offer its salvage to the other while it still refuses logins and can still go back, which is a new state of the protocol.

@@ -19,3 +19,7 @@ Commits waited for compaction whether or not one could run.
 
 **What is left.** If even a compaction by levels fills the disk, RocksDB goes on only with those that fit twice over, until the node is restarted or has more room.
 On disks of 1.3 and 1.6 times the folder a restart did not help either. `compaction_by_levels_sticks_on_a_full_disk` is expected to fail.
+One step by levels can take a third of so small a database, and after one failure RocksDB wants twice that free. We tried refusing large commits while a compaction was due and less than a third
+of the database was free. Two or three times as many updates went through, and then the disk stuck in the same way, so that was taken out.
+
+The small files made [STORE-51](store-51-a-large-first-commit-made-thousands-of-files.md) worse.

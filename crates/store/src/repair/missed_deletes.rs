@@ -41,6 +41,8 @@ pub(crate) struct MissedDeletes {
     pub(crate) live_sets: Vec<LiveSet>,
     /// Those of which no live set can be made.
     pub(crate) doubted: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
+    /// Whether the copy may have collected rows that nothing here tells from live ones.
+    pub(crate) may_revive_rows: bool,
 }
 
 impl MissedDeletes {
@@ -62,7 +64,9 @@ impl MissedDeletes {
         let mut deaths = death_records(old_database)?;
         for (scope, writers) in scopes {
             let deaths = DeathRecords::of_sorted(deaths.remove(&scope).unwrap_or_default());
-            match witnesses.collected_places(scope, &writers, &deaths)? {
+            let gone = witnesses.collected_places(scope, &writers, &deaths)?;
+            missed.may_revive_rows |= gone.is_none();
+            match gone {
                 Some(gone) if !witnesses.may_have_lost_a_delete(scope, &writers)? => {
                     let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
                     missed.live_sets.push(live_set);
