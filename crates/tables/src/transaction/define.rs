@@ -59,6 +59,15 @@ impl Transaction {
             .ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "there are no OIDs left"))
     }
 
+    /// Runs one statement of DDL. All that it does to an object which it creates is part of that creation.
+    pub fn run_ddl<T>(&self, statement: impl FnOnce() -> Result<T>) -> Result<T> {
+        let start = self.connection.0.state.lock().tick;
+        let outcome = statement()?;
+        let end = self.connection.0.state.lock().tick;
+        self.state.lock().ddl_statements.push(start..end);
+        Ok(outcome)
+    }
+
     /// Creates an object, or changes the one with its OID. Checks rights and that the name is free, takes the table's
     /// lock, and checks existing rows against a new unique index, validated constraint or NOT NULL.
     pub fn define(&self, definition: Definition, context: &dyn Context) -> Result<()> {
@@ -266,6 +275,11 @@ impl Transaction {
     /// Drops an object. A table takes its rows and parts with it, and a constraint its index. The caller first drops
     /// whatever else depends on it.
     pub fn drop_object(&self, oid: Oid) -> Result<()> {
+        self.drop_with_functions(oid, &[])
+    }
+
+    /// The same for an extension, which brings the built-in functions that have these names.
+    pub fn drop_with_functions(&self, oid: Oid, functions: &[&str]) -> Result<()> {
         let Some(definition) = self.catalog().definition(oid) else {
             return Ok(());
         };
@@ -290,10 +304,10 @@ impl Transaction {
             }
             Definition::Function(_) => {
                 cells.insert(stored::REVIVED, stored::to_bytes(&false));
-                cells.insert(
-                    stored::DROPPED,
-                    stored::to_bytes(&catalog.known_mentions(oid)),
-                );
+                cells.extend(catalog.record_of_drop(&definition, &[]));
+            }
+            Definition::Sequence(_) | Definition::Extension(_) => {
+                cells.extend(catalog.record_of_drop(&definition, functions));
             }
             // `public` may have no document yet.
             Definition::Schema(_) => cells.extend(stored::encode(&definition)),
