@@ -13,6 +13,8 @@ And the salvage took the first whole copy, however old.
 **Fix.**
 
 - The salvage makes a live set of the damaged database (`repair/missed_deletes.rs`), and keeps the heads and places. Where a row and its item are both unreadable, the note of collected places decides (STORE-23).
+  So it does where a row may be missing for another reason: an earlier salvage has listed a loss, or the scope may have been given up. The first form of this fix emptied such a scope
+  (`salvage_takes_no_row_for_collected_because_its_scope_was_given_up`).
 - Where no live set can be made, the heads are left out as before, and the rows that the note names are deleted anew. If others may be back, a loss is listed.
 - If rows are unreadable and the copy is short of what the damaged database had from other nodes, the node waits up to 10 s for it to catch up.
 

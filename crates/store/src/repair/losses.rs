@@ -18,7 +18,7 @@ use crate::{
     Store, TableId,
 };
 
-const LOSSES: TableId = TableId(25);
+pub(crate) const LOSSES: TableId = TableId(25);
 const LOSS: ColumnId = ColumnId::FIRST_USER;
 const PLACES: ColumnId = ColumnId(LOSS.0 + 1);
 const FOUND: ColumnId = ColumnId(LOSS.0 + 2);

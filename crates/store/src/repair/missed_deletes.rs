@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::gc::deaths::DeathRecords;
 use crate::read::ranges::{decode_head, head_key};
 use crate::read::snapshot::row_key;
+use crate::repair::losses::LOSSES;
 use crate::repair::salvage::Items;
 use crate::rocks::damaged_database::DamagedDatabase;
 use crate::rocks::keys;
@@ -55,14 +56,22 @@ impl MissedDeletes {
         if scopes.is_empty() {
             return Ok(missed);
         }
-        let witnesses = Witnesses {
+        let mut witnesses = Witnesses {
             copy,
             old_database,
             items,
-            places: places_of_rows(old_database, items)?,
+            places: DotSet::default(),
+            scopes_with_rows: BTreeMap::new(),
+            may_have_holes: false,
         };
+        witnesses.read_rows()?;
         let mut deaths = death_records(old_database)?;
         for (scope, writers) in scopes {
+            if !witnesses.scopes_with_rows.contains_key(&scope) && witnesses.may_be_given_up(scope)
+            {
+                missed.doubted.insert(scope, writers);
+                continue;
+            }
             let deaths = DeathRecords::of_sorted(deaths.remove(&scope).unwrap_or_default());
             let gone = witnesses.collected_places(scope, &writers, &deaths)?;
             missed.may_revive_rows |= gone.is_none();
@@ -152,27 +161,6 @@ fn covered(copy: &Snapshot, scope: ScopeId, writer: WriterId) -> Result<Seq> {
     Ok(copy.head(scope, writer)?.map_or(0, |head| head.position))
 }
 
-/// The places of all that can be read of rows, but for the old forms that damage has uncovered.
-fn places_of_rows(old_database: &DamagedDatabase, items: &Items) -> Result<DotSet> {
-    let mut places = DotSet::default();
-    for space in [keys::DOCUMENT, keys::GRAVE] {
-        old_database.scan_rows(space, |stored_key, value| {
-            let Ok(document) = Document::decode(value) else {
-                return Ok(());
-            };
-            if !old_database.is_uncovered_and_collected(stored_key, &document)
-                && !items.show_outdated(old_database, stored_key, &document)
-            {
-                for (scope, place) in document.places() {
-                    places.insert(scope, place);
-                }
-            }
-            Ok(())
-        })?;
-    }
-    Ok(places)
-}
-
 fn death_records(old_database: &DamagedDatabase) -> Result<BTreeMap<ScopeId, Vec<RowKey>>> {
     let mut records = BTreeMap::<ScopeId, Vec<RowKey>>::new();
     old_database.scan(keys::DEATH_RECORD, |key, _| {
@@ -189,11 +177,47 @@ struct Witnesses<'a> {
     copy: &'a Snapshot,
     old_database: &'a DamagedDatabase,
     items: &'a Items,
-    /// See [`places_of_rows`].
+    /// The places of all that can be read of rows, but for the old forms that damage has uncovered.
     places: DotSet,
+    /// The scopes of those, and whether any of a scope's rows is outside the gaps.
+    scopes_with_rows: BTreeMap<ScopeId, bool>,
+    /// Whether an earlier salvage in the fleet has listed a loss, so that a missing row may be a lost one.
+    may_have_holes: bool,
 }
 
 impl Witnesses<'_> {
+    fn read_rows(&mut self) -> Result<()> {
+        let old_database = self.old_database;
+        for space in [keys::DOCUMENT, keys::GRAVE] {
+            old_database.scan_rows(space, |stored_key, value| {
+                let Ok(document) = Document::decode(value) else {
+                    return Ok(());
+                };
+                if old_database.is_uncovered_and_collected(stored_key, &document)
+                    || self
+                        .items
+                        .show_outdated(old_database, stored_key, &document)
+                {
+                    return Ok(());
+                }
+                self.may_have_holes |= row_key(stored_key).is_ok_and(|key| key.table == LOSSES);
+                let is_certain = !old_database.is_in_gap(stored_key);
+                for (scope, place) in document.places() {
+                    self.places.insert(scope, place);
+                    *self.scopes_with_rows.entry(scope).or_default() |= is_certain;
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Whether the node may have given the scope up, so that only the note and uncovered heads tell of it. That a row is
+    /// missing then says nothing.
+    fn may_be_given_up(&self, scope: ScopeId) -> bool {
+        self.old_database.has_gap_in(keys::HEAD) && self.scopes_with_rows.get(&scope) != Some(&true)
+    }
+
     /// Whether a place that the copy lacks may have had a tombstone that cannot be read. A head that covers it would keep every
     /// peer from sending it.
     fn may_have_lost_a_delete(
@@ -228,6 +252,7 @@ impl Witnesses<'_> {
         deaths: &DeathRecords,
     ) -> Result<Option<DotSet>> {
         let (old_database, mut gone) = (self.old_database, DotSet::default());
+        let is_absence_proof = !self.may_be_given_up(scope) && !self.may_have_holes;
         let mut is_note_enough = true;
         for (writer, reach) in writers {
             let note = &old_database.collected;
@@ -248,7 +273,9 @@ impl Witnesses<'_> {
             let is_root_gone = is_row_in_gap
                 && !self.items.present.contains(scope, root)
                 && !self.items.are_silent_on(old_database, scope, root);
-            let is_gone = !is_row_in_gap || is_root_gone || old_database.collected.names(&document);
+            let is_missing = !is_row_in_gap || is_root_gone;
+            let is_gone =
+                (is_missing && is_absence_proof) || old_database.collected.names(&document);
             if is_gone && !is_found {
                 gone.insert(scope, place);
             }
@@ -258,7 +285,7 @@ impl Witnesses<'_> {
                     && old_database.is_in_gap(&keys::death_record(scope, key));
                 may_lack_record && document.has_moved() && !self.places.contains(scope, root)
             } else {
-                !is_note_enough && old_database.is_in_gap(&keys::item(scope, root))
+                !is_note_enough && (is_missing || old_database.is_in_gap(&keys::item(scope, root)))
             };
             let reach = writers.get(&root.writer);
             if is_in_doubt && reach.is_some_and(|it| root.position <= it.horizon.position) {
