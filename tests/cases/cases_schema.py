@@ -838,6 +838,26 @@ def delete_after_for_update_lists_just_what_it_did_not_read(f):
     f.expect(got == [("7003",), ("7004",)], f"listed-unless-seen: {got}")
 
 
+@case("wrong", "PROM-9")
+def delete_after_for_update_lists_just_what_no_plain_select_returned(f):
+    """A peer's update arrives after FOR UPDATE. A plain SELECT counts as seeing it only if it returns that row, and reads that column."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int, ref int)", "CREATE INDEX ON readings (mm)",
+                           "INSERT INTO readings SELECT id, 0, id FROM generate_series(1, 7) id")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; SELECT * FROM readings FOR UPDATE")
+        tablet.rows("UPDATE readings SET mm = 7000 + id")
+        f.sync()
+        for query, wanted in [("SELECT mm FROM readings ORDER BY mm + 0 DESC LIMIT 1 OFFSET 6", [(7001,)]),
+                              ("SELECT a.mm FROM readings a JOIN readings b ON b.ref = a.id + 1 WHERE b.id = 3", [(7002,)]),
+                              ("SELECT id FROM readings WHERE id = 4", [(4,)]),
+                              ("SELECT mm FROM readings WHERE mm > 7005 ORDER BY mm DESC", [(7007,), (7006,)])]:
+            f.expect((got := conn.execute(query).fetchall()) == wanted, f"answer: {query} gives {got}")
+        conn.execute("EXPLAIN ANALYZE SELECT mm FROM readings WHERE id = 5")
+        conn.execute("DELETE FROM readings; COMMIT")
+    got = answer(depot, "SELECT row_data ->> 'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [("7003",), ("7004",), ("7005",)], f"listed-unless-seen: {got}")
+
+
 @case("wrong", "SCHEMA-25")
 def lock_on_one_table_hides_merges_into_another(f):
     """A READ COMMITTED transaction has locked one table. It must still see, add to and respect what a tablet delivers to another."""
@@ -863,7 +883,6 @@ def lock_hides_merges_from_a_stable_function(f):
         f.expect((got := ask(conn, "SELECT total()")) == [("1",)], f"read-committed: {got}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-50")
 def update_from_a_copy_erases_a_row_that_passed_the_lock(f):
     """A migration copies a column, and writes it back with a function. A row that a tablet delivers in between must keep its value, or be listed."""
@@ -926,7 +945,27 @@ def catalogs_show_a_snapshots_tables_after_a_rebuild(f):
         f.expect((got := [ask(reader, sql) for sql in steps]) == before, f"one-snapshot: {before} was read as {got}")
 
 
-@expected_failure
+@case("wrong", "SCHEMA-34")
+def snapshot_reads_rewritten_and_new_tables_in_turn(f):
+    """A reader goes to and fro between a table that was rewritten after its snapshot, the catalogs, and newer objects. Each answer stays the same."""
+    node, peer = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)", "INSERT INTO notes VALUES ('a')")
+    steps = {"TABLE notes": [("a", "3")], "TABLE visits": [("1", "5")], "TABLE fresh": [], "SELECT count(*) FROM pg_class WHERE relname = 'fresh'": [("0",)],
+             "SELECT two()": [("2",)], "SELECT body, seen FROM notes, visits": [("a", "5")], "SELECT pages FROM notes": [("3",)]}
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int DEFAULT 3", "CREATE TABLE fresh (n int)",
+                  "CREATE FUNCTION two() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'"])
+        for column in "author", "place":
+            for prepares, (sql, wanted) in itertools.product([False, False, True, True], steps.items()):
+                got = [tuple(map(str, row)) for row in conn.execute(sql, prepare=prepares)]
+                f.expect(got == wanted, f"one-snapshot: {sql} gives {got}")
+            f.sync()
+            peer.rows(f"ALTER TABLE notes ADD {column} text")
+            f.sync()
+        conn.execute("TABLE visits")
+        f.expect((got := ask(conn, "INSERT INTO fresh VALUES (1)")) == "INSERT 0 1", f"as-postgresql: {got}")
+
+
 @case("wrong", "SCHEMA-34")
 def reading_the_catalogs_takes_a_snapshots_new_column_away(f):
     """One table is rewritten after a snapshot, and another gets a column. A read of the catalogs must not make that column unknown."""
@@ -936,7 +975,7 @@ def reading_the_catalogs_takes_a_snapshots_new_column_away(f):
         conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()", "ALTER TABLE notes ADD pages int DEFAULT 3"])
         got = [ask(conn, sql) for sql in ("SELECT pages FROM notes", "SELECT count(*) > 0 FROM pg_class", "SELECT pages FROM notes")]
-    f.expect(got == [[("3",)], [("t",)], [("3",)]], f"as-postgresql: {got}")
+    f.expect(got == [[("3",)], [("True",)], [("3",)]], f"as-postgresql: {got}")
 
 
 @case("promise", "SCHEMA-26")
@@ -1166,7 +1205,6 @@ def restored_tablets_delete_is_undone_by_a_tablets_collected_refill(f):
     restored_tablets_delete_is_undone_by_a_collected_rebuild(f, refill, on_tablet=True)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def copy_and_drop_in_two_transactions_destroys_merged_rows(f):
     """A migration copies a table, and drops it in its next transaction. What a tablet delivers in between must be kept or listed."""
@@ -1180,7 +1218,145 @@ def copy_and_drop_in_two_transactions_destroys_merged_rows(f):
     expect_kept(f, depot, ["7001", "7002"], "rebuilt")
 
 
-@expected_failure
+@case("loss", "SCHEMA-1")
+def removal_in_a_later_transaction_lists_what_the_copy_missed(f):
+    """A table or a column is copied, and removed by a later transaction. What arrived between them must be listed, and nothing that came before."""
+    depot, tablet = f.pair("CREATE TABLE archive (id int, mm int)")
+    migrations = [("INSERT INTO archive TABLE {}", "TRUNCATE {}"), ("INSERT INTO archive TABLE {}", "DELETE FROM {}"),
+                  ("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", "ALTER TABLE {} DROP mm"),
+                  ("CREATE TABLE rebuilt AS TABLE {}", "BEGIN; SELECT count(*) FROM {0}; DROP TABLE {0}; COMMIT")]
+    for n, (copy, removal) in enumerate(migrations):
+        table = f"readings{n}"
+        depot.rows(f"CREATE TABLE {table} (id int PRIMARY KEY, mm int)")
+        f.sync()
+        tablet.rows(f"INSERT INTO {table} VALUES (1, 10), (2, 20)")
+        f.sync()
+        with connect(depot.port) as admin:
+            admin.execute(copy.format(table))
+            tablet.run([f"INSERT INTO {table} VALUES (3, 7001)", f"UPDATE {table} SET mm = 7002 WHERE id = 1"])
+            f.sync()
+            admin.execute(removal.format(table))
+        f.sync()
+        for node in depot, tablet:
+            arrives(f, node, f"SELECT row_data->>'mm' FROM siding.conflicts WHERE table_name = '{table}' ORDER BY 1", [("7001",), ("7002",)])
+    f.expect((left := answer(depot, "TABLE readings0")) == [], f"truncates: {left} are left")
+
+
+@case("loss", "SCHEMA-1")
+def drop_remembers_a_copy_in_batches_across_a_restart(f):
+    """One session copies a table in two batches, and the depot restarts. A drop must list what came after the first batch, and a delete of a copied row."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE rebuilt (id int, mm int)",
+                           "INSERT INTO readings SELECT i, 10 FROM generate_series(1, 400) i")
+    with connect(depot.port) as admin:
+        admin.execute("INSERT INTO rebuilt SELECT * FROM readings WHERE id <= 200")
+        tablet.run(["UPDATE readings SET mm = 7002 WHERE id = 1", "DELETE FROM readings WHERE id = 2"])
+        f.sync()
+        admin.execute("INSERT INTO rebuilt SELECT * FROM readings WHERE id > 200")
+    depot.stop()
+    depot.start()
+    depot.rows("DROP TABLE readings")
+    arrives(f, depot, "SELECT row_data->>'id', row_data->>'mm', row_data->>'_deleted' FROM siding.conflicts ORDER BY 1", [("1", "7002", None), ("2", None, "true")])
+
+
+@case("loss", "SCHEMA-1")
+def drop_lists_what_came_after_the_copy_of_an_empty_table(f):
+    """A table is still empty when it is copied, so that the copy writes nothing. A later drop must list what has arrived since."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "CREATE TABLE rebuilt (id int, mm int)")
+    depot.rows("INSERT INTO rebuilt TABLE readings")
+    tablet.rows("INSERT INTO readings VALUES (2, 7001)")
+    f.sync()
+    depot.rows("DROP TABLE readings")
+    expect_kept(f, depot, ["7001"], "rebuilt")
+
+
+@case("loss", "SCHEMA-1")
+def drop_goes_by_a_whole_copy_although_a_part_was_copied_since(f):
+    """A table is copied, a tablet's update arrives, and another session copies half of the rows. A drop must still list the update."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 400) i")
+    with connect(depot.port) as admin, connect(depot.port) as clerk:
+        admin.execute("CREATE TABLE rebuilt AS TABLE readings")
+        tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+        f.sync()
+        clerk.execute("CREATE TABLE report AS SELECT * FROM readings WHERE id > 200")
+        admin.execute("DROP TABLE readings")
+    expect_kept(f, depot, ["7002"], "rebuilt")
+
+
+@case("loss", "SCHEMA-1")
+def drop_lists_what_a_copy_through_the_client_missed(f):
+    """As Django does, one session creates, copies through the client and drops, in three transactions. What arrives before the drop is listed."""
+    depot, tablet = f.pair(*[f"CREATE TABLE {name} AS SELECT 1 AS id, 10 AS mm" for name in ("readings", "gaps", "unread")])
+    migrations = [("readings", "ALTER TABLE readings ADD depth int", "UPDATE readings SET depth = 10 WHERE id = 1", "ALTER TABLE readings DROP mm"),
+                  ("gaps", "CREATE TABLE rebuilt (id int, mm int)", "INSERT INTO rebuilt VALUES (1, 10)", "DROP TABLE gaps"),
+                  ("unread", "CREATE TABLE unused (id int)", "UPDATE unread SET mm = 11", "DROP TABLE unread")]
+    for table, create, fill, drop in migrations:
+        with connect(depot.port) as admin:
+            for sql in create, "BEGIN", f"SELECT id, mm FROM {table}", fill, "COMMIT":
+                admin.execute(sql)
+            f.sync()
+            tablet.rows(f"UPDATE {table} SET mm = 7002")
+            f.sync()
+            admin.execute(drop)
+    arrives(f, depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gaps", "7002"), ("readings", "7002")])
+
+
+@case("held", "SCHEMA-1")
+def archiving_in_rounds_lists_nothing(f):
+    """One session archives most of a table and deletes those rows, again and again. What arrived between two rounds was copied, and is not listed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int)", "CREATE TABLE archive (id int)", "INSERT INTO readings VALUES (0)")
+    steps = ["INSERT INTO archive SELECT * FROM readings WHERE id > 0", "DELETE FROM readings WHERE id > 0"]
+    with connect(depot.port) as job:
+        for statements in steps, steps, ["; ".join(steps)], ["; ".join(steps)], steps:
+            tablet.rows("INSERT INTO readings SELECT generate_series(1, 9)")
+            f.sync()
+            for sql in statements:
+                job.execute(sql)
+    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+
+
+@case("held", "SCHEMA-1")
+def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
+    """A second copy has what the first one missed, and a look-up is no copy. Nor does a copy concern other sessions' deletes, or other columns."""
+    depot, tablet = f.pair(*[f"CREATE TABLE {name} AS SELECT i AS id, 10 AS mm, 0 AS junk FROM generate_series(1, 9) i" for name in ("twice", "looked", "other")],
+                           "CREATE TABLE archive (id int, mm int)")
+    with connect(depot.port) as admin, connect(depot.port) as clerk:
+        admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM looked WHERE id = 1")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM other")
+        tablet.run([f"UPDATE {name} SET mm = 7002, junk = 1 WHERE id = 1" for name in ("twice", "looked", "other")])
+        f.sync()
+        clerk.execute("ALTER TABLE other DROP junk")
+        clerk.execute("DELETE FROM other")
+        admin.execute("INSERT INTO archive SELECT id, mm FROM twice")
+        admin.execute("DROP TABLE twice, looked")
+    f.sync()
+    f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
+
+
+@case("loss", "SCHEMA-28")
+def copy_through_the_client_and_delete_destroys_merged_rows(f):
+    """One transaction reads a table, inserts what it read, and deletes the rows. What a tablet delivers in between must be kept or listed."""
+    depot = merged_during(f, ["CREATE TABLE archive (id int, mm int)", "BEGIN", "TABLE readings", "INSERT INTO archive VALUES (1, 10)"], ["DELETE FROM readings"], True)
+    expect_kept(f, depot, ["7001", "7002"], "readings", "archive")
+
+
+@case("loss", "SCHEMA-50")
+def update_from_a_copy_undoes_a_late_update(f):
+    """A transaction writes a column back from a copy. A tablet's update that it overwrites is listed until it is dismissed, and one that it reads is not."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int, gap int)", "INSERT INTO readings VALUES (1, 1, 1), (2, 2, 2)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; CREATE TEMP TABLE scratch AS TABLE readings")
+        tablet.run(["UPDATE readings SET mm = 7002 WHERE id = 1", "UPDATE readings SET gap = 7003 WHERE id = 2"])
+        f.sync()
+        conn.execute("UPDATE readings r SET mm = s.mm * 10, gap = r.gap + 1 FROM scratch s WHERE s.id = r.id; COMMIT")
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind, row_data->>'id', row_data->>'mm' FROM siding.conflicts", [("schema", "1", "7002")])
+    tablet.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    arrives(f, depot, "SELECT kind FROM siding.conflicts", [])
+    arrives(f, depot, "SELECT * FROM readings ORDER BY id", [("1", "10", "2"), ("2", "20", "7004")])
+    f.expect(not (wrong := answer(depot, "SELECT * FROM siding.check()")), f"check: {wrong}")
+
+
 @case("loss", "SCHEMA-28")
 def copy_through_a_function_and_delete_destroys_merged_rows(f):
     """One transaction archives what a function reads from a table, and empties the table. What a tablet delivers in between must be kept or listed."""
@@ -1366,7 +1542,22 @@ def kept_sequence_and_extension_go_with_their_last_use(f):
         f.expect(not node.rows(left), f"gone: {node.name} has {node.rows(left)}")
 
 
-@expected_failure
+@case("stuck", "SCHEMA-25")
+def new_foreign_key_lists_the_children_of_parents_that_went_late(f):
+    """A tablet deletes one parent and renumbers another during a migration. Their children are listed, but an older orphan still fails the new key."""
+    depot, tablet = f.pair("CREATE TABLE notes (body text)", "CREATE TABLE bridges (id int PRIMARY KEY)", "CREATE TABLE surveys (bridge int)",
+                           "INSERT INTO bridges VALUES (1), (2), (3)", "INSERT INTO surveys VALUES (1), (2), (3), (4)")
+    add = "ALTER TABLE surveys ADD FOREIGN KEY (bridge) REFERENCES bridges"
+    with connect(depot.port) as admin:
+        admin.execute("BEGIN; LOCK TABLE bridges, surveys; TABLE bridges; TABLE surveys; SAVEPOINT s")
+        tablet.run(["DELETE FROM bridges WHERE id = 1", "UPDATE bridges SET id = 20 WHERE id = 2"])
+        f.sync()
+        depot.rows("INSERT INTO notes VALUES ('busy')")
+        got = [ask(admin, sql) for sql in (add, "ROLLBACK TO s", "DELETE FROM surveys WHERE bridge = 4", add, "COMMIT")]
+    f.expect((got[0], got[-1]) == ("ERROR 23503", "COMMIT"), f"finishes: {got}")
+    arrives(f, depot, "SELECT row_data->>'bridge' FROM siding.conflicts ORDER BY 1", [("1",), ("2",)])
+
+
 @case("stuck", "SCHEMA-25")
 def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
     """A tablet's delete of a parent arrives while a migration holds both tables, and another session commits. The new foreign key must not fail for it."""
@@ -1381,7 +1572,6 @@ def merged_delete_of_a_parent_fails_a_new_foreign_key(f):
     f.expect(got[-1] == "COMMIT", f"finishes: {got}")
 
 
-@expected_failure
 @case("promise", "SCHEMA-12")
 def redefined_sequence_repeats_late_keys_without_an_index(f):
     """A depot has begun to count in a redefined sequence when a tablet's keys arrive. It must pass over them, though no index begins with the column."""
@@ -1394,7 +1584,40 @@ def redefined_sequence_repeats_late_keys_without_an_index(f):
     f.expect(not (state := depot.state("INSERT INTO notes DEFAULT VALUES")), f"no-collision: an insert gets {state}")
 
 
-@expected_failure
+@case("promise", "SCHEMA-26")
+def snapshot_obeys_the_keys_of_a_table_that_was_rewritten(f):
+    """An insert into a table that was converted after the snapshot meets the converted keys. It cannot read or update half of the change."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["UPDATE visits SET seen = 6", "ALTER TABLE visits ALTER id TYPE int USING id + 100"])
+        conn.execute("INSERT INTO visits VALUES (1, 7) ON CONFLICT DO NOTHING; SAVEPOINT s")
+        got = []
+        for sql in ("INSERT INTO visits VALUES (101, 7)", "INSERT INTO visits VALUES (101, 7) ON CONFLICT (id) DO UPDATE SET seen = visits.seen + 1",
+                    "INSERT INTO visits SELECT id + 1, seen FROM visits", "UPDATE visits SET seen = 0", "WITH gone AS (DELETE FROM visits RETURNING 9) INSERT INTO notes TABLE gone"):
+            got.append(ask(conn, sql))
+            conn.execute("ROLLBACK TO s")
+        conn.execute("COMMIT")
+    f.expect(got == ["ERROR 23505", *["ERROR 40001"] * 4], f"refuses: {got}")
+    f.expect((got := answer(node, "TABLE visits ORDER BY id")) == [("1", "7"), ("101", "6")], f"inserts: {got}")
+
+
+@case("promise", "SCHEMA-12")
+def tablet_repeats_late_keys_without_an_index(f):
+    """Keys among a tablet's next values arrive while it counts, and again before a restart. No index begins with the column."""
+    depot, tablet = f.pair("CREATE TABLE notes (id serial, region int DEFAULT 1, PRIMARY KEY (region, id))")
+    for restarts in False, True:
+        last = tablet.one("INSERT INTO notes DEFAULT VALUES RETURNING id")
+        depot.rows(f"INSERT INTO notes SELECT generate_series({last + 2}, {last + 100}, 2)")
+        f.sync()
+        if restarts:
+            tablet.stop()
+            tablet.start()
+        state = tablet.state("INSERT INTO notes SELECT nextval('notes_id_seq') FROM generate_series(1, 100)")
+        f.expect(not state, f"no-collision: an insert gets {state}")
+
+
 @case("promise", "SCHEMA-26")
 def snapshot_cannot_insert_into_a_table_that_was_rewritten(f):
     """Another session rewrites a table after a REPEATABLE READ snapshot was taken. An insert into it must succeed, as in PostgreSQL."""

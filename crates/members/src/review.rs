@@ -13,7 +13,7 @@ use siding_store::{Cell, ColumnId, Document, FleetId, Item, Location, NodeId, Ro
 use crate::certificate::{Certificate, Claim, fleet_of};
 use crate::lapse::Standing;
 use crate::latecomers::{Admission, admission_column};
-use crate::layout::{INVITES, Kind, decode, invite_row, node_row, takes_schema_right};
+use crate::layout::{INVITES, Kind, NODES, decode, invite_row, node_row, takes_schema_right};
 use crate::{Error, Result, Rights, Roster};
 
 /// The membership as it will be once a batch is merged. A first copy brings the signers along with what they signed.
@@ -79,7 +79,7 @@ impl Review {
     /// Fails unless the signer of each cell of this catalog item may write it.
     pub fn check_item(&self, item: &Item) -> Result<()> {
         for cell in &item.cells {
-            if !self.allows(item.key, cell)? {
+            if !self.allows(item.key, cell)? || !self.is_by_member(cell)? {
                 return Err(Error::Denied(match takes_schema_right(item.key.table) {
                     true => "a change of the schema is signed by a node that may not make one",
                     false => "a change of the membership is signed by a node that may not make one",
@@ -87,6 +87,24 @@ impl Review {
             }
         }
         Ok(())
+    }
+
+    /// Fails if these arriving items take `sender` beyond its [allowance](crate::allowance). Unlike
+    /// the other verdicts, this one depends on who brings them.
+    pub fn check_allowance(&self, sender: NodeId, items: &[&Item]) -> Result<()> {
+        if items.is_empty() || self.rights_ever(sender)?.members {
+            return Ok(());
+        }
+        crate::allowance::check(&self.roster, sender, items)
+    }
+
+    /// A statement that proves itself still needs a signer who answers for it. That is asked only once
+    /// all have been taken in, since two nodes may have recorded each other.
+    fn is_by_member(&self, cell: &Cell) -> Result<bool> {
+        let Some(seal) = &cell.seal else {
+            return Ok(false);
+        };
+        Ok(fleet_of(seal.signer) == self.fleet || !self.standings(seal.signer)?.is_empty())
     }
 
     /// Fails unless `node` is or was a member that may write in `scope`.
@@ -117,7 +135,9 @@ impl Review {
             return Ok(false);
         }
         if cell.column.is_location() {
-            return Ok(Location::decode(&cell.value) == Some(Location::GLOBAL));
+            // Elsewhere a tablet has nothing to state, and no allowance counts its empty rows.
+            let may_add_rows = rights.members || [NODES, INVITES].contains(&key.table);
+            return Ok(may_add_rows && Location::decode(&cell.value) == Some(Location::GLOBAL));
         }
         if rights.members {
             return Ok(true);

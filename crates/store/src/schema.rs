@@ -4,6 +4,7 @@
 //! store can write them in the same atomic step as the row, for commits and merges alike.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::bytes::put_sized;
@@ -58,9 +59,20 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
+    /// A form of a cell's value that is the same for all values which an index takes to be equal, such
+    /// as `1.0` and `1.00`. `None` if there is no telling.
+    fn comparable(&self, _table: TableId, _column: ColumnId, value: &[u8]) -> Option<Vec<u8>> {
+        Some(value.to_vec())
+    }
+
     /// The foreign keys that point to `table`.
     fn referrers(&self, _table: TableId) -> Vec<Referrer> {
         Vec::new()
+    }
+
+    /// Whether a node that lacks some of these documents of schema tables could misread the row, or not show all of it.
+    fn rests_on(&self, _key: RowKey, _row: &Document, definitions: &BTreeSet<RowKey>) -> bool {
+        !definitions.is_empty()
     }
 
     /// Says how an unchanged row of a stale table goes from the entries of `earlier` to those of this schema.

@@ -67,6 +67,11 @@ impl Context for Runner {
         self.call_function(call)
     }
 
+    fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {
+        let mark = self.mark();
+        work().inspect_err(|_| self.roll_back_to(&mark))
+    }
+
     fn host(&self) -> Option<&dyn Any> {
         Some(self)
     }
@@ -93,6 +98,7 @@ impl Host for Runner {
     }
 
     fn check_may_read(&self, relation: &Relation) -> Result<()> {
+        self.check_reach_to_read(relation)?;
         let is_for_all_nodes = match relation {
             Relation::Table(table) => table.scope == ScopeRule::Global,
             // What it reads is checked in its turn.

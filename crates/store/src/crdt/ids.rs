@@ -18,6 +18,8 @@ pub struct TableId(pub u32);
 
 impl TableId {
     pub const FIRST_MEMBERSHIP: Self = Self(8);
+    /// The list of lost attachments. It is signed as the membership is, and takes the same right.
+    pub const LOST_BLOBS: Self = Self(12);
     pub const FIRST_SYSTEM: Self = Self(16);
     pub const FIRST_USER: Self = Self(64);
 
@@ -154,7 +156,8 @@ pub struct ColumnId(pub u32);
 impl ColumnId {
     /// Where the row was inserted; its value is a [`Location`](crate::Location). Only an insert writes it.
     pub const LOCATION: Self = Self(0);
-    /// Present once the row is deleted, and nothing undoes it. Its value is a digest of each write that the delete saw.
+    /// Present once the row is deleted, and nothing undoes it. Its value is a digest of each write that the delete saw,
+    /// and then, if the row had moved, three bytes of the scope where it was deleted.
     pub const DELETED: Self = Self(1);
     /// Where the row lives now, if that has ever changed.
     pub const RELOCATION: Self = Self(2);

@@ -19,17 +19,18 @@
 //! until none does. All of this is a pure function of an [`InboxView`] and the membership: it takes
 //! no lock of the inbox's, reads no clock and changes nothing.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Item, NodeId, ScopeSet, Seq};
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::proto::manifest::{Lane, Span};
 use crate::proto::message::Want;
 use crate::reconcile::sets::{ALL_WRITERS, is_within};
-use crate::staging::transfer::{Blocker, Transfer, TransferId};
+use crate::staging::transfer::{Blocker, Transfer, TransferId, scopes_of_maker};
 use crate::staging::view::InboxView;
 
 /// Transfers that can be applied as one.
@@ -154,8 +155,8 @@ impl<'a> Judge<'a> {
             awaited = self.unmet_by_gaining(&group, &scopes)?;
             let mut join = Join::new(self, &group);
             for transfer in &group {
-                let dependencies = transfer.requirements.dependencies.iter().copied();
-                for dependency in transfer.basis().chain(dependencies) {
+                let dependencies = self.dependencies_of(transfer)?;
+                for dependency in transfer.basis().chain(dependencies.iter().copied()) {
                     if scopes.contains(dependency.scope) && !join.meets(&dependency)? {
                         awaited.push(dependency);
                     }
@@ -215,7 +216,7 @@ impl<'a> Judge<'a> {
         let whole = self.whole_snapshots(self.view.transfers.iter().collect())?;
         held.retain(|transfer| contains(&whole, transfer.id));
         for transfer in &held {
-            for dependency in &transfer.requirements.dependencies {
+            for dependency in self.dependencies_of(transfer)?.iter() {
                 add(dependency, transfer.first_sender())?;
             }
         }
@@ -281,6 +282,14 @@ impl<'a> Judge<'a> {
         scopes: &ScopeSet,
         join: &mut Join,
     ) -> Result<Option<Blocker>> {
+        if let Some(change) = &transfer.late_change
+            && self
+                .authority
+                .check_sender(&transfer.peer, &change.item)
+                .is_err()
+        {
+            return Ok(Some(Blocker::LateChange));
+        }
         if self.heeds_dependencies && transfer.lacks_blobs() {
             return Ok(Some(Blocker::Blobs));
         }
@@ -300,13 +309,31 @@ impl<'a> Judge<'a> {
             return Ok(Some(Blocker::Scope));
         }
         if self.heeds_dependencies {
-            for dependency in &transfer.requirements.dependencies {
+            for dependency in self.dependencies_of(transfer)?.iter() {
                 if scopes.contains(dependency.scope) && !join.meets(dependency)? {
                     return Ok(Some(Blocker::Dependency(*dependency)));
                 }
             }
         }
         Ok(None)
+    }
+
+    /// Those of the transfer's heads, and the fellow copies that they count on a list for.
+    fn dependencies_of<'t>(&self, transfer: &'t Transfer) -> Result<Cow<'t, BTreeSet<Dependency>>> {
+        let requirements = &transfer.requirements;
+        let mut dependencies = Cow::Borrowed(&requirements.dependencies);
+        for &writer in &requirements.list_writers {
+            let applied = self.view.snapshot.head(ScopeId::GLOBAL, writer)?;
+            let mut copies = Vec::from_iter(applied.iter().flat_map(|head| head.fellow_copies()));
+            for other in self.view.transfers.iter() {
+                let listed = other.requirements.listed_copies.iter();
+                copies.extend(listed.filter(|copy| copy.writer == writer));
+            }
+            let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, self.authority);
+            copies.retain(|copy| !seen_to.contains(copy.scope));
+            dependencies.to_mut().extend(copies);
+        }
+        Ok(dependencies)
     }
 
     /// What is applied was judged without the scopes that the node would gain. These are its
@@ -324,10 +351,15 @@ impl<'a> Judge<'a> {
             }
             for found in snapshot.heads(scope, ALL_WRITERS) {
                 let (writer, head) = found?;
-                for dependency in head.needs {
-                    if dependency.as_fellow_copy_of(writer).is_some() {
-                        continue;
-                    }
+                let mut dependencies = head.needs.clone();
+                dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
+                // The global scope's head only lists them for others.
+                if scope != ScopeId::GLOBAL && !head.needs_only(scopes) {
+                    let seen_to = offers_that_cover(group, (scope, writer), head.position);
+                    let copies = snapshot.fellow_copies(&head)?.into_iter();
+                    dependencies.extend(copies.filter(|copy| !seen_to.contains(copy.scope)));
+                }
+                for dependency in dependencies {
                     let is_new =
                         scopes.contains(dependency.scope) && !held.contains(dependency.scope);
                     if is_new && !join.meets(&dependency)? {
@@ -419,6 +451,21 @@ pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
         }
     }
     reach
+}
+
+/// The scopes that are on offer in `group` from peers which have `lane` up to `position`. Those peers have seen to its fellow
+/// copies there, perhaps with another node's.
+fn offers_that_cover(group: &[&Transfer], lane: Lane, position: Seq) -> ScopeSet {
+    let mut peers = BTreeSet::new();
+    for transfer in group.iter().filter(|it| !it.manifest.is_relayed) {
+        let span = transfer.manifest.find(lane);
+        if span.is_some_and(|index| transfer.manifest.spans[index].to >= position) {
+            peers.insert(transfer.peer);
+        }
+    }
+    let mut offers = group.to_vec();
+    offers.retain(|transfer| peers.contains(&transfer.peer));
+    scopes_with(&ScopeSet::only([]), &offers)
 }
 
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {
