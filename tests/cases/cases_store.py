@@ -411,8 +411,7 @@ def first_large_commit_is_compacted_into_hundreds_of_files(f):
                "INSERT INTO t SELECT i, md5(i::text), md5((i + 1)::text) || md5((i * 3)::text) FROM generate_series(1, 1000000) i"])
     files = lambda: {path.name for path in (depot.dir / "rows").glob("*.sst")}  # noqa: E731
     oldest = min(files())
-    if not until(lambda: oldest not in files(), 120):
-        raise Skip("nothing was compacted")
+    until(lambda: oldest not in files(), 30)  # Now and then no compaction is due, and the files are then few anyway.
     f.expect(len(files()) < 80, f"few-files: there are {len(files())}")
 
 
