@@ -8,10 +8,14 @@ copies in region 1. The tablet's move wins, so it shows the row, and it lacks re
 
 **Fix.** A withdrawal's erasure is marked (`Cell::withdrawal`). While the row lives, it hides nothing in its other fragments and is not forwarded. The erasures of a delete or of a dropped column count as before.
 
-The tablet may also have kept the row in the global scope, by giving it a parent there (SYNC-50). The withdrawal then overwrites its only copy. Such a row is out of sight, as if the depot's move had
-won, until a node that has the values has forwarded them.
+That alone was not enough: seed 1039 failed again (SYNC-50). The withdrawal can overwrite the tablet's values before they are copied, if it is merged under the transaction that moves the row, or if that
+keeps the row in the global scope by giving it a parent there. Such a row is out of sight, as if the depot's move had won, until a node that has the values has forwarded them.
 
 **Tests.** The case `late_row_that_two_nodes_move_reads_null`, and `a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it`, where the depot has a later edit than the tablet.
-For SYNC-50, `a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_empty`.
+For SYNC-50, `a_row_that_is_withdrawn_under_the_transaction_that_moves_it_is_never_shown_empty` and
+`a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_empty`.
 
 **Cost.** One byte for each column in the stub of a row that a fleet has given a scope. It is a change of format: older stubs have no mark, and behave as they did.
+
+**What is left.** That is judged by the insert's values. If every one of them had been overwritten before the withdrawal, the row can still read NULL for a while. To wait for later writes too would hide a row
+for good once such a write is lost with its depot.

@@ -370,7 +370,7 @@ impl Document {
         let Some(home) = Location::decode(&cell.value) else {
             return false;
         };
-        if home.scope == ScopeId::GLOBAL && self.awaits_withdrawn_values() {
+        if cell.column == ColumnId::RELOCATION && self.awaits_withdrawn_values() {
             return false;
         }
         // The location there may have been collected.
@@ -378,12 +378,19 @@ impl Document {
             || self.cell_in(home.scope, ColumnId::DELETED).is_some()
     }
 
-    /// Whether one node has withdrawn the row's values while another kept it in the global scope, under a parent. It is
-    /// then still on its way back, until a node that has the values forwards them.
+    /// Whether a withdrawal has overwritten what the insert wrote before another node's move could copy it. The row is
+    /// then still on its way, until a node that has the values forwards them.
+    ///
+    /// Later writes do not count. They may be lost with their depot, and the row is whole without them.
     fn awaits_withdrawn_values(&self) -> bool {
-        let mut cells = cells_in(&self.cells, ScopeId::GLOBAL).iter();
-        self.cell(ColumnId::RELOCATION).is_some()
-            && cells.any(|cell| !self.counts_in_other_fragments(cell))
+        let Some(root) = self.cell_in(ScopeId::GLOBAL, ColumnId::LOCATION) else {
+            return false;
+        };
+        cells_in(&self.cells, ScopeId::GLOBAL).iter().any(|cell| {
+            !self.counts_in_other_fragments(cell)
+                && self.cell(cell.column).is_none_or(|it| it == cell)
+                && cell.version.sources().any(|it| it == root.version)
+        })
     }
 
     pub fn is_deleted(&self) -> bool {

@@ -101,10 +101,8 @@ fn a_child_that_has_changed_its_parent_or_died_elsewhere_does_not_come_back() {
 fn withdrawn_behind_a_tablets_back() -> (Node, Node, RowKey) {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A]), 512));
     let key = depot.insert(Location::GLOBAL, 1)[0];
-    depot.set(&[key], LEFT, 1);
-    depot.set(&[key], RIGHT, 1);
     tablet.pull(&depot);
-    depot.set(&[key], LEFT, 2);
+    depot.set(&[key], RIGHT, 2);
     depot.commit(|draft, now| {
         let seen = now.document(key).unwrap();
         let moved = draft.update::<&[u8]>(key, &seen, Location::of(B), []);
@@ -135,10 +133,27 @@ fn a_withdrawal_leaves_a_row_its_values_where_another_node_has_moved_it() {
     tablet.relocate(key, Location::of(A));
 
     tablet.pull(&depot);
-    assert_eq!(tablet.rows(), [(key, (A, 1, 1))].into());
+    assert_eq!(tablet.rows(), [(key, (A, 0, 0))].into());
     depot.pull(&tablet);
     tablet.pull(&depot);
-    assert_eq!(tablet.rows(), [(key, (A, 2, 1))].into());
+    assert_eq!(tablet.rows(), [(key, (A, 0, 2))].into());
+    [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
+#[test]
+fn a_row_that_is_withdrawn_under_the_transaction_that_moves_it_is_never_shown_empty() {
+    let (depot, tablet, key) = withdrawn_behind_a_tablets_back();
+    let seen = tablet.store.snapshot().document(key).unwrap();
+    tablet.pull(&depot);
+    tablet.commit(|draft, _| {
+        let moved = draft.update::<&[u8]>(key, &seen, Location::of(A), []);
+        moved.unwrap();
+    });
+    assert!(tablet.rows().is_empty());
+    tablet.assert_sound();
+    depot.pull(&tablet);
+    tablet.pull(&depot);
+    assert_eq!(tablet.rows(), [(key, (A, 0, 2))].into());
     [depot, tablet].iter().for_each(Node::assert_sound);
 }
 
@@ -153,7 +168,7 @@ fn a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_em
     tablet.assert_sound();
     depot.pull(&tablet);
     tablet.pull(&depot);
-    assert_eq!(tablet.rows()[&key], (ScopeId::GLOBAL, 2, 1));
+    assert_eq!(tablet.rows()[&key], (ScopeId::GLOBAL, 0, 2));
     [depot, tablet].iter().for_each(Node::assert_sound);
 }
 
