@@ -438,7 +438,6 @@ def large_view_can_be_read(f):
     session(f, f"CREATE VIEW listed AS VALUES {rows}", ("SELECT count(*) FROM listed", "40000"))
 
 
-@expected_failure
 @case("wrong", "SQL-14")
 def long_list_for_a_large_row_is_refused(f):
     """A row of some hundred parts can be looked for in a list of thousands."""
@@ -447,7 +446,6 @@ def long_list_for_a_large_row_is_refused(f):
     session(f, "CREATE TABLE t AS SELECT 1 AS a, 2 AS b", (f"SELECT count(*) FROM t WHERE (CASE {branches} END, a) IN ({pairs})", "1"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def large_view_column_is_computed_early(f):
     """A view's column of over 200 parts does not fail on a row for which nothing reads it."""
@@ -457,7 +455,6 @@ def large_view_column_is_computed_early(f):
             ("SELECT CASE WHEN kind = 0 THEN number END FROM numbers", "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-13")
 def unlike_anonymous_rows_are_told_apart(f):
     """DISTINCT and ORDER BY fail when they compare anonymous rows whose fields have different types."""
@@ -465,7 +462,6 @@ def unlike_anonymous_rows_are_told_apart(f):
     session(f, (f"SELECT DISTINCT * FROM {rows}", "ERROR 42804"), (f"SELECT * FROM {rows} ORDER BY 1", "ERROR 42804"))
 
 
-@expected_failure
 @case("wrong", "SQL-13")
 def unlike_anonymous_rows_are_refused(f):
     """Anonymous rows whose fields have different types can be mixed for as long as those fields are not compared or read."""
@@ -474,7 +470,6 @@ def unlike_anonymous_rows_are_refused(f):
             ("WITH RECURSIVE r (n, p) AS (SELECT 1, ROW(2) UNION ALL SELECT 2, ROW(2.5) FROM r WHERE n = 1) SELECT p FROM r", "(2);(2.5)"))
 
 
-@expected_failure
 @case("wrong", "SQL-24")
 def tables_in_use_differ_at_the_edges(f):
     """A running query uses the tables under its views, and not those of a branch that a constant rules out."""
@@ -484,14 +479,12 @@ def tables_in_use_differ_at_the_edges(f):
             ("SELECT empty() WHERE true OR EXISTS (SELECT FROM t)", "1"))
 
 
-@expected_failure
 @case("wrong", "SQL-27")
 def msk_in_the_hour_that_moscow_skipped(f):
     """MSK has PostgreSQL's offset in the hour that Moscow skipped in 2011."""
     session(f, "SET TIME ZONE 'UTC'", ("SELECT timestamptz '2011-03-27 02:30 MSK'", "2011-03-26 22:30:00+00"))
 
 
-@expected_failure
 @case("wrong", "SQL-33")
 def back_reference_to_an_empty_group_matches(f):
     """A back reference to a group that matched no text behaves as in PostgreSQL."""
@@ -522,7 +515,6 @@ def view_that_passes_large_values_on_loads_none(f):
                ("SELECT count(*) FROM (SELECT body, count(*) OVER () AS n FROM bodies) s WHERE octet_length(body) > n", "200"))
 
 
-@expected_failure
 @case("wrong", "SQL-34")
 def own_function_in_a_view_of_documents_runs_out_of_memory(f):
     """The same where the view reads the document with a function of the user's."""
@@ -530,6 +522,18 @@ def own_function_in_a_view_of_documents_runs_out_of_memory(f):
         script(f, conn, DOCUMENTS, "CREATE FUNCTION size(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length($1); END'",
                "CREATE VIEW sizes AS SELECT id, size(body) FROM documents",
                ("SELECT max(total) FROM (SELECT sum(size) OVER () AS total FROM sizes) s", "320000000"))
+
+
+@case("wrong", "SQL-34")
+def subquery_or_lock_beside_a_view_of_documents_runs_out_of_memory(f):
+    """The same where the view reads the document with a subquery, or the query locks rows of another table."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, DOCUMENTS, "CREATE TABLE bands AS SELECT 3200 AS size, 2 AS band",
+               "CREATE VIEW sizes AS WITH b AS MATERIALIZED (SELECT * FROM bands) "
+               "SELECT id, length(body) AS size, (SELECT band FROM b WHERE size = length(body)) FROM documents",
+               ("SELECT max(total) FROM (SELECT sum(band) OVER () AS total FROM sizes) s", "200000"),
+               "CREATE TABLE jobs AS SELECT generate_series(1, 2000) AS id",
+               ("SELECT sum(size) FROM (SELECT size FROM jobs LEFT JOIN sizes USING (id) ORDER BY size FOR UPDATE OF jobs) s", "6400000"))
 
 
 @case("wrong", "SQL-35")
@@ -542,3 +546,36 @@ def ntile_that_starts_with_null(f):
 def volatile_argument_and_order_of_an_aggregate_differ(f):
     """An aggregate that is ordered by its own volatile argument evaluates that once for each row."""
     session(f, "CREATE SEQUENCE s", ("SELECT array_agg(nextval('s') ORDER BY nextval('s')) FROM generate_series(1, 3)", "{1,2,3}"))
+
+
+@case("wrong", "SQL-2")
+def stable_function_in_a_suspended_portal_and_at_bind(f):
+    """A stable function sees its portal's snapshot after the portal was suspended, and a new one in a domain's check at Bind."""
+    def exchange(*messages):
+        wire.sendall(b"".join(kind + (len(body) + 4).to_bytes(4, "big") + body for kind, body in [*messages, (b"S", b"")]))
+        values = []
+        while True:
+            kind, length = replies.read(1), int.from_bytes(replies.read(4), "big")
+            body = replies.read(length - 4)
+            if kind in (b"Z", b""):
+                return values
+            if kind in (b"D", b"E"):
+                values.append(body[6:].decode())
+
+    node = f.add("node")
+    node.run(["CREATE TABLE t AS SELECT 1 AS id",
+              "CREATE FUNCTION rows() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END'",
+              "CREATE DOMAIN current_count AS int CHECK (VALUE = rows())"])
+    plain = dict(host="127.0.0.1", port=node.port, user="siding", dbname="siding", password=PASSWORD, sslmode="disable")
+    with psycopg.connect(**plain, autocommit=True) as conn, socket.socket(fileno=os.dup(conn.pgconn.socket)) as wire:
+        script(f, conn, "BEGIN")
+        wire.settimeout(60)
+        replies = wire.makefile("rb")
+        one_row = (b"E", b"p\0" + (1).to_bytes(4, "big"))
+        got = exchange((b"P", b"\0SELECT rows() FROM generate_series(1, 3)\0\0\0"), (b"B", b"p\0" + bytes(7)), one_row)
+        for count in b"2", b"3":
+            node.run(["INSERT INTO t VALUES (1)"])
+            bind = (b"B", bytes(4) + b"\0\1" + (1).to_bytes(4, "big") + count + bytes(2))
+            got += exchange((b"P", b"\0SELECT $1::current_count\0\0\0"), bind, (b"E", bytes(5)), one_row)
+        f.expect(got == ["1", "2", "1", "3", "1"], f"snapshots: {got}")
+        replies.close()

@@ -10,7 +10,7 @@ import time
 
 import fleet
 from cases_store import flip, manifest, records
-from rig import LAN, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, until
+from rig import LAN, Link, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)",
            "SELECT siding.set_scope_column('defects', 'region')"]
@@ -626,7 +626,6 @@ def gained_region_brings_half_a_transaction_of_moved_rows(f):
     comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
-@expected_failure
 @case("wrong", "SYNC-12")
 def respelled_key_overtakes_its_delete(f):
     """A held-back transaction has deleted key 1.00, and a tablet inserts 1.0. The depot must list no duplicate."""
@@ -654,6 +653,32 @@ def rows_beyond_the_staging_limit_never_arrive(f):
     comes_to(f, "delivers", depot, "SELECT count(*) FROM defects", [("100000",)], 15)
 
 
+@case("stuck", "SYNC-7")
+def emptied_depot_answers_once_it_is_told_to_make_do_with_a_tablet(f):
+    """Both depots are lost, and one is replaced. It does what its refusal says, and names a tablet in --peer."""
+    a = founder(f, *DEFECTS, name="a")
+    b = f.add("b", [a])
+    tablet = f.add("tablet", [a], (1,))
+    tablet.rows("INSERT INTO defects VALUES (1, 1, 'a')")
+    a.invite = b.one("SELECT siding.create_invite()")
+    f.settle()
+    a.kill()
+    b.kill()
+    tablet.stop()
+    tablet.sync_port = fleet.free_port()
+    tablet.start()
+    a.enrol(wait=False)
+    f.require(until(lambda: not a.usable() and "--peer" in str(getattr(a, "refusal", "")), 60, 0.2), "explained: its refusal names no way out")
+    a.stop()
+    a.peers, a.links = [tablet], {tablet.name: Link(f.emu, tablet.sync_port, LAN)}
+    a.start(wait=False)
+    f.require(until(a.usable, 60, 0.2), f"answers: {getattr(a, 'refusal', None)}")
+    f.expect(a.one("SELECT count(*) FROM defects") == 1, "catches-up-first: it lacks the tablet's row")
+    a.rows("SELECT siding.revoke('b')")
+    state = a.state("INSERT INTO defects VALUES (2, 2, 'a')")
+    f.expect(not state, f"writes: an insert in a scope that nobody has left gets {state}")
+
+
 @expected_failure
 @case("stuck", "SYNC-7")
 def emptied_depot_waits_for_a_dead_one(f):
@@ -671,8 +696,6 @@ def emptied_depot_waits_for_a_dead_one(f):
         a.kill()
 
 
-@by_hand("it takes over a minute")
-@expected_failure
 @case("promise", "SYNC-13")
 def throttled_udp_is_kept_for_attachments(f):
     """A network polices UDP to 32 kbit/s and leaves TCP alone. A photograph that TCP carries in a second must not take twelve minutes."""
@@ -683,7 +706,6 @@ def throttled_udp_is_kept_for_attachments(f):
     comes_to(f, "delivers", tablet, "SELECT siding.reached_depot()", [("t",)])
 
 
-@expected_failure
 @case("stuck", "SYNC-1")
 def halves_at_two_regional_depots_never_meet(f):
     """Two regional depots that overlap each hold a tablet's half of one transaction, and reach no depot. They must join the halves."""
@@ -704,3 +726,65 @@ def halves_at_two_regional_depots_never_meet(f):
         tablet.rows(f"UPDATE defects SET note = 'mended'; INSERT INTO defects VALUES ({region + 2}, {region + 2 * (not CONTROL)}, 'new')")
         tablet.heal()
     comes_to(f, "converges", east, "SELECT note FROM defects WHERE id <= 2", [("mended",), ("mended",)], 30)
+
+
+@case("wrong", "SYNC-12")
+def generated_key_overtakes_the_update_that_freed_it(f):
+    """A held transaction renames a site whose unique code is generated from its name. The tablet uses the old name again, and must wait."""
+    depot = founder(f, *DEFECTS, TWO_DEFECTS,
+                    "CREATE TABLE sites (id int PRIMARY KEY, region int NOT NULL, name text, code text GENERATED ALWAYS AS (upper(name)) STORED UNIQUE)",
+                    "SELECT siding.set_scope_column('sites', 'region')", "INSERT INTO sites VALUES (1, 1, 'x')")
+    mate = listening(f, "mate", [depot], (1, 2))
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    leave(mate, depot)
+    mate.run(["BEGIN", "DELETE FROM defects", "UPDATE sites SET name = 'z'", "COMMIT"])
+    f.require(until(lambda: answer(tablet, "SELECT id FROM defects") == [], 30), "set-up: the tablet did not get its half")
+    tablet.run(["INSERT INTO sites VALUES (2, 1, 'x')", "INSERT INTO defects VALUES (7, 1, 'unrelated')"])
+    comes_to(f, "overtakes", depot, "SELECT note FROM defects WHERE id = 7", [("unrelated",)])
+    f.expect((found := depot.rows("SELECT id FROM sites")) == [(1,)], f"no-false-conflict: the depot has the sites {found}")
+    mate.heal()
+    comes_to(f, "converges", depot, "SELECT code FROM sites ORDER BY id", [("Z",), ("X",)])
+
+
+@case("promise", "SYNC-13")
+def throttled_udp_is_kept_for_values_that_come_down(f):
+    """The same network as for the photograph that goes up. A tablet is sent ordinary large values, whose few rows cross at once."""
+    depot, tablet = f.pair("CREATE TABLE photos (id int PRIMARY KEY, jpeg bytea)")
+    with_tcp(f, tablet, depot)
+    tablet.heal(Profile(0.032, 20, 0, 400))
+    depot.rows("INSERT INTO photos VALUES (1, %s), (2, %s)", [os.urandom(1_500_000), os.urandom(1_500_000)])
+    comes_to(f, "converges", tablet, "SELECT count(*) FROM photos", [("2",)], 120)
+
+
+@case("stuck", "SYNC-15")
+def depots_rows_beyond_the_staging_limit_never_arrive(f):
+    """A fleet has more rows than a new depot's --staging-mb. It must get its first copy, and a backlog of the same size."""
+    depot = founder(f, *DEFECTS, bulk(1, 100_000))
+    second = f.add("second", [depot], flags=["--staging-mb", "1"])
+    comes_to(f, "joins", second, "SELECT count(*) FROM defects", [("100000",)])
+    depot.rows("UPDATE defects SET note = md5(id::text)")
+    comes_to(f, "converges", second, "SELECT count(*) FROM defects WHERE note = md5(id::text)", [("100000",)])
+
+
+@expected_failure
+@case("wrong", "SYNC-12")
+def key_overtakes_its_collected_delete(f):
+    """A depot is restored to before a delete that the tablet has collected. The tablet uses the key again, and the depot must show no duplicate."""
+    flags = ["--collect-every-ms", "100"]
+    depot = founder(f, *DEFECTS, TWO_DEFECTS, "CREATE TABLE visits (region int NOT NULL)", "SELECT siding.set_scope_column('visits', 'region')", flags=flags)
+    tablet, other = f.add("tablet", [depot], (1,), flags), f.add("other", [depot], (2,), flags)
+    f.settle()
+    back_up(f, depot)
+    depot.rows("DELETE FROM defects")
+    f.settle()
+    f.require(until(lambda: not any(node.rows("SELECT * FROM siding.collection") for node in f.nodes), 90), "set-up: the rows were not collected")
+    leave(other, depot)
+    leave(tablet, depot)
+    restore(f, depot)
+    tablet.run(["INSERT INTO defects VALUES (1, 1, 'again')", "INSERT INTO visits VALUES (1)"])
+    tablet.heal()
+    f.require(until(lambda: answer(depot, "SELECT region FROM visits") == [("1",)], 90), f"set-up: nothing overtook; {errors(tablet)}")
+    f.expect(len(found := depot.rows("SELECT note FROM defects WHERE id = 1")) == 1, f"no-false-conflict: the depot has {found} under one key")
+    for node in f.nodes:
+        node.kill()

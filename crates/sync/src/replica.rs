@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, NodeId, ScopeId, Store};
+use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Store};
 
 use crate::apply::readiness::Judge;
 use crate::apply::scheduler::{ApplyTurn, Scheduler};
@@ -392,6 +392,13 @@ impl Replica {
         awaited.unwrap_or_default()
     }
 
+    /// Why a batch of this peer's is held back, if that is for a change which has come too late.
+    pub fn refusal(&self, peer: &NodeId) -> Option<String> {
+        let inbox = self.inbox.lock();
+        let mut of_peer = inbox.transfers.iter().filter(|it| it.peer == *peer);
+        of_peer.find_map(Transfer::refusal).map(str::to_owned)
+    }
+
     /// What this peer's batches wait for here, and on the nodes that have told this one and cannot
     /// release them themselves. `siding.release` records these.
     pub fn releasable(&self, peer: &NodeId) -> Vec<Dependency> {
@@ -407,6 +414,13 @@ impl Replica {
     pub fn awaited_scopes(&self, peer: &NodeId) -> Vec<ScopeId> {
         let scopes = BTreeSet::from_iter(self.awaited(peer).iter().map(|it| it.scope));
         Vec::from_iter(scopes)
+    }
+
+    /// [`Store::salvage`], which may change rows behind the heads.
+    pub fn salvage(&self, writable: &ScopeSet) -> siding_store::Result<()> {
+        let salvaged = self.store.salvage(writable);
+        self.chunks.clear(self.store.snapshot().sequence());
+        salvaged.map(drop)
     }
 
     /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,

@@ -12,6 +12,7 @@ mod columns;
 mod commit;
 mod constraints;
 mod conversions;
+mod copies;
 mod define;
 mod locking;
 mod merges;
@@ -35,12 +36,15 @@ pub use attachments::Attachment;
 pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
+pub use copies::Copying;
+pub(crate) use copies::{LastCopies, cell_for_overwritten};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
 
 use self::commit::Sweep;
 use self::constraints::{Check, Timing};
+use self::copies::Copies;
 use self::merges::{Sight, catalog_of};
 use self::renumber::Renumbered;
 use self::repair::Dismissal;
@@ -86,6 +90,7 @@ struct State {
     /// The one snapshot of a transaction above READ COMMITTED.
     pinned: Option<siding_store::Snapshot>,
     sight: Sight,
+    copies: Copies,
     participant: Option<Arc<Participant>>,
     watcher: Option<Watcher>,
     /// No constraint was checked against an older snapshot than this.
@@ -97,6 +102,10 @@ struct State {
     checks: Vec<Check>,
     timing: Timing,
     definitions: Vec<(Tick, Oid, Cells)>,
+    /// The children that an action of each foreign key has left to its parent's twin.
+    left_to_twins: foldhash::HashSet<(Oid, siding_store::RowId)>,
+    /// When each statement of DDL ran, in the order of their ends.
+    ddl_statements: Vec<std::ops::Range<Tick>>,
     /// The catalog with `definitions`, and the version of the one that it was made from.
     catalog: Option<(u64, Arc<Catalog>)>,
     sweeps: Vec<(Tick, Sweep)>,
@@ -322,6 +331,7 @@ impl Transaction {
         while state.definitions.pop_if(|(at, ..)| *at >= tick).is_some() {
             state.catalog = None;
         }
+        state.ddl_statements.retain(|ticks| ticks.end <= tick);
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
         state.restarts.retain(|(at, ..)| *at < tick);

@@ -6,7 +6,7 @@
 use siding_syntax::ast::{self, IsTest, Literal, Name, Position, Quantifier};
 use siding_syntax::{Brackets, parse_expression};
 use siding_tables::Table;
-use siding_tables::catalog::Column;
+use siding_tables::catalog::{Column, is_unfit};
 use siding_values::{
     Comparison, Expr, ExprKind, Field, Function, Subscript, Test, Type, Value, oid,
 };
@@ -195,6 +195,7 @@ impl Deparser<'_> {
                     Some(expr.ty.typmod()).filter(|precision| *precision >= 0),
                 )
             }
+            _ if is_unfit(expr) => self.constant(&Value::Null, &expr.ty),
             ExprKind::Relabel(operand) | ExprKind::Cast { operand, .. } => {
                 self.cast(self.expression(operand), &expr.ty)
             }
@@ -367,6 +368,15 @@ impl Deparser<'_> {
 
     /// PostgreSQL turns a list into an array, of `varchar` if that is what the operand is.
     fn in_list(&self, operand: &Expr, list: &[Expr], negated: bool) -> ast::Expr {
+        // With ANY, rows would be compared as wholes, where NULL equals NULL.
+        if operand.ty.is_record() {
+            return ast::Expr::InList {
+                operand: self.boxed(operand),
+                list: self.list(list),
+                negated,
+                position: Position::default(),
+            };
+        }
         let (symbol, quantifier) = if negated {
             ("<>", Quantifier::All)
         } else {

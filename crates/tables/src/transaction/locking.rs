@@ -169,6 +169,9 @@ impl Transaction {
             );
         }
         self.catch_up_with_table(relation);
+        if mode == TableLock::AccessShare {
+            self.state.lock().copies.queried.insert(relation);
+        }
         if mode >= TableLock::Exclusive && self.locks_held() > place {
             self.state.lock().exclusive.push((relation, place));
         }
@@ -190,6 +193,15 @@ impl Transaction {
         }
         self.choose_schema(Some(relation), mode);
         self.require_same_definition(relation, mode)
+    }
+
+    /// Locks a relation for a statement that is only being prepared, and so does not count as using it yet.
+    pub fn reserve_table(&self, relation: Oid, mode: TableLock) -> Result<()> {
+        debug_assert!(mode < TableLock::Share, "stronger locks must be recorded");
+        if !identity::is_temporary(relation) {
+            self.acquire(Subject::Relation(relation), mode, Wait::Block)?;
+        }
+        Ok(())
     }
 
     /// Whether no other transaction can lock or write a row of the table.

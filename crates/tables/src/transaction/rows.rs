@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Location, RowId, TableId};
+use siding_store::{ColumnId, DotSet, Location, RowId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility};
 
 use super::commit::SweepKind;
@@ -106,6 +106,28 @@ fn reuse_large_values(
     Ok(restored)
 }
 
+/// Adds the session's settings to a row's changes, for each CHECK that the row may meet only under them.
+fn keep_settings(
+    table: &Table,
+    values: &[Value],
+    is_written: impl Fn(&[usize]) -> bool,
+    context: &dyn Context,
+    changes: &mut Vec<u8>,
+) {
+    if table.layout.checks.is_empty() || context.settings() == NoSession.settings() {
+        return;
+    }
+    for check in &table.layout.checks {
+        if is_written(&check.inputs)
+            && let Some(cell) = check.cell_for_settings(values, context)
+            && read_changes(changes).all(|(written, _)| written != cell)
+        {
+            let settings = crate::catalog::stored::to_bytes(context.settings());
+            crate::writes::push_change(changes, cell, |out| out.extend(settings));
+        }
+    }
+}
+
 impl Transaction {
     /// Inserts a row, given as one value of the right type for each column, and fills in its generated columns.
     /// `context` evaluates CHECK constraints. Afterwards the large values may be lazy.
@@ -129,6 +151,7 @@ impl Transaction {
                 stand_ins.extend(stand_in.map(|value| (position, value)));
             }
         }
+        keep_settings(table, values, |_| true, context, &mut changes.cells);
         let version = RowVersion::default().changed_with_blobs(changes);
         let scope = location.map_or_else(
             || self.likely_scope(table, values),
@@ -213,6 +236,8 @@ impl Transaction {
             let stand_in = changes.store(table, position, &values[position])?;
             stand_ins.extend(stand_in.map(|value| (position, value)));
         }
+        let is_written = |inputs: &[usize]| change.touches(inputs);
+        keep_settings(table, values, is_written, context, &mut changes.cells);
         // No other node can have written a row that is new.
         for choice in table
             .layout
@@ -269,6 +294,12 @@ impl Transaction {
 
     /// Deletes every row. The caller sees to foreign keys.
     pub fn truncate(&self, table: Oid) -> Result<()> {
+        self.state.lock().copies.thinned.insert(table);
+        self.remove_rows(table, self.seen_by_preceding_copy(table))
+    }
+
+    /// The same, where `copy` is what an earlier transaction had seen when it copied them.
+    pub(super) fn remove_rows(&self, table: Oid, copy: Option<Arc<DotSet>>) -> Result<()> {
         self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
         let table = self
             .catalog()
@@ -282,7 +313,7 @@ impl Transaction {
         if let Some(participant) = &self.state.lock().participant {
             participant.footprint.lock().write(table.oid, None);
         }
-        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete);
+        self.sweep_at_commit(&table, &self.latest(), SweepKind::Delete, copy);
         Ok(())
     }
 
@@ -463,6 +494,7 @@ impl Transaction {
     }
 
     fn record(&self, change: Change, version: RowVersion) -> Result<()> {
+        self.note_written_row(change);
         let catalog = self.catalog();
         let version = self.with_marks(&catalog, change, version)?;
         let version = self.with_meant_parents(&catalog, change, version)?;
