@@ -16,4 +16,4 @@ each place that it leaves empty, and a bucket of items that was written out in f
 
 **Cost.** One small write with no sync for each commit and scope. The entries are rows of a new system table, 25.
 
-**What is left.** The readable part of a torn transaction is still shown, since it is evidence too. A salvage with no peer lists rows that a peer may bring back later.
+**What is left.** The readable part of a torn transaction is still shown, since it is evidence too. A salvage with no peer lists rows that a peer may bring back later, and they are then unlisted (STORE-20).
