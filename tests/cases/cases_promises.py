@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import threading
 import time
+from contextlib import contextmanager
 
 import psycopg
 from rig import LAN, Profile, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
@@ -613,6 +614,83 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     state = depot.state("DELETE FROM assets")
     insert.join()
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
+
+
+@contextmanager
+def own_row_on_its_way_back(f, *schema):
+    """A depot that was put back, and a function that lets the part which it had lost arrive."""
+    depot, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY)", "INSERT INTO assets VALUES (1)",
+                           "CREATE TABLE parts (id int PRIMARY KEY, asset int REFERENCES assets ON DELETE CASCADE)", "INSERT INTO parts VALUES (1, 1)", *schema)
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    depot.rows("INSERT INTO parts VALUES (2, 1)")
+    f.sync()
+    depot.kill(), tablet.cut(), shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    with connect(depot.start().ready().port) as conn:
+        yield depot, conn, lambda: (tablet.heal(), f.sync())
+
+
+def restored_depot_rebuilds(f, begin, end):
+    with own_row_on_its_way_back(f) as (depot, conn, let_arrive):
+        conn.execute(f"{begin} CREATE TABLE rebuilt AS TABLE parts")
+        let_arrive()
+        conn.execute(f"SELECT siding.wait_for_sync(interval '1 second'); DROP TABLE parts; {end}")
+    f.expect('"id": 2' in str(listed(depot)), f"listed: the copy has {depot.rows('TABLE rebuilt')}, and the depot lists {listed(depot)}")
+
+
+@case("loss", "PROM-72")
+def drop_destroys_a_restored_depots_own_row(f):
+    """D3, D26: a restored depot gets a row of its own back, between the copy of a table and its drop. The row must be listed, as any other node's."""
+    restored_depot_rebuilds(f, "BEGIN;", "COMMIT")
+
+
+@case("loss", "PROM-72")
+def later_drop_destroys_a_restored_depots_own_row(f):
+    """The same if the copy and the drop are two transactions."""
+    restored_depot_rebuilds(f, "", "")
+
+
+@expected_failure
+@case("loss", "PROM-72")
+def later_drop_destroys_a_clones_newer_row(f):
+    """The same for a row that a clone of the depot writes after the copy."""
+    depot, tablet = f.pair("CREATE TABLE parts (id int PRIMARY KEY)", "INSERT INTO parts VALUES (1)")
+    depot.stop()
+    clone = f.add("clone", [depot], start=False)
+    shutil.copytree(depot.dir, clone.dir)
+    depot.start().rows("CREATE TABLE rebuilt AS TABLE parts")
+    clone.start().ready().rows("INSERT INTO parts VALUES (2)")
+    f.require(until(lambda: depot.one("SELECT count(*) FROM parts") == 2, 60), "set-up: the row did not arrive")
+    depot.rows("DROP TABLE parts")
+    f.expect(listed(depot), f"listed: the copy has {depot.rows('TABLE rebuilt')}, and nothing is listed")
+
+
+@case("held")
+def control_drop_lists_no_own_write_of_an_earlier_run(f):
+    """What the depot itself has written or converted since the copy counts as seen, also after a restart."""
+    depot, tablet = f.pair(*LIMITS)
+    depot.run(["CREATE TABLE saved AS TABLE limits", "INSERT INTO limits VALUES (3, 40, 'mph')"])
+    depot.stop()
+    depot.start().ready().run([*TO_KMH, "INSERT INTO limits VALUES (4, 20, 'km/h')"])
+    depot.stop()
+    depot.start().ready().rows("DROP TABLE limits")
+    f.expect(not listed(depot), f"not-listed: {listed(depot)}")
+
+
+@case("promise", "PROM-72")
+def cascade_fails_on_a_restored_depots_own_child(f):
+    """D18, D41: such a row arrives while ON DELETE CASCADE waits in a trigger. The statement succeeds, and the child is listed."""
+    linger = ["CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN OLD; END $$",
+              "CREATE TRIGGER linger BEFORE DELETE ON parts FOR EACH ROW EXECUTE FUNCTION linger()"]
+    states = []
+    with own_row_on_its_way_back(f, *linger) as (depot, gate, let_arrive):
+        gate.execute("SELECT pg_advisory_lock(1)")
+        (statement := threading.Thread(target=lambda: states.append(depot.state("DELETE FROM assets")))).start()
+        f.require(until(lambda: depot.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60), "set-up: the trigger does not wait")
+        let_arrive()
+    statement.join()
+    f.expect(states == [None], f"cascade: the DELETE got {states}")
+    f.expect('"id": 2' in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
 @case("wrong", "PROM-18")
