@@ -288,7 +288,11 @@ impl Node {
             self.wakers.sessions.notify_one();
             self.wakers.deliveries.notify_one();
         }
-        if has_copy && !self.has_salvaged_scopes_to_hand_over()? {
+        if has_copy && self.has_salvaged_scopes_to_hand_over()? {
+            // A scope that was hidden just before the salvage is hidden again only after a pause,
+            // and nothing else may look when that is over.
+            self.wakers.publications.notify_one();
+        } else if has_copy {
             // Before any client is let in, so that the first wait for sync covers it.
             self.membership.note_namesakes()?;
             local::write(&self.store, local::JOINING, &false)?;
