@@ -13,5 +13,3 @@ broke, before it reached a depot, and the writes were on no node.
 
 **What is left.** A statement is of heads. A mate with altered software can relay the heads and leave the rows out, and they are then lost when the scope is dropped.
 A statement would have to cover the rows' fingerprints too. That has not been tried, and has no test.
-A node whose database has ever been replaced after damage hands over as before. With the wait, `salvaged_scope_that_nobody_takes_stops_logins` refused logins in
-about one run of four, for a reason that was not found.

@@ -185,10 +185,6 @@ impl siding_sync::Authority for Authority {
         if !dialled.contains(peer) || dialled.iter().any(is_depot) {
             return false;
         }
-        // After damage, logins wait for the hand-over, and must not depend on a depot.
-        if self.store.snapshot().replacement().is_ok_and(|it| it != 0) {
-            return true;
-        }
         let is_safe = |node| is_depot(&node) && !self.has_left(&node);
         self.rights(&self.store.node())
             .is_some_and(|own| !self.store.has_unsynced_outside(&own.read, &is_safe))
