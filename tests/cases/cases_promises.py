@@ -616,6 +616,24 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
 
 
+@expected_failure
+@case("wrong", "PROM-73")
+def update_is_listed_although_the_deletes_trigger_saw_it(f):
+    """D16: a transaction queries the parts, updates their asset and deletes it. A peer's update of a part comes before the delete, whose trigger stores it."""
+    depot, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY, state text)", "CREATE TABLE removed (note text)",
+                           "CREATE TABLE parts (id int PRIMARY KEY, asset int REFERENCES assets ON DELETE CASCADE, note text)",
+                           "CREATE FUNCTION store() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO removed VALUES (OLD.note); RETURN NULL; END $$",
+                           "CREATE TRIGGER store AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION store()",
+                           "INSERT INTO assets VALUES (1, 'in use')", "INSERT INTO parts VALUES (1, 1, 'sound')")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; TABLE parts; UPDATE assets SET state = 'scrapped'")
+        tablet.rows("UPDATE parts SET note = 'cracked'")
+        f.sync()
+        conn.execute("DELETE FROM assets; COMMIT")
+    f.require(depot.rows("TABLE removed") == [("cracked",)], "set-up: the trigger did not see the update")
+    f.expect(not listed(depot), f"listed: the delete saw the update, and the depot lists {listed(depot)}")
+
+
 @contextmanager
 def own_row_on_its_way_back(f, *schema):
     """A depot that was put back, and a function that lets the part which it had lost arrive."""
