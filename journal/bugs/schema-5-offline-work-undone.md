@@ -9,7 +9,7 @@ column, and a child that it had moved was taken back by a cascade.
 
 - A late NULL in a dropped column counts, unless it is part of the row's insert.
 - DROP TABLE deletes with the earliest version, and marks each row. A real delete beats that, and the mark then keeps the row listed and uncollected.
-  So does a DELETE on a depot whose transaction may have copied the table (see SCHEMA-28) and also inserts into it.
+  So does a DELETE whose transaction may have copied the table (see SCHEMA-28) and also inserts into it.
 - An UPDATE of a foreign key that has an action also keeps the value in a second cell (`choices.rs`), and the action notes which such value it saw.
   Giving the cascade the version of a conversion would have let the move win, but then two concurrent renumberings of one parent could have
   left its children with the key that lost.
@@ -23,9 +23,7 @@ A late delete or NULL is listed also where nothing was copied.
 and now marks the row again if its table is dropped and it has a delete that the sender has not collected (`gc/live_set.rs`). If someone had deleted the row before the drop
 as well, nothing remembers that, and the late delete is listed needlessly.
 
-The same goes for a table that has ever been emptied and filled again. The first such transaction of a depot says so in the table's definition, so it counts as a change of the schema.
+The same goes for a table that has ever been emptied and filled again, by a depot or a tablet. Whoever collects a marked row keeps one death record for its table and scope (SCHEMA-72).
 The tests are the cases whose names begin with `restored_tablets_delete`, and `late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed`.
 
-**What is left.** A tablet that empties and fills a table leaves no such record, since it may not write to the schema. No fix for that has been tried, and
-`restored_tablets_delete_is_undone_by_a_tablets_collected_refill` is expected to fail. And the late node must meet a live set itself: nothing is listed
-if it hands its delete to a depot and never syncs again.
+**What is left.** The late node must meet a live set itself: nothing is listed if it hands its delete to a depot and never syncs again. No fix for that has been tried.

@@ -1158,12 +1158,32 @@ def restored_tablets_delete_is_undone_by_a_collected_reinsert(f):
     restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def restored_tablets_delete_is_undone_by_a_tablets_collected_refill(f):
-    """The same where a tablet empties and fills the table, which may not record that in the schema."""
+    """The same where a tablet empties and fills the table."""
     refill = "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy"
     restored_tablets_delete_is_undone_by_a_collected_rebuild(f, refill, on_tablet=True)
+
+
+@case("loss", "SCHEMA-5")
+def offline_delete_is_undone_by_a_tablets_reinsert(f):
+    """A tablet copies a table, deletes its rows and inserts them again. A row that a depot has deleted meanwhile must go, or be listed."""
+    depot = migrated_while_offline(f, ["CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1), (2)"],
+                                   ["BEGIN; CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy; COMMIT"],
+                                   ["DELETE FROM readings WHERE id = 1"])
+    f.expect(depot.rows("TABLE readings") == [(2,)] or len(listed(depot)) == 1, f"kept-or-listed: the row is back, and {listed(depot)} is listed")
+
+
+@case("wrong", "SCHEMA-72")
+def refill_leaves_a_peers_snapshot_alone(f):
+    """A depot copies a row and deletes it. That changes no schema, so an open transaction of a peer still sees its own node's DDL."""
+    north, south = two_depots(f, "CREATE TABLE readings (id int)", "INSERT INTO readings VALUES (1)", "CREATE TABLE notes (id int)")
+    with connect(south.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE readings")
+        north.run(["BEGIN; INSERT INTO readings SELECT id + 1 FROM readings; DELETE FROM readings WHERE id = 1; COMMIT"])
+        arrives(f, south, "TABLE readings", [("2",)])
+        south.rows("ALTER TABLE notes ADD body text")
+        f.expect((got := ask(conn, "INSERT INTO notes VALUES (1)")) == "INSERT 0 1", f"as-postgresql: the INSERT gives {got}")
 
 
 @expected_failure

@@ -38,8 +38,8 @@ pub trait Schema: Any + Send + Sync {
         Vec::new()
     }
 
-    /// Whether `table` was dropped, or ever emptied and filled again, so that its deleted rows may live on in copies.
-    fn may_have_been_copied(&self, _table: TableId) -> bool {
+    /// Whether `table` was dropped, so that its rows may live on in a copy.
+    fn is_dropped(&self, _table: TableId) -> bool {
         false
     }
 

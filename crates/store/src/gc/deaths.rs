@@ -22,6 +22,8 @@
 //! ```text
 //! x | scope | table | row        -
 //! ```
+//!
+//! One record of a table is of no row, and says that [its rows may have been copied](copied_rows).
 
 use smallvec::SmallVec;
 
@@ -30,7 +32,7 @@ use crate::crdt::provenance::needs_no_link;
 use crate::read::snapshot::row_key;
 use crate::rocks::keys;
 use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, Location, Result, RowKey, ScopeId, ScopeSet,
+    Cell, CellValue, ColumnId, Document, Dot, Location, Result, RowId, RowKey, ScopeId, ScopeSet,
     Snapshot, TableId, Version,
 };
 
@@ -109,6 +111,12 @@ impl Snapshot {
         let record = self.read(&keys::death_record(scope, key), |_| ())?;
         Ok(record.is_some())
     }
+}
+
+/// The key of the record that `table` has lost rows in `scope` which may live on in copies, as when it
+/// was emptied and filled again. It outlasts their own [marks](ColumnId::YIELDED). No row has this id.
+pub(crate) fn copied_rows(table: TableId, scope: ScopeId) -> RowKey {
+    RowKey::new(table, RowId(0).born_in(scope))
 }
 
 /// A stand-in for the delete of a row, in `scope`. `seen` has digests of writes that the delete saw.

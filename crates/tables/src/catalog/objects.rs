@@ -33,11 +33,6 @@ impl Object {
         self.cells.contains_key(&stored::DROPPED)
     }
 
-    /// For a table: whether a transaction may ever have copied its rows, deleted them and inserted them again.
-    pub fn was_refilled(&self) -> bool {
-        self.cells.contains_key(&stored::REFILLED)
-    }
-
     /// Orders the parts of a table as they were created.
     pub fn rank(&self) -> u32 {
         stored::field(&self.cells, stored::RANK).unwrap_or(0)
