@@ -25,9 +25,9 @@ The tests are the cases of SCHEMA-7. It cost a cell for each child that the upke
 A child in doubt may be spared although it was the deleted row's. It is then listed as an orphan.
 
 **What is left.** A tablet's cascade still takes a child with no cell that is newer than the tablet's parent, but was written under a twin that the tablet cannot see.
-That has no fix on the tablet: it holds the same documents whether or not the twin exists, and without the twin the child must go. It takes a foreign key that was added after the child.
+That has no fix on the tablet: it holds the same documents whether or not the twin exists, and without the twin the child must go. It takes a child whose writer did not know the foreign key, and that the key's depot had not seen.
 Sparing all such children would leave orphans behind every ordinary cascade on a tablet after such a migration, so that was not done.
-The depot that adds the key could note the parent in every child, at the price of rewriting the table; that has not been tried.
-`tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin` is expected to fail.
+The depot that adds the key now notes the parent in every child that it has (SCHEMA-71). Its upkeep could do so for those that come later, but the tablet
+might still act first; that has not been tried. `tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key` is expected to fail.
 A child in doubt, such as one that was written in sight of both twins, follows a new key of the last twin, and is that one's from then on.
 The children of a twin that is renumbered with no cascade point to the other twin, as documented, and are listed only when that one goes.

@@ -1270,7 +1270,6 @@ def tablet_cascade_spares_old_children_of_an_unseen_twin(f):
     f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
     """The other region's order is newer than the tablet's defect, and older than its foreign key. Nothing on the tablet tells that it is not its own."""
@@ -1283,6 +1282,72 @@ def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
     tablet.rows("DELETE FROM defects")
     f.sync()
     f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+SCOPED_DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')"]
+ORDERS_KEY = "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE"
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_spares_an_unseen_twins_child_after_a_rebuild(f):
+    """The same where one transaction fills the table of orders and gives it its key."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS)
+    tablet.cut()
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    depot.run(["INSERT INTO defects VALUES (6, 1), (7, 2)", f"BEGIN; CREATE TABLE orders AS SELECT id AS defect FROM defects; {ORDERS_KEY}; COMMIT"])
+    tablet.heal()
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f):
+    """The same for an order that another tablet wrote offline while the foreign key was added."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    other = f.add("other", [depot], (2,))
+    f.settle()
+    other.cut()
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    other.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)"])
+    depot.rows(ORDERS_KEY)
+    other.heal()
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=("INSERT INTO defects SELECT defect, 1 FROM orders", SCOPED_DEFECTS[1], ORDERS_KEY)):
+    """A depot makes parents for a tablet's orders, and adds the foreign key. The tablet's cascades must reach those older orders."""
+    depot, tablet = f.pair(SCOPED_DEFECTS[0], "CREATE TABLE orders (defect int)")
+    tablet.rows("INSERT INTO orders VALUES (6), (7), (8)")
+    f.sync()
+    tablet.cut()
+    tablet.rows("DELETE FROM orders WHERE defect = 6")
+    depot.run(migration)
+    tablet.heal()
+    f.sync()
+    tablet.run(["DELETE FROM defects WHERE id = 7", "UPDATE defects SET id = 9 WHERE id = 8"])
+    f.sync()
+    for node in depot, tablet:
+        f.expect(node.rows("TABLE orders") == [(9,)] and not listed(node), f"cascades: {node.name} has {node.rows('TABLE orders')}, {listed(node)}")
+
+
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_children_of_parents_that_were_scoped_last(f):
+    """The same where the parents get their scopes after the foreign key."""
+    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, ["INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, SCOPED_DEFECTS[1]])
+
+
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_children_of_a_rebuilt_table(f):
+    """The same where one transaction makes the parents' table anew."""
+    steps = ["BEGIN", "DROP TABLE defects", *SCOPED_DEFECTS, "INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, "COMMIT"]
+    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, steps)
 
 
 @case("held", "SCHEMA-7")

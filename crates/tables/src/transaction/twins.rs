@@ -12,18 +12,22 @@
 //! ```
 //!
 //! The first kind gets that cell too, when a depot's upkeep takes it from a parent that lives on.
+//! And a depot that adds a foreign key gives it to the children that are there, if tablets may lack their parents.
 //!
 //! Where nothing names the parent, times and authors may. If they leave it in doubt, a delete spares the
 //! child, which is then listed as an orphan.
 
+use std::collections::BTreeSet;
+
 use siding_members::Roster;
-use siding_store::{ColumnId, NodeId, RowId, ScopeId};
+use siding_store::{Cell, ColumnId, Document, NodeId, RowId, ScopeId, WriteSet};
 use siding_values::Result;
 
 use super::Transaction;
+use super::conversions::converted_cell;
 use super::rows::Change;
 use crate::catalog::identity::{WITNESS_CELLS, hash_within};
-use crate::catalog::{Catalog, ReferentialAction, ScopeRule, Table};
+use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table};
 use crate::errors::from_store;
 use crate::keys::{Link, Reference};
 use crate::layout::CellSource;
@@ -272,6 +276,114 @@ impl Transaction {
             return Ok(version);
         }
         Ok(version.changed(&mut changes))
+    }
+
+    /// The foreign keys whose actions a tablet cannot follow by keys alone, and that this transaction has
+    /// added, or whose parents it has `rescoped`.
+    pub(super) fn new_links_to_scoped_parents<'a>(
+        &self,
+        catalog: &'a Catalog,
+        rescoped: &[Oid],
+    ) -> Vec<Link<'a>> {
+        let defined: BTreeSet<Oid> = {
+            let state = self.state.lock();
+            state.definitions.iter().map(|(_, oid, _)| *oid).collect()
+        };
+        if defined.is_empty() || !self.has_peers() || !self.holds_everything() {
+            return Vec::new();
+        }
+        let earlier = self.stored_catalog();
+        let is_new = |oid| defined.contains(&oid) && earlier.objects.get(oid).is_none();
+        let constraints = catalog.tables().flat_map(|table| &table.constraints);
+        constraints
+            .filter_map(|it| catalog.link(it))
+            .filter(|it| is_new(it.constraint.oid) || rescoped.contains(&it.parent.oid))
+            .filter(|it| it.has_action() && !it.decides_scope())
+            .filter(|it| it.parent.scope != ScopeRule::Global)
+            .collect()
+    }
+
+    /// Calls `visit` with each child that names no parent, and with what its cell should hold, unless that is in doubt.
+    fn for_each_missing_note(
+        &self,
+        latest: &Snapshot,
+        link: &Link,
+        mut visit: impl FnMut(RowId, RowVersion, Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
+        let has_renumbered = self.has_renumbered_rows(link.parent.oid)?;
+        let mut scan = latest.scan(link.child, &link.key.columns)?;
+        let (mut row, mut key) = (link.child.empty_row(), Vec::new());
+        while let Some(child) = scan.next(&mut row)? {
+            let version = latest.version(link.child, child)?.unwrap_or_default();
+            if link.parent_key(&row, &mut key) != Reference::Key
+                || link.noted_parent(&version)?.is_some()
+            {
+                continue;
+            }
+            let holders = latest.parents(link, &key)?;
+            let is_in_doubt = has_renumbered
+                && latest
+                    .renumbered_candidate(link, child, &holders)?
+                    .is_some();
+            let parent = match holders[..] {
+                _ if is_in_doubt => None,
+                [] => None,
+                [only] => Some(only),
+                _ => latest.twin_of_child(link, &key, child)?,
+            };
+            if let Some(parent) = parent {
+                let note = link.note_of(&version, parent)?;
+                visit(child, version, note)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Names the parents of a new foreign key's children, in those that the transaction has written.
+    pub(super) fn note_parents_of_written_rows(&self, link: &Link) -> Result<()> {
+        let (latest, mut noted) = (self.latest(), Vec::new());
+        if !latest.writes.contains_key(&link.child.oid) {
+            return Ok(());
+        }
+        self.for_each_missing_note(&latest, link, |child, version, note| {
+            if version.changes.is_some() {
+                let mut changes = Vec::new();
+                push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
+                noted.push((child, version.changed(&mut changes)));
+            }
+            Ok(())
+        })?;
+        for (child, version) in noted {
+            self.log(link.child, child, version, false)?;
+        }
+        Ok(())
+    }
+
+    /// The same for all others, straight into the draft. These cells are nobody's write: they lose to any
+    /// other, and count as erased, so that they keep no row from being collected that is deleted meanwhile.
+    pub(super) fn note_parents_of_stored_rows(
+        &self,
+        latest: &Snapshot,
+        link: &Link,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        let column = link.parent_cell();
+        self.for_each_missing_note(latest, link, |child, version, note| {
+            let seen = version.seen()?;
+            let Some(cell) = seen
+                .scope()
+                .and_then(|scope| converted_cell(&seen, column, (scope, column), &note))
+            else {
+                return Ok(());
+            };
+            let change = Document::from_cells(vec![Cell {
+                erased: true,
+                ..cell
+            }]);
+            draft
+                .adopt(link.child.key(child), change)
+                .map_err(from_store)
+        })
     }
 
     fn has_peers(&self) -> bool {
