@@ -1428,6 +1428,17 @@ def words_that_call_nothing_keep_no_extension(f):
                             "SELECT extname FROM pg_extension WHERE extname = 'pgcrypto'", [])
 
 
+@case("wrong", "SCHEMA-73")
+def strings_bring_back_no_extension_or_sequence(f):
+    """On one node, a string looks like a call of a dropped extension's function, or like a dropped sequence's OID. Both stay dropped."""
+    node = f.add("alone")
+    node.run(["CREATE EXTENSION pgcrypto", "CREATE SEQUENCE tickets"])
+    oid = node.one("SELECT 'tickets'::regclass::oid::bigint")
+    node.run(["DROP EXTENSION pgcrypto", "DROP SEQUENCE tickets", f"""CREATE TABLE t ("crew's" text DEFAULT '{oid}' CHECK ("crew's" <> 'digest (weekly)'))"""])
+    for sql in "CREATE EXTENSION pgcrypto", "CREATE SEQUENCE tickets":
+        f.expect(not (state := node.state(sql)), f"as-postgresql: {sql} gets {state}")
+
+
 @case("stuck", "SCHEMA-15")
 def kept_sequence_and_extension_go_with_their_last_use(f):
     """What is kept can be used, also from a kept function and in a dropped schema, cannot be dropped unasked, and goes when its users do."""

@@ -34,7 +34,11 @@ impl<'a> Text<'a> {
 
     /// Whether it has `name` as a word, with `next` after it but for quotes and spaces.
     fn has_word(&self, name: &str, next: char) -> bool {
-        let sql = self.sql.to_lowercase();
+        let mut sql = self.sql.to_lowercase();
+        // Only a body can run the text of a string.
+        if !self.is_body {
+            sql = without_strings(&sql);
+        }
         sql.match_indices(&name.to_lowercase()).any(|(at, found)| {
             let after = sql[at + found.len()..].trim_start_matches('"').trim_start();
             !sql[..at].ends_with(|it: char| it.is_alphanumeric() || it == '_')
@@ -52,6 +56,21 @@ impl<'a> Text<'a> {
         };
         is_named || self.oids.contains(&definition.oid())
     }
+}
+
+/// Printed SQL with every string emptied.
+fn without_strings(sql: &str) -> String {
+    let (mut rest, mut open_quote) = (String::new(), None);
+    for character in sql.chars() {
+        match open_quote {
+            Some(quote) if character == quote => open_quote = None,
+            Some('\'') => continue,
+            None if matches!(character, '\'' | '"') => open_quote = Some(character),
+            _ => {}
+        }
+        rest.push(character);
+    }
+    rest
 }
 
 /// An object that can be kept.
@@ -108,7 +127,10 @@ impl Catalog {
             for (cell, sql) in sql {
                 let mut oids = self.mentioned_in(oid, siding_store::ColumnId(cell));
                 // A sequence is stored as a string with its OID.
-                oids.extend(sql.split('\'').filter_map(|it| it.parse::<Oid>().ok()));
+                let takes_sequences = ["nextval", "currval", "setval", "regclass"];
+                if takes_sequences.iter().any(|word| sql.contains(word)) {
+                    oids.extend(sql.split('\'').filter_map(|it| it.parse::<Oid>().ok()));
+                }
                 texts.push(Text {
                     owner: oid,
                     sql,
