@@ -1056,13 +1056,42 @@ def index_and_generated_column_that_met_a_type_change_restore(f):
     f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def index_that_casts_back_by_the_time_zone_does_not_restore(f):
     """One depot gives a column a time zone while another indexes its date. What pg_dump would write for the index must be valid."""
     north, _ = apart(f, ["CREATE TABLE visits (seen timestamp)"], ["ALTER TABLE visits ALTER seen TYPE timestamptz"], ["CREATE INDEX by_day ON visits ((seen::date))"])
     f.sync()
     index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again")
+    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
+@case("promise", "SCHEMA-70")
+def every_cast_back_by_the_time_zone_restores_with_its_meaning(f):
+    """The same for a generated column and a predicate, and for other pairs of types. The copy must compute what the original does."""
+    forms = [("timestamp", "timestamptz", "extract(hour FROM seen)"), ("date", "timestamptz", "seen - date '2027-01-01'"),
+             ("timestamptz", "timestamp", "extract(hour FROM seen AT TIME ZONE 'Asia/Tokyo')"), ("timestamptz", "date", "extract(hour FROM seen AT TIME ZONE 'Asia/Tokyo')")]
+    north, _ = apart(f, [f"CREATE TABLE visits{n} (seen {old})" for n, (old, _, _) in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ALTER seen TYPE {new}" for n, (_, new, _) in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ADD part int GENERATED ALWAYS AS ({part}) STORED; CREATE INDEX late{n} ON visits{n} (seen) WHERE {part} > 1"
+                      for n, (_, _, part) in enumerate(forms)])
+    f.sync()
+    for n, (_, new, _) in enumerate(forms):
+        part = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits{n}'::regclass")
+        index = north.one(f"SELECT pg_get_indexdef('late{n}'::regclass)").replace("late", "again").replace("visits", "restored")
+        for sql in f"CREATE TABLE restored{n} (seen {new}, part int GENERATED ALWAYS AS ({part}) STORED)", index:
+            f.require(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+        north.run(["SET timezone = 'America/Denver'", *(f"INSERT INTO {table}{n} VALUES ('2027-07-01 23:30')" for table in ("visits", "restored"))])
+        rows = [north.rows(f"TABLE {table}{n}") for table in ("visits", "restored")]
+        f.expect(rows[0] == rows[1], f"same: {part} gives {rows}")
+
+
+@expected_failure
+@case("promise", "SCHEMA-70")
+def index_that_casts_back_to_text_does_not_restore(f):
+    """One depot makes a column of text a date while another indexes its first letters. No immutable SQL turns a date into text."""
+    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"], ["CREATE INDEX by_year ON visits (left(seen, 4))"])
+    f.sync()
+    index = north.one("SELECT pg_get_indexdef('by_year'::regclass)").replace("by_year", "again")
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
 
 

@@ -7,7 +7,9 @@ use siding_syntax::ast;
 use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::Table;
 use siding_tables::catalog::{Expression, Function, KeySource, ParameterMode};
-use siding_values::{Body, Error, Expr, ExprKind, Field, Result, Test, Type, Volatility};
+use siding_values::{
+    Body, Error, Expr, ExprKind, Field, Result, Test, Type, Value, Volatility, oid,
+};
 
 use super::expression::fields;
 use crate::runner::Runner;
@@ -198,9 +200,41 @@ impl Runner {
     /// The form of one of a table's expressions to show, and to find what it depends on in.
     pub fn as_declared(&self, table: &Table, expression: &Expression) -> Expr {
         let is_users = |part: &Expr| matches!(&part.kind, ExprKind::Call { function, .. } if matches!(function.body, Body::Host));
-        self.with_calls(table, expression)
+        let mut declared = self
+            .with_calls(table, expression)
             .filter(|it| it.any(&mut |part| is_users(part)))
-            .unwrap_or_else(|| expression.bound.clone())
+            .unwrap_or_else(|| expression.bound.clone());
+        declared.walk_mut(&mut |node| {
+            if let Some(in_utc) = self.cast_in_utc(node) {
+                *node = in_utc;
+            }
+        });
+        declared
+    }
+
+    /// An immutable form for a cast that depends on the time zone. An index or a generated column has such a
+    /// cast only where another node has changed a column's type meanwhile, and it is then made in UTC.
+    fn cast_in_utc(&self, node: &Expr) -> Option<Expr> {
+        let ExprKind::Cast { operand, .. } = &node.kind else {
+            return None;
+        };
+        let cast = |operand: Expr, to: &Type| {
+            if operand.ty.is(to) {
+                return operand;
+            }
+            let (operand, explicit) = (Box::new(operand), true);
+            Expr::new(ExprKind::Cast { operand, explicit }, to.clone())
+        };
+        let time = match (operand.ty.base().oid(), node.ty.base().oid()) {
+            (oid::TIMESTAMPTZ, oid::TIMESTAMP | oid::DATE | oid::TIME) => Expr::clone(operand),
+            (oid::TIMESTAMP | oid::DATE, oid::TIMESTAMPTZ) => {
+                cast(Expr::clone(operand), &Type::TIMESTAMP)
+            }
+            _ => return None,
+        };
+        let utc = Expr::constant(Value::text("UTC"), Type::TEXT);
+        let in_utc = Expr::call("timezone", vec![utc, time], self).ok()?;
+        Some(cast(in_utc, &node.ty))
     }
 
     /// Makes a change to a function, unless an index or a generated column would go on using the old body.
