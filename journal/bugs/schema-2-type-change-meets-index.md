@@ -13,3 +13,6 @@ that a merge evaluates is now that expression's error. Any other panic of a merg
 which is what it does. `check_that_met_a_type_change_does_not_restore` and the case after it show that. It cost nothing.
 
 **What is left.** That part of the CHECK holds nothing until it is added for the new type. It cannot: it speaks of the old values, and a `USING` has no inverse.
+With `USING seen / 10 * interval '1 s'`, both 5 and -5 become 0, of which `seen > 0` passes one and fails the other, so no condition on the new value is right.
+Refusing or listing every row would stop the table for right values too. `check_that_met_a_type_change_holds_nothing` is expected to fail.
+A generated column that no longer fits reads as NULL and is listed, and a dump restores it as NULL. If it is NOT NULL, its table's rows are refused, with an error, until it is made again.

@@ -1095,6 +1095,15 @@ def index_that_casts_back_to_text_does_not_restore(f):
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
 
 
+@expected_failure
+@case("wrong", "SCHEMA-2")
+def check_that_met_a_type_change_holds_nothing(f):
+    """One depot turns seconds into a time while another checks that they are positive. A time before 1970 must be refused or listed."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD CHECK (seen > 0)"])
+    f.sync()
+    f.expect(north.state("INSERT INTO visits VALUES (1, to_timestamp(-1))") or listed(north), "enforced: the row is taken, and nothing is listed")
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
