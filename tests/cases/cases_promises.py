@@ -408,7 +408,6 @@ def resumed_batch_behind_a_large_value_spins(f):
     f.expect(rounds < 200, f"rounds: the tablet opened {rounds}")
 
 
-@expected_failure
 @case("wrong", "PROM-12")
 def late_child_leaves_a_parent_that_has_come_back(f):
     """B2, D24: a parent leaves a region and comes back. A depot that knows only of the first move must not take a tablet's new child from beside it."""
@@ -438,7 +437,22 @@ def late_child_leaves_a_parent_that_has_come_back(f):
     f.agree([depot, tablet], [query])
 
 
-@expected_failure
+@case("promise", "PROM-13")
+def repeated_parse_waits_for_a_change_of_type(f):
+    """B1, D12: a session sends an INSERT that it has sent before, and waits for ALTER TYPE. Its parameter gets the new type."""
+    node = f.add("alone")
+    node.rows("CREATE TABLE assets (size text)")
+    with connect(node.port) as migration, connect(node.port) as writer:
+        insert = lambda: writer.pgconn.exec_params(b"INSERT INTO assets VALUES ($1)", [b"488"]).error_field(ord("C"))  # noqa: E731
+        states = [insert()]
+        migration.execute("BEGIN; ALTER TABLE assets ALTER size TYPE numeric USING size::numeric")
+        (statement := threading.Thread(target=lambda: states.append(insert()))).start()
+        until(lambda: node.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60)
+        migration.execute("COMMIT")
+        statement.join()
+    f.expect(states == [None, None], f"insert: {states}")
+
+
 @case("promise", "PROM-13")
 def parameter_keeps_its_type_from_before_a_lock(f):
     """B1, D12: an INSERT with an untyped parameter waits for ALTER TYPE. PostgreSQL takes the lock first, and so finds the new type."""
@@ -499,7 +513,25 @@ def snapshot_shows_half_of_its_own_nodes_migration(f):
     f.expect(after == before, f"snapshot: {before} was read as {after}")
 
 
-@expected_failure
+@case("wrong", "PROM-50")
+def snapshot_reads_values_that_a_narrower_type_cannot_hold(f):
+    """B9: another session makes values fit and narrows their type. An older snapshot reads them as they were. A wider type does not even stop its updates."""
+    node = f.add("alone")
+    changes = [("bigint", "5000000000", "int"), ("varchar(9)", "123456", "varchar(3)"), ("numeric(9, 1)", "12345.6", "numeric(3, 1)"), ("numeric(9, 3)", "1.435", "numeric(9, 1)")]
+    for old, value, new in changes:
+        node.run(["DROP TABLE IF EXISTS gauges", f"CREATE TABLE gauges (width {old})", f"INSERT INTO gauges VALUES ('{value}')"])
+        with connect(node.port) as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            node.run(["UPDATE gauges SET width = '1'", f"ALTER TABLE gauges ALTER width TYPE {new}"])
+            f.expect((got := reader.execute("SELECT width::text FROM gauges").fetchall()) == [(value,)], f"snapshot: {value} was read as {got}")
+    for old, new in ("int", "bigint"), ("varchar(3)", "varchar(9)"), ("numeric(3, 1)", "numeric(9, 1)"), ("int", "text"):
+        node.run(["DROP TABLE gauges", f"CREATE TABLE gauges (width {old})", "INSERT INTO gauges VALUES ('1')"])
+        with connect(node.port) as writer:
+            writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            node.rows(f"ALTER TABLE gauges ALTER width TYPE {new}")
+            f.expect(writer.execute("UPDATE gauges SET width = '2'").rowcount == 1, f"updates: no row was found after {old} became {new}")
+
+
 @case("wrong", "PROM-50")
 def snapshot_casts_values_that_its_nodes_migration_had_replaced(f):
     """B9: another session turns metres into millimetres and then casts the column to int. An older snapshot must not read 1.435 as 1."""
@@ -515,7 +547,6 @@ def snapshot_casts_values_that_its_nodes_migration_had_replaced(f):
     f.expect(got in ([("1.435",)], []), f"snapshot: 1.435 was read as {got}")
 
 
-@expected_failure
 @case("promise", "PROM-51")
 def insert_fails_after_its_own_nodes_using(f):
     """D12: another session converts a column with USING after a snapshot was taken. An INSERT that reads nothing must succeed, as in PostgreSQL."""
@@ -549,7 +580,28 @@ def no_label_fits_between_two_concurrent_ones(f):
         f.expect(labels[2:] == ["today", "tonight", third, "high"], f"in-order: {labels}")
 
 
-@expected_failure
+@case("promise", "PROM-17")
+def action_lists_a_child_that_arrives_meanwhile(f):
+    """D18, D41: a peer's new child arrives while a referential action waits in a trigger. The statement succeeds, and the child is listed."""
+    depot, tablet = f.pair("CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN coalesce(NEW, OLD); END $$")
+    for n, (action, sql) in enumerate([("DELETE CASCADE", "DELETE FROM {}"), ("DELETE SET NULL", "DELETE FROM {}"), ("UPDATE CASCADE", "UPDATE {} SET id = 2")]):
+        depot.run([f"CREATE TABLE assets{n} (id int PRIMARY KEY)", f"CREATE TABLE parts{n} (id int PRIMARY KEY, asset int REFERENCES assets{n} ON {action})",
+                   f"INSERT INTO assets{n} VALUES (1)", f"INSERT INTO parts{n} VALUES (1, 1)",
+                   f"CREATE TRIGGER linger BEFORE DELETE OR UPDATE ON parts{n} FOR EACH ROW EXECUTE FUNCTION linger()"])
+        f.sync()
+        states = []
+        with connect(depot.port) as gate:
+            gate.execute("SELECT pg_advisory_lock(1)")
+            (statement := threading.Thread(target=lambda: states.append(depot.state(sql.format(f"assets{n}"))))).start()
+            f.require(until(lambda: depot.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60), "the trigger waits")
+            tablet.rows(f"INSERT INTO parts{n} VALUES (2, 1)")
+            f.sync()
+        statement.join()
+        f.expect(states == [None], f"cascade: ON {action} got {states}")
+        orphans = f"SELECT row_data->>'id' FROM siding.conflicts WHERE table_name = 'parts{n}'"
+        f.expect(until(lambda: depot.rows(orphans) == [("2",)], 60), f"listed: after ON {action} there is {depot.rows(orphans)}")
+
+
 @case("promise", "PROM-17")
 def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     """D18, D41: a peer's new child arrives while ON DELETE CASCADE runs. The DELETE must take it, or leave it listed, or get 40001, and not 23503."""
@@ -563,7 +615,6 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
 
 
-@expected_failure
 @case("wrong", "PROM-18")
 def late_row_that_two_nodes_move_reads_null(f):
     """B2, B10: a depot puts a late row of a newly scoped table into region 3, while a tablet moves it to region 1. The tablet must not show it with a NULL key."""
@@ -588,7 +639,6 @@ def late_row_that_two_nodes_move_reads_null(f):
     f.agree([depot, tablet], ["TABLE defects"])
 
 
-@expected_failure
 @case("wrong", "PROM-9")
 def update_is_listed_although_a_plain_select_saw_it(f):
     """D16: a peer's update arrives after FOR UPDATE. The transaction reads it with a plain SELECT, and deletes the row. Nothing must be listed."""
@@ -620,7 +670,6 @@ def depot_lost_after_delete_met_move(f, first_region):
     f.expect(until(is_delivered, 20), f"converges: {other.rows('SELECT id FROM defects')}; {other.rows('SELECT last_error FROM siding.peers WHERE held_back')}")
 
 
-@expected_failure
 @by_hand("it must give the depot time to forward the delete")
 @case("stuck", "PROM-60")
 def lost_copy_of_a_delete_holds_tablet(f):

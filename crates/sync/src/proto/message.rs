@@ -106,6 +106,8 @@ pub(crate) struct Terms {
     pub scopes: ScopeSet,
     /// The scopes that I want rows of.
     pub reads: ScopeSet,
+    /// Whether some of those are new to me.
+    pub gains: bool,
     /// Whether I want further batches after the first.
     pub follows: bool,
     /// Whether I have no other peer. Neither of us then gains by offering a batch before sending
@@ -160,6 +162,9 @@ pub(crate) struct Request {
     pub early: DotSet,
     /// The scopes in which your batches wait for something. They are only for your operator.
     pub awaited: Vec<ScopeId>,
+    /// Why I do not take some change of the schema or the membership that you carry. Do not wait
+    /// for me to have it.
+    pub refusal: Option<String>,
 }
 
 /// A stretch of a lane, and what this node has there.

@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet};
+use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet, WriterId};
 
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
@@ -79,6 +79,17 @@ pub(crate) enum Blocker {
     Source(TransferId),
     /// Large values that it refers to are being fetched, or those of a transfer that it follows.
     Blobs,
+    /// It carries a [`LateChange`].
+    LateChange,
+}
+
+/// A change of the schema or the membership that a tablet took from a depot whose rights have since
+/// lapsed. The tablet cannot leave it out of its batches. So those are held back rather than
+/// failed, and the tablet's own work overtakes them.
+pub(crate) struct LateChange {
+    pub item: Arc<Item>,
+    /// Why it is refused, for the administrator.
+    pub reason: String,
 }
 
 /// What must be true before a transfer is applied, besides its manifest. It grows with each frame.
@@ -86,6 +97,11 @@ pub(crate) enum Blocker {
 pub(crate) struct Requirements {
     /// The dependencies of its heads. Those of one writer's heads are mostly the same.
     pub dependencies: BTreeSet<Dependency>,
+    /// The writers whose heads count on the fellow copies that their heads of the global scope list. Another transfer may
+    /// bring that head.
+    pub list_writers: BTreeSet<WriterId>,
+    /// The fellow copies that its own heads of the global scope list.
+    pub listed_copies: Vec<Dependency>,
     /// Its rows of the schema and the membership, whose signers must have the right.
     pub catalog: Vec<Arc<Item>>,
     /// The nodes that signed its heads, each with a scope that it must be allowed to write in.
@@ -138,13 +154,11 @@ impl Addition {
         if self.fellow_copies.is_empty() {
             return;
         }
-        let passed_on = transfer.manifest.passed_on.as_ref();
-        let rights = authority.rights(&passed_on.map_or(transfer.peer, |it| it.sender));
+        let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, authority);
         for copy in self.fellow_copies.drain(..) {
-            if !rights
-                .as_ref()
-                .is_some_and(|it| it.read.contains(copy.scope))
-            {
+            if copy.scope == ScopeId::GLOBAL {
+                self.requirements.list_writers.insert(copy.writer);
+            } else if !seen_to.contains(copy.scope) {
                 self.requirements.dependencies.insert(copy);
             }
         }
@@ -170,6 +184,23 @@ impl Addition {
             self.requirements.blobs.push(fetch);
         }
         Ok(())
+    }
+}
+
+/// The scopes that the maker of a batch from `peer` holds. Its rights must do where that is not known, although it may
+/// have yet to gain some.
+pub(crate) fn scopes_of_maker(
+    manifest: &Manifest,
+    peer: NodeId,
+    authority: &dyn Authority,
+) -> ScopeSet {
+    let maker = manifest.passed_on.as_ref().map_or(peer, |it| it.sender);
+    let rights = authority.rights(&maker);
+    let allowed = rights.map_or(ScopeSet::only([]), |rights| rights.read);
+    match &manifest.sender_holds {
+        // A depot's batch always gets through.
+        Some(held) if allowed != ScopeSet::Everything => allowed.intersection(held),
+        _ => allowed,
     }
 }
 
@@ -291,6 +322,8 @@ pub(crate) struct Transfer {
     pub is_resumable: bool,
     /// Whether it is interrupted, and the rows that it has were applied from elsewhere.
     pub is_overtaken: bool,
+    /// What kept it from being applied at the last attempt. An administrator may have accepted it since.
+    pub late_change: Option<Arc<LateChange>>,
 
     pub cursor: Cursor,
     /// Where the frames that have been checked end in its file, or less.
@@ -332,6 +365,7 @@ impl Transfer {
             is_lent: false,
             attempt: 0,
             is_overtaken: false,
+            late_change: None,
             is_resumable: manifest.snapshot_id.is_some(),
             cursor: Cursor::default(),
             file_length: 0,
@@ -410,6 +444,13 @@ impl Transfer {
         }
     }
 
+    /// The reason, if it is held back for a [`LateChange`].
+    pub(crate) fn refusal(&self) -> Option<&str> {
+        let is_refused = matches!(self.state, TransferState::Blocked(Blocker::LateChange));
+        let change = self.late_change.as_ref().filter(|_| is_refused)?;
+        Some(&change.reason)
+    }
+
     /// Whether it refers to ordinary large values that are not here.
     pub(crate) fn lacks_blobs(&self) -> bool {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
@@ -456,6 +497,9 @@ impl Transfer {
         let count_before = known.dependencies.len();
         known.dependencies.extend(added.dependencies);
         self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
+        self.memory += size_of_val(&added.listed_copies[..]);
+        known.list_writers.extend(added.list_writers);
+        known.listed_copies.extend(added.listed_copies);
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);

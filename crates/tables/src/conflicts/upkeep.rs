@@ -93,7 +93,8 @@ impl Upkeep<'_> {
             draft
                 .update(key, &document, location, former_parent)
                 .map_err(from_store)?;
-            let withdrawal = scopes::withdrawal((table, key), &document, location.scope, |_| true);
+            let withdrawal =
+                scopes::withdrawal((table, key), &document, location.scope, &[], |_| false);
             draft.adopt(key, withdrawal).map_err(from_store)?;
         }
         Ok(())
