@@ -9,4 +9,4 @@ as the others do. That also covers a tablet's refill, which could not write to t
 
 **Tests.** `refill_leaves_a_peers_snapshot_alone` and `restored_tablets_delete_is_undone_by_a_tablets_collected_refill`.
 
-**Cost.** A key of 29 bytes for each such table and scope. No layout has changed.
+**Cost.** A key of 29 bytes for each such table and scope. No layout has changed. A delete that meets a tablet's refill is now listed, as with a depot's, even if that row was not copied.

@@ -1564,6 +1564,15 @@ def tablet_cascade_reaches_children_of_a_rebuilt_table(f):
     tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, steps)
 
 
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_its_own_child_that_missed_its_key(f):
+    """The tablet writes its order offline, and earlier than the depot writes the parent and the key, as it may seem to with a slow clock."""
+    migrated_while_offline(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)"], ["INSERT INTO orders VALUES (7)"], ["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
+    tablet = f.nodes[-1]
+    tablet.rows("DELETE FROM defects")
+    f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
+
+
 @case("held", "SCHEMA-7")
 def cascade_reaches_children_that_are_older_than_a_renumbered_twin(f):
     """A twin came and was renumbered. The first row's old remarks still go with it, also in a transaction that makes its keys anew."""

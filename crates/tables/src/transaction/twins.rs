@@ -222,10 +222,17 @@ impl Snapshot {
         Ok(None)
     }
 
-    /// Whether another node had written a committed child before any of `holders` got its key. It was
-    /// then written for some other row.
-    fn is_older_than(&self, link: &Link, child: RowId, holders: &[RowId]) -> Result<bool> {
-        let Some(written) = self.key_write(link.child, child, &link.key.columns)? else {
+    /// Whether a node other than `this_node` had written a committed child before any of `holders` got its key.
+    /// It was then written for some other row.
+    fn is_older_than(
+        &self,
+        link: &Link,
+        child: RowId,
+        holders: &[RowId],
+        this_node: NodeId,
+    ) -> Result<bool> {
+        let written = self.key_write(link.child, child, &link.key.columns)?;
+        let Some(written) = written.filter(|it| it.node != Some(this_node)) else {
             return Ok(false);
         };
         for holder in holders {
@@ -458,7 +465,10 @@ impl Transaction {
             _ => noted,
         };
         let Some(meant) = meant else {
-            return Ok(!sees_all_parents && committed.is_older_than(&link, child, &holders)?);
+            let this_node = self.database().store().node();
+            return Ok(
+                !sees_all_parents && committed.is_older_than(&link, child, &holders, this_node)?
+            );
         };
         if has_lost_key(meant) || holders.iter().any(|it| is_same_row(*it, meant)) {
             return Ok(false);
