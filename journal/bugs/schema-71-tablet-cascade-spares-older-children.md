@@ -14,3 +14,4 @@ So a tablet also spares a newer child of an unseen twin, which it used to delete
 A key that gives the children their scope, or whose parents have none, costs nothing.
 
 **What is left.** A child that the depot had not seen, and that is older than its parent by their writers' clocks, is still spared by other tablets and listed. The tablet cannot tell it from a twin's child.
+`tablet_cascade_spares_anothers_child_that_missed_its_key` is expected to fail.

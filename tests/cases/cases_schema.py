@@ -1592,6 +1592,17 @@ def tablet_cascade_reaches_its_own_child_that_missed_its_key(f):
     f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
 
 
+@expected_failure
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
+    """The same where another tablet deletes the parent. It cannot tell the order from that of an unseen twin."""
+    depot = migrated_while_offline(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)"], ["INSERT INTO orders VALUES (7)"], ["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
+    other = f.add("other", [depot], (1,))
+    f.settle()
+    other.rows("DELETE FROM defects")
+    f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
+
+
 @case("held", "SCHEMA-7")
 def cascade_reaches_children_that_are_older_than_a_renumbered_twin(f):
     """A twin came and was renumbered. The first row's old remarks still go with it, also in a transaction that makes its keys anew."""
