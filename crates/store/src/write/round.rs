@@ -20,6 +20,7 @@ use crate::write::room::{displace, displace_overfull};
 use crate::write::staged::{Prepared, Staged, child_of_any};
 use crate::{
     ColumnId, Document, Dot, NodeKey, Result, RowId, RowKey, ScopeId, ScopeSet, Snapshot, TableId,
+    WriterId,
 };
 
 /// A wave starts small and doubles while its rows turn out to be.
@@ -103,6 +104,8 @@ pub(crate) struct Round<'a> {
     new_children: BTreeMap<RowKey, Vec<RowKey>>,
     /// The places that rows have [given up](Self::give_way), each with the row that keeps it.
     vacated: Vec<((ScopeId, Dot), RowKey)>,
+    /// The places that the round has given to rows which it then changed again.
+    interim_places: Vec<(RowKey, (ScopeId, Dot))>,
     has_wanderers: bool,
     pub(crate) to_follow: Follow,
 }
@@ -120,6 +123,7 @@ impl<'a> Round<'a> {
             wave,
             new_children,
             vacated: Vec::new(),
+            interim_places: Vec::new(),
             has_wanderers,
             to_follow,
         }
@@ -143,6 +147,7 @@ impl<'a> Round<'a> {
     fn merge(&mut self, key: RowKey, change: Document, placer: &mut Placer) -> Result<()> {
         let (now, hidden) = (self.now, self.hidden());
         let holdings = &*without_hidden(self.holdings(), hidden);
+        self.note_interim_places(key, placer.writer())?;
         let document = &mut self.load(key)?.new;
         let location = document
             .location_cell()
@@ -159,6 +164,18 @@ impl<'a> Round<'a> {
                 .map(|cell| (cell.version, cell.value.clone()))
         {
             self.look_into(key);
+        }
+        Ok(())
+    }
+
+    /// To be called before the row `key` is changed. `writer` is the one whose places the round gives out.
+    fn note_interim_places(&mut self, key: RowKey, writer: WriterId) -> Result<()> {
+        let row = self.load(key)?;
+        let stored = row.stored.places();
+        for place @ (_, dot) in row.new.places() {
+            if dot.writer == writer && !stored.contains(&place) {
+                self.interim_places.push((key, place));
+            }
         }
         Ok(())
     }
@@ -268,6 +285,12 @@ impl<'a> Round<'a> {
                 .get(owner)
                 .is_none_or(|row| row.new.places().contains(place))
         });
+        // These were overwritten before they had an item. The removal shows a salvage that none has been lost.
+        for (key, (scope, place)) in self.interim_places {
+            if !self.rows[&key].new.places().contains(&(scope, place)) {
+                out.sink.delete(&keys::item(scope, place));
+            }
+        }
         let mut written = Vec::new();
         for (
             key,
