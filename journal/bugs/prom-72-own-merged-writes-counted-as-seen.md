@@ -5,13 +5,10 @@ a restored depot copies a table, gets a row of its own back from a tablet, and d
 
 **Cause.** A write counted as late only if another node had made it, since those of the node's own sessions count as seen. But a merge can bring writes under the node's own key.
 
-**Fix.** Within a transaction, only the writers of the present run are the node's own (`was_merged` in `tables/src/transaction/merges.rs`). The node may be restarted between a copy and a later drop, so
-the record of a copy now has its time. A write that the copy lacks is late if its writer's last commit was before that.
+**Fix.** A head that a folder has written itself is stored without a signature, and one that was merged has one. That tells the two apart (`is_local_write` in `store/src/read/ranges.rs`). A first fix went by
+the writers of the present run and the time of the copy. It still destroyed what a running clone wrote after the copy, and missed [PROM-74](prom-74-settled-own-commit-counted-as-seen.md).
 
-**Tests.** `drop_destroys_a_restored_depots_own_row`, `later_drop_destroys_a_restored_depots_own_row`, `cascade_fails_on_a_restored_depots_own_child`, and
+**Tests.** `drop_destroys_a_restored_depots_own_row`, `later_drop_destroys_a_restored_depots_own_row`, `later_drop_destroys_a_clones_newer_row`, `cascade_fails_on_a_restored_depots_own_child`, and
 `control_drop_lists_no_own_write_of_an_earlier_run`.
 
-**Cost.** The local record of a copy has one more field. After a restart, a drop can needlessly list the node's own writes that raced with the copy, or that it made with its clock set back.
-
-**What is left.** Between two transactions, a clone that writes after the copy looks like a later run of the node itself, and so does a lost run whose clock was fast. Telling them apart would take a
-local record of the folder's runs, which has not been tried. `later_drop_destroys_a_clones_newer_row` is expected to fail.
+**Cost.** If a node is restored from a backup between a copy and a drop, the drop also lists what the node itself wrote after the copy, since a backup's heads are signed.

@@ -7,7 +7,7 @@ import time
 from contextlib import contextmanager
 
 import psycopg
-from rig import LAN, Profile, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
 LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, speed int, unit text)", "INSERT INTO limits VALUES (1, 100, 'mph'), (2, 60, 'mph')"]
@@ -668,7 +668,6 @@ def later_drop_destroys_a_restored_depots_own_row(f):
     restored_depot_rebuilds(f, "", "")
 
 
-@expected_failure
 @case("loss", "PROM-72")
 def later_drop_destroys_a_clones_newer_row(f):
     """The same for a row that a clone of the depot writes after the copy."""
@@ -681,6 +680,31 @@ def later_drop_destroys_a_clones_newer_row(f):
     f.require(until(lambda: depot.one("SELECT count(*) FROM parts") == 2, 60), "set-up: the row did not arrive")
     depot.rows("DROP TABLE parts")
     f.expect(listed(depot), f"listed: the copy has {depot.rows('TABLE rebuilt')}, and nothing is listed")
+
+
+@case("loss", "PROM-74")
+def drop_destroys_an_own_commit_that_a_peer_settled(f):
+    """B14, D26: a strict depot copies a table. Its next commit is refused, and settled by its peer. That comes back before the drop."""
+    depot = f.add("depot")
+    depot.rows("CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts VALUES (1)")
+    writer = f.add("writer", [depot], flags=["--strict"])
+    f.settle()
+    for sql in "INSERT INTO parts VALUES (0) ON CONFLICT DO NOTHING", "CREATE TABLE IF NOT EXISTS rebuilt AS TABLE parts":
+        f.require(until(lambda: not writer.state(sql), 60), f"set-up: {sql} was refused")
+    f.require(until(lambda: not depot.rows("TABLE siding.in_doubt"), 60), "set-up: the copy is still in doubt")
+    link, states = writer.links["depot"], []
+    link.cut(up=False, down=True)
+    (client := threading.Thread(target=lambda: states.append(writer.state("INSERT INTO parts VALUES (2)")))).start()
+    until(lambda: depot.rows("TABLE siding.in_doubt") or states, 60, 0.01)
+    link.cut()
+    client.join()
+    if states != ["58000"] or not depot.rows("TABLE siding.in_doubt"):
+        raise Skip(f"the commit got {states}, and left no copy in doubt")
+    f.require(until(lambda: not depot.state("SELECT siding.settle(id, true) FROM siding.in_doubt"), 120), "set-up: it cannot be settled")
+    link.heal()
+    f.require(until(lambda: writer.rows("SELECT 1 FROM parts WHERE id = 2"), 60), "set-up: the row did not come back")
+    f.require(until(lambda: not writer.state("DROP TABLE IF EXISTS parts"), 60), "set-up: the drop was refused")
+    f.expect('"id": 2' in str(listed(writer)), f"listed: the copy has {writer.rows('TABLE rebuilt')}, and the node lists {listed(writer)}")
 
 
 @case("held")

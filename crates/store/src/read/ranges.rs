@@ -12,7 +12,7 @@ use crate::{
     Cell, Document, Documents, Dot, Error, FleetId, Head, Item, NodeId, Result, RowKey, ScopeId,
     Snapshot,
 };
-use crate::{Fingerprint, WriterId};
+use crate::{Fingerprint, Version, WriterId};
 
 /// How many rows [`Items`] reads at once.
 const ITEMS_AT_ONCE: usize = 256;
@@ -129,21 +129,37 @@ impl Snapshot {
 
     /// The node that wrote `cell`. Where the write came from a scope that is not held, the node that forwarded it.
     pub fn written_by(&self, document: &Document, cell: &Cell) -> Result<Option<NodeId>> {
-        let in_each_scope = |writer| {
-            document
-                .fragments()
-                .map(move |fragment| (fragment[0].scope, writer))
+        let found = self.head_of_author(document, cell)?;
+        Ok(found.map(|(head, _)| head.origin.node))
+    }
+
+    /// Whether `cell` was committed in this very folder, which is that of `node`.
+    ///
+    /// A merge can bring writes under the node's own key too: a clone's, those that a restore had lost, and a refused
+    /// strict commit that a peer has settled. The heads of the first two come signed, and no head covers the third.
+    pub fn is_local_write(&self, node: NodeId, document: &Document, cell: &Cell) -> Result<bool> {
+        let Some((head, write)) = self.head_of_author(document, cell)? else {
+            return Ok(false);
         };
-        let by_author = cell
-            .version
-            .sources()
-            .flat_map(|source| in_each_scope(source.author));
-        for (scope, writer) in by_author.chain([(cell.scope, cell.place.writer)]) {
-            if let Some(head) = self.head(scope, writer)? {
-                return Ok(Some(head.origin.node));
+        let is_own_head = head.origin.node == node && head.signature.is_none();
+        Ok(is_own_head && (head.origin.writer() == cell.place.writer || head.covers(write)))
+    }
+
+    /// A head of the writer that [`Self::written_by`] names, and the version that the write had before any conversion.
+    fn head_of_author(&self, document: &Document, cell: &Cell) -> Result<Option<(Head, Version)>> {
+        // Only the head of a scope that the transaction wrote is sure to cover it.
+        let scopes = || document.fragments().map(|fragment| fragment[0].scope);
+        for source in cell.version.sources() {
+            let mut heads = Vec::new();
+            for scope in scopes() {
+                heads.extend(self.head(scope, source.author)?);
+            }
+            if let Some(head) = heads.into_iter().max_by_key(|head| head.latest) {
+                return Ok(Some((head, source)));
             }
         }
-        Ok(None)
+        let forwarder = self.head(cell.scope, cell.place.writer)?;
+        Ok(forwarder.map(|head| (head, cell.version)))
     }
 
     fn add_up(

@@ -9,10 +9,10 @@
 
 use std::sync::Arc;
 
+use siding_store::DotSet;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
-use super::copies::SeenByCopy;
 use super::{Transaction, conversions};
 use crate::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
 use crate::errors::vanished;
@@ -148,7 +148,7 @@ impl Transaction {
         table: &Arc<Table>,
         rows: &Snapshot,
         kind: SweepKind,
-        copy: Option<Arc<SeenByCopy>>,
+        copy: Option<Arc<DotSet>>,
     ) {
         let was_used = copy.is_some() || self.reader.first_uses.lock().contains_key(&table.oid);
         let sweep = Sweep {

@@ -5,11 +5,10 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, Location, RowId, TableId};
+use siding_store::{ColumnId, DotSet, Location, RowId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility};
 
 use super::commit::SweepKind;
-use super::copies::SeenByCopy;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::conflicts::checks::Hearing;
@@ -300,7 +299,7 @@ impl Transaction {
     }
 
     /// The same, where `copy` is what an earlier transaction had seen when it copied them.
-    pub(super) fn remove_rows(&self, table: Oid, copy: Option<Arc<SeenByCopy>>) -> Result<()> {
+    pub(super) fn remove_rows(&self, table: Oid, copy: Option<Arc<DotSet>>) -> Result<()> {
         self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
         let table = self
             .catalog()
