@@ -616,6 +616,28 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
 
 
+@case("promise", "PROM-76")
+def cascade_fails_on_a_child_that_comes_back(f):
+    """D18, D41: a part has left a tablet's scope. It comes back, with the cells that it had, while the tablet's ON DELETE CASCADE waits in a trigger."""
+    depot, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY, region int)", "INSERT INTO assets VALUES (1, 1)",
+                           "CREATE TABLE parts (id int PRIMARY KEY, region int, asset int REFERENCES assets ON DELETE CASCADE)",
+                           "SELECT siding.set_scope_column('assets', 'region'), siding.set_scope_column('parts', 'region')", "INSERT INTO parts VALUES (1, 1, 1), (2, 1, 1)",
+                           "CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN OLD; END $$",
+                           "CREATE TRIGGER linger BEFORE DELETE ON parts FOR EACH ROW EXECUTE FUNCTION linger()")
+    depot.rows("UPDATE parts SET region = 2 WHERE id = 2")
+    f.sync()
+    states = []
+    with connect(tablet.port) as gate:
+        gate.execute("SELECT pg_advisory_lock(1)")
+        (statement := threading.Thread(target=lambda: states.append(tablet.state("DELETE FROM assets")))).start()
+        f.require(until(lambda: tablet.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60), "set-up: the trigger does not wait")
+        depot.rows("UPDATE parts SET region = 1 WHERE id = 2")
+        f.sync()
+    statement.join()
+    f.expect(states == [None], f"cascade: the DELETE got {states}")
+    f.expect('"id": 2' in str(listed(tablet)), f"listed: the tablet lists {listed(tablet)}")
+
+
 @expected_failure
 @case("wrong", "PROM-73")
 def update_is_listed_although_the_deletes_trigger_saw_it(f):
