@@ -639,6 +639,27 @@ def cascade_fails_on_a_child_that_comes_back(f):
 
 
 @expected_failure
+@case("wrong", "PROM-77")
+def scope_comes_back_without_the_tablets_own_write(f):
+    """D12: a tablet hands a scope over to one depot, and is given it back by another that lacks its last write. It must not show the older value."""
+    first = f.add("first")
+    first.run(["CREATE TABLE counters (id int PRIMARY KEY, region int, n int)", "SELECT siding.set_scope_column('counters', 'region')", "INSERT INTO counters VALUES (1, 1, 0), (2, 2, 0)"])
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [first, second], (1, 2))
+    f.settle()
+    counter = lambda: answer(tablet, "SELECT n FROM counters WHERE id = 1")  # noqa: E731
+    second.cut(), tablet.links["second"].cut()
+    tablet.rows("UPDATE counters SET n = n + 1 WHERE id = 1")
+    first.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.require(until(lambda: counter() == [] and first.one("SELECT sum(n) FROM counters") == 1, 60), "set-up: the scope was not handed over")
+    tablet.links["first"].cut(), tablet.links["second"].heal()
+    f.require(until(lambda: second.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'") == ["2"], 60), "set-up: the second depot has not heard")
+    second.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
+    until(counter, 60)
+    f.expect(counter() != [("0",)], "own-write: the tablet had set the counter to 1, and reads 0")
+
+
+@expected_failure
 @case("wrong", "PROM-73")
 def update_is_listed_although_the_deletes_trigger_saw_it(f):
     """D16: a transaction queries the parts, updates their asset and deletes it. A peer's update of a part comes before the delete, whose trigger stores it."""
