@@ -83,6 +83,27 @@ def control_lost_delete_of_unmoved_row(f):
     depot_restored_after_delete(f, 1)
 
 
+@case("held")
+def control_lost_transaction_of_one_scope_is_split_by_a_move(f):
+    """B10, D22, PROM-78: a depot's transaction stays in region 2, but a peer has moved one of its rows to region 1. The depot is restored, so only that row is left of it."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 2, 'open'), (2, 2, 'open')")
+    mover = f.add("mover", [depot], (1, 2))
+    f.settle()
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    mover.cut()
+    mover.rows("UPDATE defects SET region = 1 WHERE id = 1")
+    depot.rows("UPDATE defects SET note = 'mended'")
+    mover.heal(), f.sync()
+    mover.kill(), depot.kill(), shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    depot.start()
+    f.require(until(lambda: depot.one("SELECT count(*) FROM siding.peers WHERE held_back"), 60), "held: the depot holds nothing back")
+    f.expect(not depot.rows("SELECT id FROM defects WHERE note = 'mended'"), "whole: the depot shows half of the transaction")
+    depot.rows("SELECT siding.release('tablet')")
+    f.agree([depot, tablet], ["SELECT * FROM defects WHERE region = 1"])
+    f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
+
+
 def read_twice_across(f, migration):
     """A REPEATABLE READ transaction reads a table before and after a depot's transaction arrives. It may get 40001, and no other rows."""
     depot, tablet = f.pair(*LIMITS)

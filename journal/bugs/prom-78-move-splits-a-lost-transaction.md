@@ -1,0 +1,12 @@
+# PROM-78: a peer's move splits a lost transaction, and the fault run does not release it
+
+**How it showed.** In fault seed 300015, with 9 nodes, the depots held two tablets back for all of the 300 s, and said that a half in another scope was missing.
+
+**Cause.** The node was right. One depot deleted two tags of a row in region 2, inserted another, and wrote its mark there. Another depot moved the row to region 0, 0.4 s later. The first forwarded its deletes to region 0,
+where a tablet got them, and then its folder was put back. So the tablet had a part of a transaction whose rest was gone, which is [promised](../../docs/guarantees.md) to wait for `siding.release`.
+
+The fault run assumes that no half can be lost if that depot's clients keep to one scope. Only seeds that are multiples of 3 lose a depot's folder without a sync, and CI's seed is not one.
+
+**What was done.** Nothing in the node, since to go on unasked would show half a transaction. The fault run is unchanged too: to release whatever is held would hide the needless waits of PROM-4 and SYNC-52.
+
+**Test.** `control_lost_transaction_of_one_scope_is_split_by_a_move` shows the wait, the release and the entry.
