@@ -23,7 +23,7 @@ and `whatever_is_damaged_a_restored_depot_brings_no_deleted_row_back`, `salvage_
 
 **Cost.** Logins are refused for up to 10 s longer. The damaged files are read through once more, and their rows once again if the copy has missed deletes.
 
-**What is left of STORE-40.** Own writes still get new places if their head is unreadable, or if there is no live set: when a delete that the copy lacks may be lost, or when a row has no witness.
+**What is left of STORE-40.** Own writes still get new places if their head is unreadable, or if there is no live set: when a delete that the copy lacks may be lost, when a row inside a horizon is lost (STORE-60), or when a row has no witness.
 A mate can then wait until `siding.release`. `own_writes_keep_their_places_when_another_nodes_delete_is_lost` is expected to fail.
 A whole fix has the node tell its peers which places it has given up. That must count before the batch that brings it is applied, as only the membership does, and would let a thief add statements without end. It was not built.
 

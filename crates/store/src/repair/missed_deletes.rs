@@ -11,7 +11,7 @@
 //!
 //! If the row and the item are both in a gap, the row is alive unless the note names it. That does not follow if the copy
 //! has missed deletes of which the note knows nothing, and then there can be no live set. Nor can there if a delete that was
-//! not yet collected may be lost. The rows that the note names are then deleted anew.
+//! not yet collected may be lost, or a row that would then pass for collected. The rows that the note names are then deleted anew.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,7 +76,7 @@ impl MissedDeletes {
             let gone = witnesses.collected_places(scope, &writers, &deaths)?;
             missed.may_revive_rows |= gone.is_none();
             match gone {
-                Some(gone) if !witnesses.may_have_lost_a_delete(scope, &writers)? => {
+                Some(gone) if !witnesses.has_misleading_hole(scope, &writers)? => {
                     let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
                     missed.live_sets.push(live_set);
                 }
@@ -218,19 +218,25 @@ impl Witnesses<'_> {
         self.old_database.has_gap_in(keys::HEAD) && self.scopes_with_rows.get(&scope) != Some(&true)
     }
 
-    /// Whether a place that the copy lacks may have had a tombstone that cannot be read. A head that covers it would keep every
-    /// peer from sending it.
-    fn may_have_lost_a_delete(
+    /// Whether a place that the copy lacks has lost its cells, so that the heads would say something false of it.
+    ///
+    /// If it had a tombstone, a head that covers it keeps every peer from sending that. If it had a live row and is within the
+    /// horizon, this node's live sets would take the row from the peers that still have it.
+    fn has_misleading_hole(
         &self,
         scope: ScopeId,
         writers: &BTreeMap<WriterId, Reach>,
     ) -> Result<bool> {
         let (old_database, items) = (self.old_database, self.items);
-        if !old_database.has_gap_in(keys::GRAVE) {
-            return Ok(false);
-        }
         for (writer, reach) in writers {
-            for before in covered(self.copy, scope, *writer)?..reach.head {
+            let last = if old_database.has_gap_in(keys::GRAVE) {
+                reach.head
+            } else if old_database.has_gap_in(keys::DOCUMENT) {
+                reach.horizon.position
+            } else {
+                return Ok(false);
+            };
+            for before in covered(self.copy, scope, *writer)?..last {
                 let place = Dot::new(*writer, before + 1);
                 let is_accounted_for =
                     self.places.contains(scope, place) || old_database.collected.has(scope, place);
@@ -252,7 +258,8 @@ impl Witnesses<'_> {
         deaths: &DeathRecords,
     ) -> Result<Option<DotSet>> {
         let (old_database, mut gone) = (self.old_database, DotSet::default());
-        let is_absence_proof = !self.may_be_given_up(scope) && !self.may_have_holes;
+        // Without its heads, nothing tells how much of the scope the node had. It may have given it up, and got only some back.
+        let is_absence_proof = !old_database.has_gap_in(keys::HEAD) && !self.may_have_holes;
         let mut is_note_enough = true;
         for (writer, reach) in writers {
             let note = &old_database.collected;
