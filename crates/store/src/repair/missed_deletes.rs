@@ -34,14 +34,18 @@ pub(crate) struct Reach {
     pub(crate) horizon: Horizon,
     pub(crate) latest: u64,
     pub(crate) undecided: Vec<u64>,
+    /// Whether only the note tells that the lane was collected this far.
+    is_head_lost: bool,
 }
 
 /// What is to be done about the scopes in which a copy has missed collected deletes.
 #[derive(Default)]
 pub(crate) struct MissedDeletes {
     pub(crate) live_sets: Vec<LiveSet>,
-    /// Those of which no live set can be made.
-    pub(crate) doubted: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
+    /// Those that get no live set.
+    to_delete_again: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
+    /// Those of them whose heads would say something false.
+    pub(crate) doubted: BTreeSet<ScopeId>,
     /// Whether the copy may have collected rows that nothing here tells from live ones.
     pub(crate) may_revive_rows: bool,
 }
@@ -69,7 +73,8 @@ impl MissedDeletes {
         for (scope, writers) in scopes {
             if !witnesses.scopes_with_rows.contains_key(&scope) && witnesses.may_be_given_up(scope)
             {
-                missed.doubted.insert(scope, writers);
+                missed.doubted.insert(scope);
+                missed.to_delete_again.insert(scope, writers);
                 continue;
             }
             let deaths = DeathRecords::of_sorted(deaths.remove(&scope).unwrap_or_default());
@@ -77,11 +82,16 @@ impl MissedDeletes {
             missed.may_revive_rows |= gone.is_none();
             match gone {
                 Some(gone) if !witnesses.has_misleading_hole(scope, &writers)? => {
-                    let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
-                    missed.live_sets.push(live_set);
+                    // With no head to carry a delete's horizon, the peers would keep the row, and repair would bring it back.
+                    if !writers.values().any(|reach| reach.is_head_lost) {
+                        let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
+                        missed.live_sets.push(live_set);
+                        continue;
+                    }
                 }
-                _ => _ = missed.doubted.insert(scope, writers),
+                _ => _ = missed.doubted.insert(scope),
             }
+            missed.to_delete_again.insert(scope, writers);
         }
         Ok(missed)
     }
@@ -93,7 +103,7 @@ impl MissedDeletes {
         old_database: &DamagedDatabase,
         draft: &mut WriteSet,
     ) -> Result<()> {
-        for (&scope, writers) in &self.doubted {
+        for (&scope, writers) in &self.to_delete_again {
             let mut deleted = BTreeSet::new();
             for item in copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
                 let (place, key) = item?;
@@ -130,6 +140,7 @@ fn scopes_behind(
                 horizon: head.horizon,
                 latest: head.latest,
                 undecided: head.undecided,
+                is_head_lost: false,
             };
             all.entry(scope).or_default().insert(writer, reach);
         }
@@ -139,6 +150,7 @@ fn scopes_behind(
     for ((scope, writer), horizon) in old_database.collected.horizons() {
         if old_database.is_in_gap(&keys::head(scope, writer)) {
             let reach = all.entry(scope).or_default().entry(writer).or_default();
+            reach.is_head_lost = reach.horizon.position < horizon;
             reach.head = reach.head.max(horizon);
             reach.horizon.position = reach.horizon.position.max(horizon);
         }
