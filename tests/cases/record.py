@@ -70,6 +70,8 @@ SELECT siding.set_scope_parent('parts', 'asset'), siding.set_scope_parent('notes
 SELECT siding.set_attachment('photos', 'jpeg');
 CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'deleted %', to_jsonb(OLD); RETURN NULL; END $$;
 CREATE TRIGGER tell AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION tell();
+CREATE FUNCTION tell_code() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'renumbered %', NEW.uid; RETURN NULL; END $$;
+CREATE TRIGGER tell_code AFTER UPDATE ON notes FOR EACH ROW WHEN (OLD.code <> NEW.code) EXECUTE FUNCTION tell_code();
 ALTER TABLE duty ADD total bigint GENERATED ALWAYS AS (a + b) STORED;
 CREATE TABLE audit (txn bigint);
 CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO audit VALUES (NEW.txn); RETURN NULL; END $$;
@@ -381,7 +383,9 @@ def codes(t):
     elif choice < 7:
         field = ["code", "lo", "hi", rng.choice(["lo", "hi"]), "note"][choice - 2]
         row = t.one("codes", region, hot=1 if field in ("lo", "hi") else None)
+        t.sql.notices.clear()
         t.update("codes", row, **{field: {"code": code, "note": rng.choice([None, f"n{t.id}"])}.get(field, rng.randrange(30))})
+        t.event["cascaded"] = [int(n.split()[1]) for n in t.sql.notices if n.startswith("renumbered ")]
     elif choice == 7:
         t.insert("uses", region, code=code) if len(t.node.shown.get("uses", ())) < 8 else t.delete("uses", t.one("uses"))
     else:
@@ -600,6 +604,22 @@ class Load:
             sql("ROLLBACK")
         finally:
             self.log({**event, "t1": clock()})
+
+    def listen(self, sql, rng):
+        """Reads a table twice, and records whose values are new and whether siding_merges then named the table."""
+        table, heard = rng.choice(["assets", "parts", "codes", "uses", "photos", "refs", "duty", "later"]), set()
+        with Client(sql.node) as listener:
+            listener.conn.add_notify_handler(lambda notification: heard.add(notification.payload))
+            listener("LISTEN siding_merges")
+            stamps = lambda: {by for row in listener(scan(table)) for _, by in cells(table, row).values()}  # noqa: E731
+            before = stamps()
+            self.is_over.wait(rng.uniform(0.1, 1))
+            news = stamps() - before
+            for _ in range(20 * bool(news)):  # It counts answers and not seconds, since the node may be paused.
+                if table not in heard:
+                    time.sleep(0.1)
+                    listener("SELECT 1")
+            self.log({"e": "listen", **listener.who(), "t": clock(), "table": table, "news": [*news], "heard": table in heard})
 
     def forbidden(self, sql, rng):
         statement, state = rng.choice([*FORBIDDEN.items()])
@@ -1115,7 +1135,7 @@ class Run(Load, Faults):
             writers += [(node, "bulk", lambda s, r: self.request(s, r, bulk), 15 if self.opts.seed % 3 == 1 else 40)] * ("bulk" not in self.opts.without)
             writers += [(node, "schema", lambda s, r: self.request(s, r, schema), 4)] * (node.name in ["depot1", "depot2"] + ["depot3"] * (self.opts.seed % 2) and "schema" not in self.opts.without)
             writers += [(node, "migrate", self.migrate, 5)] * (not node.scopes and "migrate" not in self.opts.without)
-            writers += [(node, "reader", self.snapshot, 0.4), (node, "linger", self.linger, 1)]
+            writers += [(node, "reader", self.snapshot, 0.4), (node, "linger", self.linger, 1), (node, "listener", self.listen, 2)]
             readers += [(node, "asker", self.ask, 1.5)]
         threads = [threading.Thread(target=self.each, args=args, daemon=True) for args in writers]
         threads += [threading.Thread(target=self.hurt, args=(i,), daemon=True) for i in range(self.rng.choice([2, 3, 4]))]
@@ -1250,6 +1270,10 @@ class Checker:
                     self.writes[w["uid"], field][t["id"]] = (value, saw, w)
         self.finals, self.first_shown = {}, {}
         self.new_codes = {tuple(t["new_code"]) for t in self.txns.values() if "new_code" in t and t["outcome"] != "no"}
+        self.cascades = defaultdict(list)
+        for t in self.txns.values():
+            for uid in t.get("cascaded", ()):
+                self.cascades[uid].append(t)
         for step in self.snapshots, self.answers, self.after_loss, self.lost_updates, self.dropped_columns, self.calls, self.open_transactions, self.photographs, self.lost_attachments, self.agreement:
             step()
 
@@ -1454,6 +1478,10 @@ class Checker:
             self.figures[f"reached_depot {'true' if e['at_once'] else 'false'} on hearing of a depot {e['why']}"] += 1
             if "depots" in e and all(d and d["lacks"] for d in e["depots"]):
                 self.broke("D7 D53", f"{e['node']} had heard that its depot was {e['why']}, and reached_depot() was true of {self.name(e['txn'])}, which no depot showed")
+        for e in self.of["listen"]:
+            if merged := [txn for txn in e["news"] if txn in self.txns and self.txns[txn]["node"] != e["node"]]:
+                self.figures["merges that must be notified"] += 1
+                e["heard"] or self.broke("D53", f"{e['node']} at {e['t']:.2f} showed {self.name(merged[0])} in {e['table']}, and siding_merges did not say so")
         for e in self.of["forbidden"]:
             self.figures["forbidden statements"] += 1
             e["got"] == e["wanted"] or self.broke("D18", f"{e['node']} answered {e['got']} to {e['sql']}")
@@ -1681,7 +1709,9 @@ class View:
         for kind, table, *_, data, _ in s["conflicts"]:
             self.c.figures[f"listed {kind}"] += 1
             # A client's change of a note's parent is listed, with the code that it gave, if a cascade has overwritten it.
-            is_overwritten = (kind, table) == ("schema", "notes") and (json.loads(data)["uid"], json.loads(data)["code"]) in self.c.new_codes
+            note = json.loads(data) if (kind, table) == ("schema", "notes") else None
+            is_overwritten = note and (note["uid"], note["code"]) in self.c.new_codes and any(map(self.may_show, self.c.cascades[note["uid"]]))
+            self.c.figures["listed under a cascade"] += bool(is_overwritten)
             if kind == "schema" and table != "extras" and not is_overwritten:
                 self.broke("D26", f"a value that fits is listed as schema: {table} {data}", (kind, table, data[:30]))
 
@@ -1749,6 +1779,12 @@ def corruptions(events):
     def newer_edition(es):
         last_read(es)[1] = [[uid, str(uid + 10**8), 10**8] for uid, _, _ in last_read(es)[1]]
 
+    def list_without_cascade(es):
+        uid, code = first("txn", lambda t: "new_code" in t and t["outcome"] == "yes")(es)["new_code"]
+        for t in [t for t in es if uid in t.get("cascaded", ())]:
+            t["cascaded"].remove(uid)
+        first("snapshot", lambda s: s["final"])(es)["conflicts"].append(["schema", "notes", None, "0", json.dumps({"uid": uid, "code": code}), "depot1"])
+
     strict, free = acked("pulse", lambda t: t["node"] == "strict"), acked("pulse", lambda t: t["node"] != "strict")
 
     def delay(es, t, seconds):
@@ -1768,6 +1804,7 @@ def corruptions(events):
         ("D17", "broken checks are not listed", lambda es: unlist(es, "check")),
         ("D17", "NULLs are not listed", lambda es: unlist(es, "not_null")),
         ("D16", "lost updates are not listed", lambda es: unlist(es, "update_delete")),
+        ("D26", "a new parent is listed, and no cascade overwrote it", list_without_cascade),
         ("B14", "a refused commit is visible", lambda es: strict(es).update(outcome="no", state="58000")),
         ("B14", "a strict commit succeeds while cut off", cut_strict),
         ("D35", "a strict commit goes with its folder", confirm_lost),
@@ -1784,6 +1821,7 @@ def corruptions(events):
         ("B9", "an open transaction finds a swapped table empty", lambda es: last_read(es)[1].clear()),
         ("B9", "an open snapshot shows a later migration", newer_edition),
         ("D18", "a statement breaks a constraint", lambda es: first("forbidden", bool)(es).update(got="success")),
+        ("D53", "merges are not notified", lambda es: [e.update(heard=False) for e in es if e["e"] == "listen"]),
         ("D46", "a trigger fires on a merge", lambda es: first("snapshot", bool)(es).update(derived=[0, 1])),
         ("D8", "wait_for_sync lies", lambda es: first("wait_for_sync", lambda e: e["answers"][0])(es)["answers"][0].update(lacks=[min(txns) * 4])),
         ("D31", "an attachment has other bytes", lambda es: first("look", lambda e: e.get("found") and e["field"] == "jpeg")(es)["found"][0].__setitem__(2, "0")),
