@@ -58,6 +58,32 @@ impl DotSet {
         }
     }
 
+    pub(crate) fn remove_range(&mut self, lane: Lane, from: Seq, to: Seq) {
+        if from >= to {
+            return;
+        }
+        // Cut each range that overlaps it, from the last backwards.
+        while let Some((start, end)) = self.last_starting_by(lane, to - 1) {
+            if end <= from {
+                break;
+            }
+            self.ranges.remove(&(lane, start));
+            if to < end {
+                self.ranges.insert((lane, to), end);
+            }
+            if start < from {
+                self.ranges.insert((lane, start), from);
+            }
+        }
+    }
+
+    /// Takes out the places that `other` has in `lane`.
+    pub(crate) fn remove_lane_of(&mut self, other: &Self, lane: Lane) {
+        for (from, to) in other.ranges_of(lane) {
+            self.remove_range(lane, from, to);
+        }
+    }
+
     pub fn contains(&self, scope: ScopeId, Dot { writer, position }: Dot) -> bool {
         position > 0 && self.contains_range((scope, writer), position - 1, position)
     }
@@ -134,6 +160,25 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn it_lacks_what_was_taken_out(
+            changes in prop::collection::vec((any::<bool>(), 0..30u64, 0..9u64), 0..12)
+        ) {
+            let (mut places, mut expected) = (DotSet::default(), BTreeSet::new());
+            let lane = (ScopeId::GLOBAL, WriterId(1));
+            for (is_insert, from, length) in changes {
+                let range = from + 1..=from + length;
+                if is_insert {
+                    places.insert_range(lane, from, from + length);
+                    expected.extend(range);
+                } else {
+                    places.remove_range(lane, from, from + length);
+                    expected.retain(|position| !range.contains(position));
+                }
+            }
+            prop_assert!(places.each().map(|(_, place)| place.position).eq(expected));
+        }
+
         #[test]
         fn it_is_the_set_of_what_was_put_in(
             ranges in prop::collection::vec((0..2u64, 0..30u64, 0..6u64), 0..12)

@@ -248,15 +248,9 @@ impl Witnesses<'_> {
             } else {
                 return Ok(false);
             };
-            for before in covered(self.copy, scope, *writer)?..last {
-                let place = Dot::new(*writer, before + 1);
-                let is_accounted_for =
-                    self.places.contains(scope, place) || old_database.collected.has(scope, place);
-                let may_have_item = items.present.contains(scope, place)
-                    || items.are_silent_on(old_database, scope, place);
-                if may_have_item && !is_accounted_for {
-                    return Ok(true);
-                }
+            let range = ((scope, *writer), covered(self.copy, scope, *writer)?, last);
+            if !items.missing(old_database, range, &self.places).is_empty() {
+                return Ok(true);
             }
         }
         Ok(false)

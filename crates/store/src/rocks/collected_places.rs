@@ -21,7 +21,7 @@ use roaring::RoaringTreemap;
 use crate::bytes::{Reader, put_sized, put_varint};
 use crate::rocks::data_directory::Folder;
 use crate::rocks::log_files::read_around_bad_sectors;
-use crate::{Document, Dot, Result, ScopeId, Seq, Snapshot, WriterId};
+use crate::{Document, Dot, DotSet, Result, ScopeId, Seq, Snapshot, WriterId};
 
 const COLLECTED: &str = "COLLECTED";
 /// The records are joined into one when they have added this much, and as much as the last such one took.
@@ -146,6 +146,16 @@ impl CollectedPlaces {
     pub(crate) fn names(&self, document: &Document) -> bool {
         let mut places = document.places().into_iter();
         places.any(|(scope, place)| self.has(scope, place))
+    }
+
+    /// Takes out of `places` those that this names in `lane`, as far as the position `last`.
+    pub(crate) fn remove_from(&self, places: &mut DotSet, lane: Lane, last: Seq) {
+        let Some(entry) = self.0.get(&lane).filter(|_| !places.is_empty()) else {
+            return;
+        };
+        for position in entry.positions.iter().take_while(|it| *it <= last) {
+            places.remove_range(lane, position - 1, position);
+        }
     }
 
     pub(crate) fn has(&self, scope: ScopeId, place: Dot) -> bool {

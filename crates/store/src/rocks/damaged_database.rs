@@ -24,7 +24,7 @@ use crate::rocks::log_files::{
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
-use crate::{Document, Fingerprint, Result};
+use crate::{Document, Dot, DotSet, Fingerprint, Result, ScopeId, Seq, WriterId};
 
 pub(crate) struct DamagedDatabase {
     /// In the order of their numbers. With each, the sequence number of all of its changes if they have only one.
@@ -168,6 +168,32 @@ impl DamagedDatabase {
         let stored = Shape::of(key).map_or(key, |shape| shape.bucket_of(key));
         let is_in_gap = |key: &[u8]| self.has_gap_between(key, key);
         is_in_gap(stored) || Window::of_row(key).is_some_and(|window| is_in_gap(window.key()))
+    }
+
+    /// The places of `lane`, after `from` and up to `to`, whose items lie in a gap. A peer can claim any number of places,
+    /// so they are not looked at one by one.
+    pub(crate) fn places_in_gaps(&self, lane: (ScopeId, WriterId), from: Seq, to: Seq) -> DotSet {
+        let shape = Shape::of(&[keys::ITEM]).expect("items are packed");
+        // The last position whose bucket is such, as are those of all before it.
+        let last_that = |is_such: &dyn Fn(&[u8]) -> bool| {
+            let (mut low, mut high) = (from, to);
+            while low < high {
+                let middle = high - (high - low) / 2;
+                let item = keys::item(lane.0, Dot::new(lane.1, middle));
+                if is_such(shape.bucket_of(&item)) {
+                    low = middle;
+                } else {
+                    high = middle - 1;
+                }
+            }
+            low
+        };
+        let mut places = DotSet::default();
+        for (gap, _) in &self.gaps {
+            let before = last_that(&|bucket| bucket < &gap.first[..]);
+            places.insert_range(lane, before, last_that(&|bucket| bucket <= &gap.last[..]));
+        }
+        places
     }
 
     /// Whether `document`, which a scan has found at `key`, shows only because the removal of its collected row is lost.
