@@ -18,7 +18,7 @@ And the salvage took the first whole copy, however old.
 - Where no live set can be made, the heads are left out as before, and the rows that the note names are deleted anew. If others may be back, a loss is listed.
 - If rows are unreadable and the copy is short of what the damaged database had from other nodes, the node waits up to 10 s for it to catch up.
 
-**Tests.** `mate_waits_for_places_that_a_salvage_gave_up`, `mending_from_a_restored_depot_revives_a_collected_row`, `mending_from_a_depot_that_is_catching_up_lists_a_false_loss` (by hand),
+**Tests.** `mate_waits_for_places_that_a_salvage_gave_up`, `mending_from_a_restored_depot_revives_a_collected_row`, `mending_from_a_depot_that_is_catching_up_lists_a_false_loss`,
 and `whatever_is_damaged_a_restored_depot_brings_no_deleted_row_back`, `salvage_removes_*` and `salvage_does_not_vouch_for_a_row_whose_delete_is_lost` in `store/tests/store/damage.rs`.
 
 **Cost.** Logins are refused for up to 10 s longer. The damaged files are read through once more, and their rows once again if the copy has missed deletes.
@@ -27,4 +27,4 @@ and `whatever_is_damaged_a_restored_depot_brings_no_deleted_row_back`, `salvage_
 A mate can then wait until `siding.release`. `own_writes_keep_their_places_when_another_nodes_delete_is_lost` is expected to fail.
 A whole fix has the node tell its peers which places it has given up. That must count before the batch that brings it is applied, as only the membership does, and would let a thief add statements without end. It was not built.
 
-**What is left of STORE-50.** A copy that has not caught up after 10 s is taken as it is, and what it lacks and cannot be read is listed. The fault run would count that as a false listing.
+**What was left of STORE-50** is [STORE-63](store-63-a-copy-that-stays-behind.md).

@@ -472,17 +472,15 @@ def mending_from_a_restored_depot_revives_a_collected_row(f):
     f.expect(not listed(depot), f"listed: {listed(depot)}")
 
 
-@by_hand("the other depot must come back within the ten seconds that the tablet waits")
-@case("wrong", "STORE-50")
-def mending_from_a_depot_that_is_catching_up_lists_a_false_loss(f):
-    """A tablet cannot read some rows that its restored depot lacks too. Another depot brings them three seconds later."""
+def mend_from_a_depot_that_is_behind(f, writer, seconds):
+    """A tablet cannot read some rows that its restored depot lacks too. Another depot brings them after so many seconds."""
     founder = f.add("founder")
     founder.run(READINGS)
     depot = f.add("depot", [founder])
     tablet = f.add("tablet", [depot], (1,))
     f.settle()
     back_up(f, depot)
-    founder.rows(insert(1, 20000))
+    {"founder": founder, "tablet": tablet}[writer].rows(insert(1, 20000))
     f.sync()
     tablet.stop()
     depot.cut()
@@ -490,8 +488,27 @@ def mending_from_a_depot_that_is_catching_up_lists_a_false_loss(f):
     flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
     spoil_list(tablet)
     tablet.start(wait=False)
-    time.sleep(3)
+    until(lambda: "salvaged the rows" in log(tablet), seconds)
     depot.heal()
+    depot.state("SELECT siding.sync_now()")
     is_mended(f, tablet)
     f.expect("has_losses=false" in log(tablet), "listed-rightly: the salvage lists rows as lost that the founder has")
     comes_to(f, "durable", tablet, "SELECT count(*) FROM readings", [("20000",)])
+
+
+@case("wrong", "STORE-50")
+def mending_from_a_depot_that_is_catching_up_lists_a_false_loss(f):
+    """A tablet cannot read some rows that its restored depot lacks too. Another depot brings them three seconds later."""
+    mend_from_a_depot_that_is_behind(f, "founder", 3)
+
+
+@case("wrong", "STORE-63")
+def mending_from_a_depot_that_stays_behind_lists_a_false_loss(f):
+    """The same, 20 seconds later."""
+    mend_from_a_depot_that_is_behind(f, "founder", 20)
+
+
+@case("wrong", "STORE-63")
+def mending_lists_own_delivered_rows_as_lost(f):
+    """The same with rows that the tablet itself has written and delivered."""
+    mend_from_a_depot_that_is_behind(f, "tablet", 8)

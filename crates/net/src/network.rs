@@ -91,6 +91,8 @@ pub struct CopyProgress {
     pub rows: u64,
     /// Whether all rows of a batch are here, and it is being merged or its large values fetched.
     pub is_merging: bool,
+    /// Whether a whole copy is here, and is being given a limited time to catch up.
+    pub awaits_newer: bool,
     pub lacks_room: bool,
 }
 
@@ -288,7 +290,10 @@ impl Network {
 
     /// How the new copy of a damaged database is coming along.
     pub fn copy_progress(&self) -> CopyProgress {
-        let mut progress = CopyProgress::default();
+        let mut progress = CopyProgress {
+            awaits_newer: self.node.catch_up.awaits_newer_copy(),
+            ..CopyProgress::default()
+        };
         for connection in self.node.connections() {
             let status = connection.status();
             progress.lacks_room |= status.out_of_room;

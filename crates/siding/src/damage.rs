@@ -108,15 +108,16 @@ impl CopyWatch {
     }
 
     fn has_stalled(&mut self, progress: &CopyProgress) -> bool {
-        if progress.rows > self.rows || progress.is_merging {
+        // Merging what has come needs no link, and the wait for a newer copy has its own limit.
+        let is_busy = progress.is_merging || progress.awaits_newer;
+        if progress.rows > self.rows || is_busy {
             self.advanced_at = Instant::now();
         }
         self.rows = progress.rows;
         self.heard_at = self
             .heard_at
             .max(progress.heard_at.unwrap_or(self.heard_at));
-        // Merging what has come needs no link.
-        if progress.is_merging {
+        if is_busy {
             self.heard_at = Instant::now();
         }
         let has_no_other_source = progress.lacks_room && progress.heard_at.is_none();

@@ -43,9 +43,10 @@ const LONGEST_CALL: Duration = Duration::from_secs(2);
 const RETURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long it waits for one that is connected and sends nothing, which may be stuck or lying.
 const STALL_PATIENCE: Duration = Duration::from_secs(30);
-/// How long a damaged node waits for a copy that is older than its damaged database to catch up. It must be less than the
-/// silence after which the node gives its mending up.
+/// How long a damaged node waits for a copy that is older than its damaged database to catch up.
 const OLD_COPY_PATIENCE: Duration = Duration::from_secs(10);
+/// How long it waits if the copy lacks what it cannot read, and a depot that may have that is out of its reach.
+const ABSENT_DEPOT_PATIENCE: Duration = Duration::from_secs(60);
 /// So many bytes on a connection are progress. An idle one takes many minutes over them, and the slowest link seconds.
 const LEAST_PROGRESS_BYTES: u64 = 8 << 10;
 /// After this node has given a scope up, its sessions may take this long to show that their batches are held no more.
@@ -83,6 +84,10 @@ struct State {
     copied_at: Option<Instant>,
     /// See [`Store::shared_before_damage`]. It is read once.
     shared_before_damage: Option<Vec<Dependency>>,
+    /// See [`Store::last_unreadable_places`]. It is read once, and only for a copy that is known to be old.
+    last_unreadable_places: Option<Vec<Dependency>>,
+    /// Whether the salvage waits only for the copy to catch up.
+    awaits_newer_copy: bool,
     /// Why queries are not answered yet. Once this is `None`, it stays so.
     waiting: Option<String>,
     /// When catching up last got further, and the rows that had then come.
@@ -115,6 +120,8 @@ impl CatchUp {
             was_old: false,
             copied_at: None,
             shared_before_damage: None,
+            last_unreadable_places: None,
+            awaits_newer_copy: false,
             waiting: Some("it is starting".to_owned()),
             advanced_at: None,
             rows_received: 0,
@@ -137,6 +144,10 @@ impl CatchUp {
 
     pub fn is_joining(&self) -> bool {
         !self.state.lock().has_first_copy
+    }
+
+    pub fn awaits_newer_copy(&self) -> bool {
+        self.state.lock().awaits_newer_copy
     }
 
     pub fn is_restored(&self) -> bool {
@@ -272,10 +283,12 @@ impl Node {
         }
         let (connections, was_behind) = (self.connections(), state.saved.behind);
         let suppliers = self.suppliers(&mut state, &connections);
-        let has_copy = !state.has_first_copy
+        let has_whole_copy = !state.has_first_copy
             && self.has_whole_copy(&suppliers)?
-            && !self.awaits_better_copy(&mut state)
-            && !self.awaits_newer_copy(&mut state)?;
+            && !self.awaits_better_copy(&mut state);
+        state.awaits_newer_copy =
+            has_whole_copy && self.awaits_newer_copy(&mut state, &connections)?;
+        let has_copy = has_whole_copy && !state.awaits_newer_copy;
         if has_copy && self.store.needs_salvage() {
             // In case the node stops before it has handed over what the salvage takes back.
             local::write(&self.store, local::JOINING, &true)?;
@@ -444,7 +457,11 @@ impl Node {
 
     /// The copy may be from a depot that was restored and has yet to catch up. A salvage would then list as lost what other
     /// nodes have.
-    fn awaits_newer_copy(&self, state: &mut MutexGuard<'_, State>) -> Result<bool> {
+    fn awaits_newer_copy(
+        &self,
+        state: &mut MutexGuard<'_, State>,
+        connections: &[Arc<Connection>],
+    ) -> Result<bool> {
         let Some(copied_at) = state.copied_at.filter(|_| self.store.needs_salvage()) else {
             return Ok(false);
         };
@@ -452,19 +469,44 @@ impl Node {
             let shared = MutexGuard::unlocked(state, || self.store.shared_before_damage())?;
             state.shared_before_damage = Some(shared);
         }
-        if copied_at.elapsed() > OLD_COPY_PATIENCE {
+        let waited = copied_at.elapsed();
+        let is_old = self.is_short_of(state.shared_before_damage.iter().flatten())?;
+        if is_old && waited <= OLD_COPY_PATIENCE {
+            return Ok(true);
+        }
+        // A restored depot may lack nothing but this node's own writes, which no head tells from undelivered ones.
+        let may_catch_up = is_old || connections.iter().any(|it| self.is_on_old_folder(it));
+        if !may_catch_up || waited > ABSENT_DEPOT_PATIENCE || !self.has_absent_depot(connections) {
             return Ok(false);
         }
+        if state.last_unreadable_places.is_none() {
+            let places = MutexGuard::unlocked(state, || self.store.last_unreadable_places())?;
+            state.last_unreadable_places = Some(places);
+        }
+        self.is_short_of(state.last_unreadable_places.iter().flatten())
+    }
+
+    fn is_short_of<'a>(&self, needs: impl Iterator<Item = &'a Dependency>) -> Result<bool> {
         let copy = self.store.snapshot();
-        for shared in state.shared_before_damage.iter().flatten() {
-            let covered = copy
-                .head(shared.scope, shared.writer)?
-                .map_or(0, |head| head.position);
-            if covered < shared.position && copy.holdings().contains(shared.scope) {
+        for need in needs {
+            let head = copy.head(need.scope, need.writer)?;
+            let covered = head.map_or(0, |head| head.position);
+            if covered < need.position && copy.holdings().contains(need.scope) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    fn is_on_old_folder(&self, connection: &Connection) -> bool {
+        let restored_run = local::read(&self.store, &local::restored_key(connection.peer));
+        restored_run.is_ok_and(|run| run == Some(connection.run.id))
+    }
+
+    fn has_absent_depot(&self, connections: &[Arc<Connection>]) -> bool {
+        let is_present = |node| node == self.id || connections.iter().any(|it| it.peer == node);
+        let mut members = self.authority.members().into_iter();
+        members.any(|(node, scopes)| scopes == ScopeSet::Everything && !is_present(node))
     }
 
     fn describe_join(&self) -> String {
