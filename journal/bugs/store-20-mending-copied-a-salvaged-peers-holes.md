@@ -12,10 +12,10 @@ database had seen every collected delete. Repair then takes the rows on to the f
 **Cost.** While any loss is listed, a salvage reads its rows once more, and looks each up in the copy.
 
 **Two remainders, fixed later.** The holes were still copied if the fleet had collected a delete that the damaged node never saw, since a lost row then looked like a collected one.
-And the entry stayed although the rows were back. So an entry now has the places of its lost writes (`repair/losses.rs`). A row whose insert is among them is let through, unless some of the entry's writes have come back before, and so may have been deleted since.
+And the entry stayed although the rows were back. So an entry now has the places of its lost writes (`repair/losses.rs`). A row whose insert is among them is let through. Since [STORE-66](store-64-lost-rows-passed-for-collected.md) that goes by a row in its own scope, and not by the entry.
 An entry is no longer listed once all of those places have their items again, which the damaged node looks at after each repair, and another node after its own salvage.
 The tests are `mending_copies_holes_after_a_missed_collection`, `rows_that_came_back_stay_listed_as_lost`, `rows_that_repair_brought_back_stay_listed_as_lost` and
-`mending_fills_holes_whose_entry_was_dismissed`. The entry has up to three more cells, and a few bytes for each run of neighbouring places.
+`mending_fills_holes_whose_entry_was_dismissed`. The entry has up to two more cells, and a few bytes for each run of neighbouring places.
 
 **What is left.** Both need the lost places, which are unknown if the items were lost with the rows, and are not kept beyond 20,000 runs. The entry then stays until it is dismissed.
 So it does if a lost write is overwritten or collected before the last has come back. In each case the loss stays listed, and the rows that were not let through are still in `salvaged-*`.

@@ -512,3 +512,23 @@ def mending_from_a_depot_that_stays_behind_lists_a_false_loss(f):
 def mending_lists_own_delivered_rows_as_lost(f):
     """The same with rows that the tablet itself has written and delivered."""
     mend_from_a_depot_that_is_behind(f, "tablet", 8)
+
+
+@case("loss", "STORE-64")
+def salvaged_depot_takes_the_last_copies_from_an_offline_tablet(f):
+    """The only depot collects a delete while its tablet is away, and then loses some rows. The tablet's copies must be kept."""
+    flags = ["--collect-every-ms", "100"]
+    depot, tablet = f.pair(*READINGS, insert(1, 20001), flags=flags)
+    back_up(f, tablet)
+    collect(f, depot, "id = 20001")
+    tablet.cut()
+    restore(f, tablet)
+    depot.stop()
+    flip(tables(depot)[-1], tables(depot)[-1].stat().st_size // 10)
+    f.require("incomplete" in salvage(f, depot).stdout, "set-up: no row was lost")
+    depot.start()
+    tablet.heal()
+    f.sync()
+    for node in tablet, depot:
+        comes_to(f, "durable", node, "SELECT count(*), max(id) FROM readings", [("20000", "20000")])
+        comes_to(f, "listed-rightly", node, "SELECT kind FROM siding.conflicts", [])

@@ -1,6 +1,7 @@
 //! Finding and repairing damage.
 
 pub(crate) mod check;
+mod holes;
 pub(crate) mod losses;
 pub(crate) mod missed_deletes;
 pub(crate) mod reprieve;

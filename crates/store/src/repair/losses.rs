@@ -3,11 +3,10 @@
 //! ```text
 //! row: named after the node, its replacement and the table     LOSS        a `Loss`
 //!                                                              PLACES      those of its writes, unless they are too many
-//!                                                              FOUND       present once a node has had some of them again
-//!                                                              RECOVERED   the same for all of them
+//!                                                              RECOVERED   present once a node has had all of them again
 //! ```
 //!
-//! As with lost blobs, any member can write an entry. So the list is only shown, and tells a salvage which rows to keep.
+//! Any member can write an entry, so the list is only shown. Which rows to keep is told by the holes (`holes.rs`).
 
 use std::collections::BTreeMap;
 
@@ -21,8 +20,7 @@ use crate::{
 pub(crate) const LOSSES: TableId = TableId(25);
 const LOSS: ColumnId = ColumnId::FIRST_USER;
 const PLACES: ColumnId = ColumnId(LOSS.0 + 1);
-const FOUND: ColumnId = ColumnId(LOSS.0 + 2);
-const RECOVERED: ColumnId = ColumnId(LOSS.0 + 3);
+const RECOVERED: ColumnId = ColumnId(LOSS.0 + 2);
 /// An entry names this many of its rows at most, since every node keeps it.
 const NAMED_ROWS_MAX: usize = 1000;
 /// The same for its ranges of places, which take a few bytes each.
@@ -73,6 +71,15 @@ impl Losses {
         self.0.values().map(|missed| missed.count).sum()
     }
 
+    /// The places of the writes whose rows are known.
+    pub(crate) fn places(&self) -> DotSet {
+        let mut places = DotSet::default();
+        for missed in self.0.values() {
+            places.insert_all(&missed.places);
+        }
+        places
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -90,30 +97,19 @@ impl Snapshot {
         self.row_count(LOSSES) > 0
     }
 
-    /// The places of those [`Self::losses`] of which nothing has been found. Nobody can have deleted their rows since.
-    pub(crate) fn lost_places(&self) -> Result<DotSet> {
-        let mut all = DotSet::default();
-        for (_, entry, _) in self.loss_entries()? {
-            if entry.cell(FOUND).is_none() {
-                all.insert_all(&places_in(&entry));
-            }
-        }
-        Ok(all)
-    }
-
-    /// Whether any of `places` has an item, and whether all have.
-    fn has_items_at(&self, places: &DotSet) -> Result<(bool, bool)> {
-        let (mut has_any, mut has_all) = (false, true);
+    /// Whether there are any `places`, and each has an item.
+    fn has_items_at(&self, places: &DotSet) -> Result<bool> {
         for ((scope, writer), from, to) in places.ranges() {
             let mut count = 0;
             for item in self.item_keys(scope, Dot::new(writer, from + 1)..=Dot::new(writer, to)) {
                 item?;
                 count += 1;
             }
-            has_any |= count > 0;
-            has_all &= count == to - from;
+            if count < to - from {
+                return Ok(false);
+            }
         }
-        Ok((has_any, has_any && has_all))
+        Ok(!places.is_empty())
     }
 
     fn loss_entries(&self) -> Result<Vec<(RowKey, Document, Loss)>> {
@@ -142,15 +138,10 @@ impl Store {
     pub(crate) fn unlist_recovered(&self, chosen: impl Fn(&Loss) -> bool) -> Result<()> {
         let snapshot = self.snapshot();
         for (key, entry, loss) in snapshot.loss_entries()? {
-            if !chosen(&loss) {
-                continue;
-            }
-            let (has_any, has_all) = snapshot.has_items_at(&places_in(&entry))?;
-            if has_all || (has_any && entry.cell(FOUND).is_none()) {
-                let column = if has_all { RECOVERED } else { FOUND };
+            if chosen(&loss) && snapshot.has_items_at(&places_in(&entry))? {
                 let mut write_set = self.draft(&snapshot);
                 write_set.skip_gate();
-                write_set.update(key, &entry, Location::GLOBAL, [(column, [1])])?;
+                write_set.update(key, &entry, Location::GLOBAL, [(RECOVERED, [1])])?;
                 self.commit(write_set)?;
             }
         }
