@@ -23,8 +23,8 @@ use crate::repair::salvage::Items;
 use crate::rocks::damaged_database::DamagedDatabase;
 use crate::rocks::keys;
 use crate::{
-    ColumnId, Document, Dot, DotSet, Horizon, LiveSet, Result, RowKey, ScopeId, Seq, Snapshot,
-    TableId, WriteSet, WriterId,
+    ColumnId, Document, Dot, DotSet, Horizon, LiveSet, Result, RowId, RowKey, ScopeId, Seq,
+    Snapshot, TableId, WriteSet, WriterId,
 };
 
 /// How far the damaged database had come in one lane.
@@ -66,7 +66,7 @@ impl MissedDeletes {
             items,
             places: DotSet::default(),
             scopes_with_rows: BTreeMap::new(),
-            may_have_holes: false,
+            may_have_holes: may_hide_holes(old_database),
         };
         witnesses.read_rows()?;
         let mut deaths = death_records(old_database)?;
@@ -169,6 +169,12 @@ fn scopes_behind(
     Ok(behind)
 }
 
+/// Whether the damage may have taken rows with no gap to show for it, or the entry of an earlier salvage that did.
+fn may_hide_holes(old_database: &DamagedDatabase) -> bool {
+    let entry = |row| keys::row(keys::DOCUMENT, RowKey::new(LOSSES, RowId(row)));
+    old_database.may_lack_tables || old_database.has_gap_between(&entry(0), &entry(u128::MAX))
+}
+
 fn covered(copy: &Snapshot, scope: ScopeId, writer: WriterId) -> Result<Seq> {
     Ok(copy.head(scope, writer)?.map_or(0, |head| head.position))
 }
@@ -193,7 +199,7 @@ struct Witnesses<'a> {
     places: DotSet,
     /// The scopes of those, and whether any of a scope's rows is outside the gaps.
     scopes_with_rows: BTreeMap<ScopeId, bool>,
-    /// Whether an earlier salvage in the fleet has listed a loss, so that a missing row may be a lost one.
+    /// Whether an earlier salvage in the fleet may have listed a loss, or a table be gone unnoticed, so that a missing row may be a lost one.
     may_have_holes: bool,
 }
 

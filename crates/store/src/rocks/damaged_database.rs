@@ -35,6 +35,8 @@ pub(crate) struct DamagedDatabase {
     gaps: Vec<(Gap, u64)>,
     /// Whether the list of files, or its copy, could say which tables there should be.
     knows_its_tables: bool,
+    /// Whether a table may be gone that no gap stands for.
+    pub(crate) may_lack_tables: bool,
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
     pub(crate) traceless_from: Option<u64>,
     pub(crate) collected: CollectedPlaces,
@@ -48,6 +50,7 @@ impl DamagedDatabase {
             logged: Vec::new(),
             gaps: Vec::new(),
             knows_its_tables: false,
+            may_lack_tables: false,
             traceless_from: None,
             collected: CollectedPlaces::read(rows),
         };
@@ -88,6 +91,8 @@ impl DamagedDatabase {
             }
             self.tables.push((table, sequence));
         }
+        let is_any_missing = list.files.keys().any(|number| !present.contains(number));
+        self.may_lack_tables = !self.knows_its_tables || (has_unlisted_successor && is_any_missing);
         // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
         if !has_unlisted_successor {
             let missing = list
@@ -159,6 +164,10 @@ impl DamagedDatabase {
         !self.gaps.is_empty()
     }
 
+    pub(crate) fn may_lack_rows(&self) -> bool {
+        self.may_lack_tables || self.has_gap_in(keys::DOCUMENT) || self.has_gap_in(keys::GRAVE)
+    }
+
     pub(crate) fn has_gap_in(&self, space: u8) -> bool {
         self.has_gap_between(&[space], &[space, u8::MAX, u8::MAX])
     }
@@ -201,7 +210,7 @@ impl DamagedDatabase {
         key[0] == keys::DOCUMENT && self.is_in_gap(key) && self.collected.names(document)
     }
 
-    fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
+    pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
         let overlaps = |(gap, _): &(Gap, u64)| &gap.first[..] <= last && first <= &gap.last[..];
         self.gaps.iter().any(overlaps)
     }
