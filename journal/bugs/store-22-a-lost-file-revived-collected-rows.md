@@ -18,4 +18,4 @@ The tests are `lost_file_revives_rows_that_no_other_node_had`, `a_lost_file_revi
 It costs a new file in the folder, and one more fsync for each 256 tombstones that are collected. The file is never pruned: it takes about 40 bytes for each scope and writer, and up to 2 for each place, less where they are neighbours.
 
 **What is left.** A delete that is lost before it has been collected is a lost write like any other. It is listed, and its row is back unless a peer had the delete.
-If the note is lost together with the file, then only a peer can remove the rows.
+If the note is lost together with the file, then only a peer can remove the rows. `a_lost_file_revives_no_collected_row_although_the_note_is_lost_too` is expected to fail.

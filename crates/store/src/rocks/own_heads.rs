@@ -71,6 +71,18 @@ impl OwnHeads {
 
     /// What the note in `rows` says, unless it is damaged too, or out of date.
     pub(crate) fn read(rows: &Path) -> Option<Vec<(Lane, Seq)>> {
+        let mut heads = Self::read_records(rows)?;
+        let (_, writes) = heads.remove(0);
+        (writes >= Level::read(rows).writes).then_some(heads)
+    }
+
+    /// How many writes the log has had at least, by the note in `rows`.
+    pub(crate) fn read_writes(rows: &Path) -> u64 {
+        Self::read_records(rows).map_or(0, |records| records[0].1)
+    }
+
+    /// There is at least one, unless the note is damaged.
+    fn read_records(rows: &Path) -> Option<Vec<(Lane, Seq)>> {
         let bytes = fs::read(rows.join(OWN_HEADS))
             .ok()
             .filter(|it| !it.is_empty())?;
@@ -81,9 +93,6 @@ impl OwnHeads {
             let is_sound = crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum);
             is_sound.then_some((lane, reader.u64()?))
         };
-        let records: Option<Vec<_>> = bytes.chunks(RECORD_BYTES).map(decode).collect();
-        let mut heads = records?;
-        let (_, writes) = heads.remove(0);
-        (writes >= Level::read(rows).writes).then_some(heads)
+        bytes.chunks(RECORD_BYTES).map(decode).collect()
     }
 }

@@ -8,8 +8,8 @@
 //! ```
 //!
 //! The file is synced before a write is acknowledged, or a power cut could leave a damaged last record looking like an
-//! interrupted one. It only ever names what is on disk already, so an older form of it is just as true, and one that cannot be
-//! read proves nothing.
+//! interrupted one. It only ever names what is on disk already, so an older form of it is just as true. If it cannot be
+//! read, the note of own heads has the count of writes too, though a power cut can leave that out of date.
 //!
 //! The list is also copied, as far as the watermark, to `rows/SPARE-LIST`. Only the list says in which order ingested files
 //! apply, and a salvage needs that order to tell a deleted row from a live one.
@@ -21,6 +21,7 @@ use std::path::{Path, PathBuf};
 
 use crate::bytes::Reader;
 use crate::rocks::log_files::sound_end;
+use crate::rocks::own_heads::OwnHeads;
 
 pub(crate) const WATERMARK: &str = "WATERMARK";
 pub(crate) const SPARE_LIST: &str = "SPARE-LIST";
@@ -37,7 +38,11 @@ pub(crate) struct Level {
 
 impl Level {
     pub(crate) fn read(rows: &Path) -> Self {
-        Self::decode(&fs::read(rows.join(WATERMARK)).unwrap_or_default()).unwrap_or_default()
+        let bytes = fs::read(rows.join(WATERMARK)).unwrap_or_default();
+        Self::decode(&bytes).unwrap_or_else(|| Self {
+            writes: OwnHeads::read_writes(rows),
+            ..Self::default()
+        })
     }
 
     /// How long the list of files with this number is known to have been.
