@@ -27,8 +27,8 @@ use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
 use crate::{Document, Dot, DotSet, Fingerprint, Result, ScopeId, Seq, WriterId};
 
 pub(crate) struct DamagedDatabase {
-    /// In the order of their numbers. With each, the sequence number of all of its changes if they have only one.
-    tables: Vec<(TableFile, Option<u64>)>,
+    /// In the order of their numbers.
+    tables: Vec<Table>,
     /// What the logs have, in the order of the keys.
     logged: Vec<Change>,
     /// With each, a sequence number that none of its changes can be later than.
@@ -40,6 +40,15 @@ pub(crate) struct DamagedDatabase {
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
     pub(crate) traceless_from: Option<u64>,
     pub(crate) collected: CollectedPlaces,
+}
+
+struct Table {
+    number: u64,
+    file: TableFile,
+    /// The sequence number of all of its changes, if they have only one.
+    sequence: Option<u64>,
+    /// The keys for which a compaction has replaced it, although the list does not say so.
+    replaced: Vec<Gap>,
 }
 
 impl DamagedDatabase {
@@ -89,22 +98,60 @@ impl DamagedDatabase {
             if let Some(file) = listed {
                 self.note_lost_traces(file, &table.gaps);
             }
-            self.tables.push((table, sequence));
+            self.tables.push(Table {
+                number,
+                file: table,
+                sequence,
+                replaced: Vec::new(),
+            });
         }
         let is_any_missing = list.files.keys().any(|number| !present.contains(number));
         self.may_lack_tables = !self.knows_its_tables || (has_unlisted_successor && is_any_missing);
-        // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
-        if !has_unlisted_successor {
-            let missing = list
-                .files
-                .values()
-                .filter(|file| !present.contains(&file.number));
-            for file in missing {
+        for file in list.files.values() {
+            if present.contains(&file.number) {
+                continue;
+            }
+            // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
+            if has_unlisted_successor {
+                self.note_replaced_below(file, &list);
+            } else {
                 self.gaps.push((file.bounds.clone(), file.last_sequence));
                 self.note_lost_traces(file, std::slice::from_ref(&file.bounds));
             }
         }
         Ok(())
+    }
+
+    /// A compaction that the list lacks has taken the file `missing`. Its other inputs may still be there, since a crash can
+    /// come before they are deleted.
+    ///
+    /// That does no harm unless it reached the bottom. It has then dropped the deletions and set the sequence numbers to 0, so
+    /// the inputs below `missing` would win with the very values that `missing` had replaced.
+    fn note_replaced_below(&mut self, missing: &ListedFile, list: &FileList) {
+        let last_listed = list.files.values().map(|it| it.last_sequence).max();
+        let mut compacted_to = Vec::new();
+        for Table { number, file, .. } in &self.tables {
+            // A file with nothing but later changes comes from a flush.
+            let is_compacted = !file.is_ingested && Some(file.first_sequence) <= last_listed;
+            if list.files.contains_key(number) || !is_compacted {
+                continue;
+            }
+            // This one may have taken `missing`, while the one at the bottom has yet to end.
+            if file.first_sequence > 0 {
+                return;
+            }
+            compacted_to = compacted_to.max(file.last_key.clone());
+        }
+        let replaced = Gap {
+            first: missing.bounds.first.clone(),
+            last: compacted_to.min(missing.bounds.last.clone()),
+        };
+        for table in &mut self.tables {
+            let listed = list.files.get(&table.number);
+            if listed.is_some_and(|file| file.lies_below(missing)) {
+                table.replaced.push(replaced.clone());
+            }
+        }
     }
 
     fn note_lost_traces(&mut self, file: &ListedFile, gaps: &[Gap]) {
@@ -324,10 +371,14 @@ impl DamagedDatabase {
         mut visit: impl FnMut(&[Change]) -> Result<()>,
     ) -> Result<()> {
         let mut sources = Vec::<Box<dyn Iterator<Item = Result<Change>> + '_>>::new();
-        for (table, sequence) in &self.tables {
-            sources.push(Box::new(table.scan(space).map(|change| {
+        for table in &self.tables {
+            let is_replaced =
+                |it: &Change| table.replaced.iter().any(|keys| keys.contains(&it.key));
+            let changes = table.file.scan(space);
+            let changes = changes.filter(move |change| !change.as_ref().is_ok_and(is_replaced));
+            sources.push(Box::new(changes.map(|change| {
                 let change = change?;
-                let sequence = sequence.unwrap_or(change.sequence);
+                let sequence = table.sequence.unwrap_or(change.sequence);
                 Ok(Change { sequence, ..change })
             })));
         }

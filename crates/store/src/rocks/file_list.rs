@@ -25,6 +25,7 @@ const END_OF_FILE_FIELDS: u64 = 1;
 
 pub(crate) struct ListedFile {
     pub(crate) number: u64,
+    level: u64,
     /// Its first and last keys.
     pub(crate) bounds: Gap,
     pub(crate) first_sequence: u64,
@@ -58,8 +59,14 @@ impl Edit {
 }
 
 impl ListedFile {
+    /// Whether this has the older change of any key that `other` has too.
+    pub(crate) fn lies_below(&self, other: &Self) -> bool {
+        self.level > other.level
+            || (self.level == 0 && other.level == 0 && self.last_sequence < other.first_sequence)
+    }
+
     fn decode(reader: &mut Reader<'_>) -> Option<Self> {
-        let (_level, number, _bytes) = (reader.varint()?, reader.varint()?, reader.varint()?);
+        let (level, number, _bytes) = (reader.varint()?, reader.varint()?, reader.varint()?);
         let mut key = || Some(reader.sized()?.split_last_chunk::<8>()?.0.to_vec());
         let bounds = Gap {
             first: key()?,
@@ -71,6 +78,7 @@ impl ListedFile {
         }
         Some(Self {
             number,
+            level,
             bounds,
             first_sequence,
             last_sequence,

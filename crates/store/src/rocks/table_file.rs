@@ -68,6 +68,10 @@ pub(crate) struct Gap {
 }
 
 impl Gap {
+    pub(crate) fn contains(&self, key: &[u8]) -> bool {
+        &self.first[..] <= key && key <= &self.last[..]
+    }
+
     pub(crate) fn everything() -> Self {
         Self {
             first: Vec::new(),
@@ -91,7 +95,11 @@ pub(crate) struct TableFile {
     pub(crate) gaps: Vec<Gap>,
     /// The changes in an ingested file all say that their sequence number is 0. Only the list of files has the true one.
     pub(crate) is_ingested: bool,
+    /// The lowest and highest sequence numbers that can be read.
+    pub(crate) first_sequence: u64,
     pub(crate) last_sequence: u64,
+    /// The last key that can be read, or else the first of its bounds.
+    pub(crate) last_key: Vec<u8>,
 }
 
 impl TableFile {
@@ -103,6 +111,7 @@ impl TableFile {
         let salt = window.find_salt();
         let (mut blocks, mut gaps, mut properties) = (Vec::new(), Vec::new(), None);
         let (mut last_key, mut last_sequence) = (bounds.first.clone(), 0);
+        let mut first_sequence = u64::MAX;
         let (mut at, mut data_end) = (0, 0);
         while at < length && salt.is_some() {
             let Some(block) = window.block(at).filter(|block| Some(block.salt) == salt) else {
@@ -125,6 +134,7 @@ impl TableFile {
                 blocks.push(Block { at, spaces });
                 (last_key, data_end) = (last.key.clone(), block.end);
                 let sequences = changes.iter().map(|change| change.sequence);
+                first_sequence = sequences.clone().fold(first_sequence, u64::min);
                 last_sequence = sequences.fold(last_sequence, u64::max);
             }
             at = block.end;
@@ -135,7 +145,7 @@ impl TableFile {
         };
         if !has_last_block {
             gaps.push(Gap {
-                first: last_key,
+                first: last_key.clone(),
                 last: bounds.last.clone(),
             });
         }
@@ -146,7 +156,9 @@ impl TableFile {
             blocks,
             gaps,
             is_ingested: properties.map_or(last_sequence == 0, |it| it.is_ingested),
+            first_sequence,
             last_sequence,
+            last_key,
         })
     }
 
