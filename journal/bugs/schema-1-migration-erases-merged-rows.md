@@ -29,11 +29,13 @@ do so if the copy was their session's last write. The tests are `copy_and_drop_i
 A copy through the client, such as Django's `RunPython`, counts if one transaction queries and then fills what its session has last created
 (`drop_lists_what_a_copy_through_the_client_missed`).
 
-That commit reads all of the node's heads, unless nothing was merged into the table since its last copy. The record is a new kind of key in the node's own space. A DROP long after
-a copy that was only meant as a backup lists all that peers have written since.
+That commit reads all of the node's heads, unless nothing was merged into the table since its last copy. The record is a new kind of key in the node's own space. SCHEMA-60 has narrowed
+what counts as a copy, and for how long.
 
 **What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows in some older place or outside, and later removes
 them; and a client reads a table for a report, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever deleted. The same goes for
 a DELETE that follows other writes or comes from another session, and for a copy on another depot. PostgreSQL loses other sessions' writes in all of these too.
-A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups. The copy of a table of under 100 rows may be one too, and is forgotten
-after a week unless its transaction ran DDL. Batches count as one copy only within one session.
+A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups: an application that saves each row to a history table before it edits it sends the same statements.
+Batches count as one copy only within one session. Counting more was tried, and made the false entries of SCHEMA-60. So a copy is also not remembered for over a day,
+nor if it is made of aggregates such as `max`. Carrying the record to other depots has not been tried.
+The open cases are `drop_destroys_what_an_unknown_copy_missed`, `drop_destroys_what_a_copy_in_small_batches_missed` and `drop_destroys_what_another_depots_copy_missed`.

@@ -13,8 +13,9 @@ in between. PostgreSQL does that to its own sessions too, but a depot's only ses
 
 **A copy through a function or the client** was still unprotected. A DELETE now counts as following a copy whenever its transaction has queried the table, and has then inserted or
 updated any row. The tests are `copy_through_a_function_and_delete_destroys_merged_rows` and `copy_through_the_client_and_delete_destroys_merged_rows`.
-An update that arrives during such a transaction is listed even if a second query has shown it. At first that went for any query, and the fault run found an update listed
+An update that arrives during such a transaction is listed unless a second query has shown it (SCHEMA-61). At first that went for any query, and the fault run found an update listed
 that `DELETE ... RETURNING` had shown. So a query for primary keys alone does not count, and nor does any query if a DELETE returns more than keys (`delete_after_a_look_up_lists_nothing`).
 A row that `FOR UPDATE` has returned counts as seen up to then.
 
 **What is left.** A client that only reads and deletes, and keeps the copy outside the database, needs `LOCK TABLE`, `FOR UPDATE` or `DELETE ... RETURNING`, as in PostgreSQL.
+The node gets the same statements from a client that looks at rows and then deletes them, whose DELETE must list nothing. The open case is `delete_destroys_what_an_export_missed`.

@@ -14,4 +14,4 @@ or replaced table, and a statement with no table get the snapshot's, so the name
 **Cost.** Such a reader keeps no plans, and may bind a statement twice.
 
 **What is left.** One statement cannot use both a rewritten table and a column or table that is newer than the snapshot: it gets 42703 or 42P01, where PostgreSQL shows the
-rewritten table as empty.
+rewritten table as empty. No fix has been tried. The open case is `one_statement_cannot_use_a_rewritten_table_and_a_new_column`.

@@ -1333,6 +1333,148 @@ def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
     f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
 
 
+def listed_after(f, steps):
+    """For each pair of statements, a session runs the first on a new table, a tablet's update arrives, and the session runs the second.
+    Gives the first statements of the pairs after which that update is listed."""
+    tables = [f"readings{n}" for n in range(len(steps))]
+    depot, tablet = f.pair("CREATE TABLE other AS SELECT i AS id, 0 AS n FROM generate_series(1, 200) i",
+                           *[f"CREATE TABLE {table} (id int PRIMARY KEY, day int, mm int);"
+                             f"INSERT INTO {table} SELECT i, i, 10 FROM generate_series(1, 200) i" for table in tables])
+    for table, (before, after) in zip(tables, steps):
+        with connect(depot.port) as conn:
+            conn.execute(before.format(table))
+            tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            conn.execute(after.format(table))
+    named = {name for name, in depot.rows("SELECT table_name::text FROM siding.conflicts WHERE row_data->>'mm' = '7002'")}
+    return [before for table, (before, _) in zip(tables, steps) if table in named]
+
+
+@case("wrong", "SCHEMA-60")
+def summary_or_filter_is_taken_for_a_copy(f):
+    """A statement reads a table and writes, but keeps none of its values. A later removal has seen the table's updates, and must not list them."""
+    drop = "DROP TABLE {}"
+    steps = [("INSERT INTO other SELECT day, avg(mm) FROM {} GROUP BY day", removal) for removal in (drop, "TRUNCATE {}", "DELETE FROM {}", "ALTER TABLE {} DROP mm")]
+    steps += [("CREATE TABLE report AS SELECT count(*), max(mm) FROM {}", drop), ("INSERT INTO other SELECT id, 0 FROM {} WHERE mm > 0", drop),
+              ("UPDATE other SET n = 1 WHERE id IN (SELECT day FROM {})", drop), ("INSERT INTO {0} SELECT id + 200, day, mm FROM {0}", drop),
+              ("UPDATE other o SET n = 2 FROM {} r WHERE r.day = o.id AND r.mm > 0", "ALTER TABLE {} DROP mm"),
+              ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} WHERE id = 1"), ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} RETURNING *")]
+    f.expect(not (wrong := listed_after(f, steps)), f"listed-unless-seen: after {wrong}")
+
+
+@case("loss", "SCHEMA-60")
+def copy_counts_however_its_values_travel(f):
+    """The control: each of these keeps the table's values somewhere, so a later drop lists what it missed."""
+    copies = ["CREATE TEMP TABLE scratch AS TABLE {}", "CREATE TABLE a AS SELECT to_jsonb(r) FROM {} r", "CREATE TABLE b AS SELECT day, array_agg(mm) FROM {} GROUP BY day",
+              "CREATE TABLE c AS WITH w AS MATERIALIZED (TABLE {}) SELECT * FROM (SELECT DISTINCT mm + 1 FROM w) s UNION SELECT 0",
+              "CREATE TABLE d AS SELECT r.*, count(*) FROM {} r GROUP BY id", "CREATE TABLE e AS SELECT v FROM {}, unnest(ARRAY[day, mm]) v",
+              "CREATE TABLE g AS SELECT v.* FROM {}, LATERAL (VALUES (day), (mm)) v", "CREATE TABLE h AS SELECT lag(mm) OVER (ORDER BY id) FROM {}",
+              "UPDATE other o SET n = (SELECT mm FROM {} WHERE id = o.id)", "UPDATE other o SET (id, n) = (SELECT id, mm FROM {} WHERE id = o.id)",
+              "UPDATE other o SET n = mm FROM {} r WHERE r.id = o.id", "MERGE INTO other o USING {} r ON r.id = o.id WHEN MATCHED THEN UPDATE SET n = mm",
+              "CREATE VIEW shown AS TABLE {}; INSERT INTO other SELECT id, mm FROM shown"]
+    named = listed_after(f, [(copy, "DROP TABLE {} CASCADE") for copy in copies])
+    f.expect(named == copies, f"kept-or-listed: nothing is listed after {[copy for copy in copies if copy not in named]}")
+
+
+@case("wrong", "SCHEMA-60")
+def copy_in_a_temporary_table_concerns_other_sessions(f):
+    """A report has copied a table to a temporary one. Another session's drop must not list what has arrived since."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i")
+    with connect(depot.port) as clerk, connect(depot.port) as admin:
+        clerk.execute("CREATE TEMP TABLE scratch AS TABLE readings")
+        clerk.execute("BEGIN READ ONLY; INSERT INTO scratch TABLE readings; COMMIT")
+        tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+        f.sync()
+        admin.execute("DROP TABLE readings")
+    f.expect(not listed(depot), f"listed-unless-seen: {listed(depot)}")
+
+
+@case("wrong", "SCHEMA-61")
+def delete_lists_an_update_that_its_transaction_has_read(f):
+    """A transaction queries, writes and deletes. An update that arrives meanwhile is listed only if it may be missing from a copy that the client made."""
+    write, delete = "UPDATE other SET n = 1 WHERE id = 1", "DELETE FROM {0} WHERE id = 1; COMMIT"
+    unseen = [(f"BEGIN; SELECT {columns} FROM {{}}; {write}", f"{query}; {delete}") for columns, query in
+              [("mm", "SELECT day FROM {0}"), ("id, mm", "SELECT mm FROM {0} WHERE id = 2"), ("sum(mm)", "SELECT 1")]]
+    seen = [(f"BEGIN; SELECT * FROM {{}} WHERE id = 2; {write}", "SELECT mm FROM {0} WHERE id = 1;" + delete),
+            ("BEGIN; TABLE {}", f"TABLE {{0}} ORDER BY mm DESC LIMIT 1; {write}; {delete}"),
+            (f"BEGIN; SELECT count(*) FROM {{}}; {write}", delete), (f"BEGIN; SELECT EXISTS (SELECT * FROM {{}} WHERE mm > 0); {write}", delete)]
+    f.expect((named := listed_after(f, unseen + seen)) == [before for before, _ in unseen], f"listed-unless-seen: listed after {named}")
+
+
+@case("wrong", "SCHEMA-62")
+def upsert_is_taken_for_writing_a_copy_back(f):
+    """A transaction has copied a column, and then sets it to values from the client. That is an ordinary write, and what loses to it is not listed."""
+    copy = "BEGIN; INSERT INTO other SELECT id, mm FROM {}"
+    writes = ["INSERT INTO {} VALUES (1, 1, 11) ON CONFLICT (id) DO UPDATE SET mm = excluded.mm", "UPDATE {} r SET mm = v.mm FROM (VALUES (1, 11), (2, 12)) v (id, mm) WHERE v.id = r.id",
+              "INSERT INTO {} SELECT DISTINCT ON (id) id, 0, n FROM other ON CONFLICT (id) DO UPDATE SET mm = excluded.mm"]
+    steps = [(f"{copy} -- {n}", f"{write}; COMMIT") for n, write in enumerate(writes)]
+    f.expect((named := listed_after(f, steps)) == [steps[2][0]], f"listed-rightly: listed after {named}")
+
+
+def expect_late_update_kept(f, depot, tablet, admin):
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    f.sync()
+    admin.execute("DROP TABLE readings")
+    f.sync()
+    expect_kept(f, depot, ["7002"], "rebuilt")
+
+
+UNCOPIED = ["CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i", "CREATE TABLE rebuilt (id int, mm int)"]
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_an_unknown_copy_missed(f):
+    """A client reads a table, writes the rows to an older one in small transactions, and drops the first. A tablet's update arrives before the drop."""
+    depot, tablet = f.pair(*UNCOPIED)
+    with connect(depot.port) as admin:
+        for row in admin.execute("TABLE readings").fetchall():
+            admin.execute("INSERT INTO rebuilt VALUES (%s, %s)", row)
+        expect_late_update_kept(f, depot, tablet, admin)
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_another_depots_copy_missed(f):
+    """One depot copies a table, and another drops it. An update arrives on both in between."""
+    north, tablet = f.pair(*UNCOPIED)
+    south = f.add("south", [north])
+    f.settle()
+    north.rows("INSERT INTO rebuilt TABLE readings")
+    with connect(south.port) as admin:
+        expect_late_update_kept(f, north, tablet, admin)
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_a_copy_in_small_batches_missed(f):
+    """A session copies a table three rows at a time, which looks like look-ups, and drops it. An update arrives before the drop."""
+    depot, tablet = f.pair(*UNCOPIED)
+    with connect(depot.port) as admin:
+        for batch in range(3):
+            admin.execute(f"INSERT INTO rebuilt SELECT * FROM readings WHERE id % 3 = {batch}")
+        expect_late_update_kept(f, depot, tablet, admin)
+
+
+@expected_failure
+@case("loss", "SCHEMA-28")
+def delete_destroys_what_an_export_missed(f):
+    """One transaction reads a table with no lock, for a file, and deletes its rows. What a tablet delivers in between must be kept or listed."""
+    expect_kept(f, merged_during(f, ["BEGIN", "TABLE readings"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-34")
+def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
+    """One table is rewritten after a snapshot, and another gets a column. A statement that uses both must be answered, as in PostgreSQL."""
+    node = f.add("alone")
+    node.run(VISITS)
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int"])
+        f.expect((got := ask(conn, "SELECT seen, pages FROM visits, notes")) == [], f"as-postgresql: {got}")
+
+
 @case("held", "SCHEMA-28")
 def delete_after_a_look_up_lists_nothing(f):
     """An update arrives between a query and a delete. It is not listed if the query only found a key, or if RETURNING or FOR UPDATE shows the value."""

@@ -2,15 +2,161 @@
 //!
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
-use siding_tables::{Copying, Showing, Table, TableLock};
+use std::collections::{BTreeMap, BTreeSet};
+
+use siding_tables::{Copying, Oid, Showing, Table, TableLock};
 use siding_values::{Expr, ExprKind};
 
 use crate::Command;
 use crate::bind::Bound;
-use crate::plan::{Action, Step, Write, WriteTarget};
+use crate::plan::{Action, Aggregate, Plan, Slot, Step, SubqueryKind, Write, WriteTarget};
 
-/// What the statement copies if its result is stored: all that it reads.
+/// Traces values back to the columns that they are made of. What only chooses rows is not among those.
+struct Origins<'a> {
+    plan: &'a Plan,
+    /// What each computed slot is computed from.
+    formulas: BTreeMap<Slot, Vec<&'a Expr>>,
+    /// The slots that each slot of a WITH query's reader takes its values from.
+    aliases: BTreeMap<Slot, Slot>,
+    /// The slots at which a trace ends without a result.
+    dead_ends: BTreeSet<Slot>,
+}
+
+/// Whether totals, averages and the like count as the values that they are made from.
+#[derive(Clone, Copy, PartialEq)]
+enum Summaries {
+    Count,
+    Ignore,
+}
+
+/// Whether the groups have only figures about their rows, so that they cannot take the rows' place.
+fn is_summary(aggregate: &Aggregate) -> bool {
+    let mut names = aggregate.calls.iter().map(|it| &it.aggregate.function.name);
+    let collects_rows = names.any(|name| name.ends_with("agg"));
+    !aggregate.calls.is_empty() && !collects_rows && aggregate.dependents.is_empty()
+}
+
+impl<'a> Origins<'a> {
+    fn new(plan: &'a Plan, summaries: Summaries) -> Self {
+        let mut formulas = BTreeMap::<Slot, Vec<&Expr>>::new();
+        let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
+        let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
+        plan.walk(&mut |node| match &node.step {
+            Step::Project(assignments) => assignments.iter().for_each(|it| add(it.0, &it.1)),
+            Step::Values(values) => {
+                for row in values.rows.iter() {
+                    for (slot, value) in values.slots.iter().zip(row) {
+                        add(*slot, value);
+                    }
+                }
+            }
+            Step::Common(scan) => {
+                let slots = plan.common_tables[scan.id].iter().flat_map(|it| &it.slots);
+                aliases.extend(scan.slots.iter().copied().zip(slots.copied()));
+            }
+            Step::Expand(expand) => {
+                for call in &expand.calls {
+                    call.slots.iter().for_each(|slot| add(*slot, &call.call));
+                }
+            }
+            Step::Aggregate(groups) if summaries == Summaries::Ignore && is_summary(groups) => {
+                dead_ends.extend(groups.keys.iter().map(|(slot, _)| *slot));
+            }
+            Step::Aggregate(groups) => {
+                groups.keys.iter().for_each(|it| add(it.0, &it.1));
+                for call in &groups.calls {
+                    let arguments = &call.aggregate.arguments;
+                    arguments.iter().for_each(|it| add(call.slot, it));
+                }
+            }
+            Step::Window(window) => {
+                for call in &window.calls {
+                    let arguments = &call.function.arguments;
+                    arguments.iter().for_each(|it| add(call.slot, it));
+                }
+            }
+            Step::Write(write) => {
+                // What an update takes from its own row is for `add_update` to judge.
+                dead_ends.extend(write.first..write.row_id());
+                for clause in write.all_clauses() {
+                    if let Action::Update { shared, .. } = &clause.action {
+                        shared.iter().for_each(|it| add(it.0, &it.1));
+                    }
+                    if let (Action::Insert(values), Some(conflict)) =
+                        (&clause.action, &write.on_conflict)
+                    {
+                        let excluded = (conflict.excluded..).zip(values);
+                        excluded.for_each(|(slot, value)| add(slot, value));
+                    }
+                }
+            }
+            _ => {}
+        });
+        Self {
+            plan,
+            formulas,
+            aliases,
+            dead_ends,
+        }
+    }
+
+    /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
+    /// A table of which only the key is taken is left out.
+    fn of(&self, values: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<(Oid, Oid)> {
+        let (mut values, mut slots) = (Vec::from_iter(values), Vec::new());
+        let (mut traced, mut found) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            while let Some(value) = values.pop() {
+                if let ExprKind::Column(slot) = value.kind {
+                    slots.push(slot);
+                }
+                if let ExprKind::Subquery { id, .. } = value.kind
+                    && let Some(subquery) = &self.plan.subqueries[id]
+                    && matches!(subquery.kind, SubqueryKind::Scalar | SubqueryKind::Array)
+                {
+                    values.push(&subquery.result);
+                }
+                values.extend(value.children());
+            }
+            let Some(slot) = slots.pop() else {
+                return found;
+            };
+            if !traced.insert(slot) || self.dead_ends.contains(&slot) {
+                continue;
+            }
+            values.extend(self.formulas.get(&slot).into_iter().flatten());
+            slots.extend(self.aliases.get(&slot));
+            if let Some((table, position)) = &self.plan.slots[slot].source
+                && let Some(column) = table.columns.get(*position)
+            {
+                found.insert((column.oid, table.oid));
+                if !is_mere_key(table, *position) {
+                    found.insert((table.oid, table.oid));
+                }
+            }
+        }
+    }
+}
+
+/// Whether a column is part of the primary key of a table that has other columns too.
+fn is_mere_key(table: &Table, position: usize) -> bool {
+    table.primary_key().is_some_and(|key| {
+        let is_part = key.keys.iter().any(|it| it.position() == Some(position));
+        is_part && key.keys.len() < table.columns.len()
+    })
+}
+
+/// What the statement copies if its result is stored.
 pub(crate) fn of_result(bound: &Bound) -> Copying {
+    let origins = Origins::new(&bound.plan, Summaries::Ignore);
+    Copying {
+        copied: Vec::from_iter(origins.of(&bound.plan.outputs)),
+        ..of_reads(bound)
+    }
+}
+
+/// All that the statement reads, none of which is known to be copied yet.
+fn of_reads(bound: &Bound) -> Copying {
     let mut copying = Copying {
         has_unknown_sources: bound.uses.reads_indirectly,
         ..Copying::default()
@@ -41,8 +187,11 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
         }
         Step::Write(_) => None,
         _ => {
+            let origins = Origins::new(&bound.plan, Summaries::Count).of(&bound.plan.outputs);
             let locks = bound.uses.locks.iter();
-            let read = locks.filter(|(_, mode)| *mode == TableLock::AccessShare);
+            let read = locks.filter(|(table, mode)| {
+                *mode == TableLock::AccessShare && origins.contains(&(*table, *table))
+            });
             Some(Showing::Queried(read.map(|(table, _)| *table).collect()))
         }
     }
@@ -52,10 +201,8 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
 fn has_only_keys(bound: &Bound) -> bool {
     let is_key = |(table, number)| {
         let table = bound.catalog.table(table)?;
-        let parts = &table.primary_key()?.keys;
-        let mut positions = parts.iter().filter_map(|part| part.position());
-        let is_part = positions.any(|position| table.columns[position].number == number);
-        Some(is_part && parts.len() < table.columns.len())
+        let position = table.columns.iter().position(|it| it.number == number)?;
+        Some(is_mere_key(table, position))
     };
     let mut columns = bound.columns.iter();
     columns.all(|column| column.origin.and_then(is_key) == Some(true))
@@ -72,17 +219,37 @@ pub(crate) fn of_writes(bound: &Bound) -> Option<Copying> {
             if matches!(clause.action, Action::Nothing | Action::Delete) {
                 continue;
             }
-            let copying = copying.get_or_insert_with(|| of_result(bound));
-            if let WriteTarget::Table(table) = &write.target {
-                add_update(copying, write, table, &clause.action);
+            let copying = copying.get_or_insert_with(|| of_reads(bound));
+            // A statement that reads no table can only copy within a row.
+            let reads_others = !copying.sources.is_empty() || copying.has_unknown_sources;
+            let origins = reads_others.then(|| Origins::new(&bound.plan, Summaries::Ignore));
+            if let Some(origins) = &origins {
+                let mut copied = match &clause.action {
+                    Action::Insert(values) => origins.of(values),
+                    Action::Update { columns, .. } => origins.of(columns.iter().map(|it| &it.1)),
+                    Action::Nothing | Action::Delete => BTreeSet::new(),
+                };
+                // A table is no copy of itself.
+                copied.remove(&(write.target.oid(), write.target.oid()));
+                copying.copied.extend(copied);
             }
+            if let WriteTarget::Table(table) = &write.target {
+                add_update(copying, write, table, &clause.action, origins.as_ref());
+            }
+            copying.is_temporary = !bound.uses.writes;
         }
     });
     copying
 }
 
 /// Adds what an update copies from one column of its row to another, and what it overwrites.
-fn add_update(copying: &mut Copying, write: &Write, table: &Table, action: &Action) {
+fn add_update<'a>(
+    copying: &mut Copying,
+    write: &Write,
+    table: &Table,
+    action: &'a Action,
+    origins: Option<&Origins<'a>>,
+) {
     let Action::Update { shared, columns } = action else {
         return;
     };
@@ -99,13 +266,16 @@ fn add_update(copying: &mut Copying, write: &Write, table: &Table, action: &Acti
             if target != Some(position) {
                 let source = (table.columns[position].oid, table.oid);
                 copying.sources.push(source);
+                copying.copied.push(source);
             }
         }
     }
-    let is_read =
-        &mut |part: &Expr| matches!(part.kind, ExprKind::Column(_) | ExprKind::Subquery { .. });
     for (position, value) in columns {
-        if !all_read.contains(position) && value.any(is_read) {
+        // Values that the client has sent, as in an upsert, make an ordinary write.
+        let is_from_row = !positions_read(value).is_empty();
+        let is_from_table = origins.is_some_and(|it| !it.of([value]).is_empty());
+        let is_from_function = copying.has_unknown_sources && !value.columns().is_empty();
+        if !all_read.contains(position) && (is_from_row || is_from_table || is_from_function) {
             copying.overwritten.push(table.columns[*position].oid);
         }
     }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_syntax::ast;
 use siding_tables::catalog::Sources;
-use siding_tables::{Copying, Oid, Showing, Snapshot, TableLock, Wait};
+use siding_tables::{Copying, Oid, Showing, Snapshot, Table, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
@@ -231,9 +231,12 @@ impl Prepared {
         sources
     }
 
-    /// Tells the transaction that the result is going to be stored in a table.
-    pub fn note_stored_result(&self, host: &dyn Host) {
-        let copying = copying::of_result(&self.bound);
+    /// Tells the transaction that the result is going to be stored in `table`.
+    pub fn note_stored_result(&self, host: &dyn Host, table: &Table) {
+        let copying = Copying {
+            is_temporary: table.is_temporary(),
+            ..copying::of_result(&self.bound)
+        };
         host.transaction().note_copying(&copying);
     }
 

@@ -286,7 +286,7 @@ impl Runner {
         if !create.materialized_view
             && let Results::Running { plan, .. } = &results
         {
-            plan.note_stored_result(self);
+            plan.note_stored_result(self, &*self.table(table)?);
         }
         let mut loader = Loader::new(self, &self.table(table)?, &Vec::from_iter(0..columns.len()))?;
         while let Some(row) = results.next(self)? {
