@@ -481,9 +481,7 @@ impl<'a> Describer<'a> {
         let cell = choices
             .find(|it| it.chosen == cell)
             .map_or(cell, |it| it.column);
-        let layouts = self.catalog.table(table).map(|it| &it.layout).into_iter();
-        let mut overwritten = layouts.flat_map(|it| &it.overwritten);
-        let cell = overwritten.find(|it| it.0 == cell).map_or(cell, |it| it.1);
+        let cell = flaws::overwritten_cell(&self.catalog, table, cell).unwrap_or(cell);
         let mut name = format!("column {}", cell.0);
         let mut typed = None;
         for (column, _) in self.catalog.columns_ever(table) {

@@ -10,6 +10,7 @@ use crate::catalog::{Catalog, Expression, Oid};
 use crate::large::ByteUse;
 use crate::layout::{LazyRow, evaluate};
 use crate::renumbering::{is_same_write, write_number};
+use crate::transaction::cell_for_overwritten;
 use crate::witness::Witness;
 
 /// What is wrong with a row that queries return.
@@ -191,7 +192,25 @@ pub(crate) fn lost_writes<'a>(
     document: &'a Document,
 ) -> impl Iterator<Item = &'a Cell> {
     document.columns().filter(move |cell| {
+        if overwritten_cell(catalog, table, cell.column).is_some() {
+            return !cell.erased && !document.was_seen_by_delete(cell);
+        }
         is_someones_write(document, cell) && !is_superseded(catalog, table, document, cell)
+    })
+}
+
+/// If `keeper` keeps a late value that a migration has overwritten, the cell that had it. The table may have been dropped.
+pub(super) fn overwritten_cell(
+    catalog: &Catalog,
+    table: Oid,
+    keeper: ColumnId,
+) -> Option<ColumnId> {
+    if !WITNESS_CELLS.contains(&keeper.0) {
+        return None;
+    }
+    catalog.columns_ever(table).find_map(|(column, _)| {
+        let mut cells = column.storage.history.cells(column.oid).map(|it| it.0);
+        cells.find(|cell| cell_for_overwritten(*cell) == keeper)
     })
 }
 
