@@ -6,7 +6,7 @@ No wrong row is given.
 
 **Cause.** Such a reader goes back to its snapshot's whole schema (SCHEMA-26), and not only to that of the rewritten table.
 
-**Fix.** Once it has gone back, each statement chooses anew (`Prepared::under_fitting_schema`). One that reads only tables which the newest schema can read gets that. The catalogs, a rewritten
+**Fix.** Once it has gone back, each statement chooses anew (`Prepared::under_fitting_schema`). One that needs something newer (SCHEMA-64), and reads only tables which the newest schema can read, gets that. The catalogs, a rewritten
 or replaced table, and a statement with no table get the snapshot's, so the name of a rebuilt table means the old one throughout a `pg_dump`.
 
 **Tests.** `reading_the_catalogs_takes_a_snapshots_new_column_away` and `snapshot_reads_rewritten_and_new_tables_in_turn`.

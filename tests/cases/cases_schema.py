@@ -1411,6 +1411,42 @@ def upsert_is_taken_for_writing_a_copy_back(f):
     f.expect((named := listed_after(f, steps)) == [steps[2][0]], f"listed-rightly: listed after {named}")
 
 
+@case("loss", "SCHEMA-63")
+def rebuild_erases_a_value_that_was_overwritten_from_a_copy(f):
+    """A late update is overwritten from a copy, and listed. It must stay listed when the table is rebuilt, until it is dismissed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 1)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; CREATE TEMP TABLE scratch AS TABLE readings")
+        tablet.rows("UPDATE readings SET mm = 7002")
+        f.sync()
+        conn.execute("UPDATE readings r SET mm = s.mm * 10 FROM scratch s WHERE s.id = r.id; COMMIT")
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; COMMIT"])
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT row_data->>'id', row_data->>'mm' FROM siding.conflicts", [("1", "7002")], 10)
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind FROM siding.conflicts", [])
+
+
+@case("wrong", "SCHEMA-64")
+def dump_mixes_two_schemas(f):
+    """A migration rewrites one table, swaps two others and renames a label after a snapshot. The rows must fit the catalogs that the reader is shown."""
+    node = f.add("alone")
+    node.run([*VISITS, "CREATE TYPE grade AS ENUM ('low')", "CREATE TABLE marks AS SELECT 'low'::grade", "INSERT INTO notes VALUES ('a')",
+              "CREATE TABLE live AS SELECT 1 AS n", "CREATE TABLE staging AS SELECT 2 AS n"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE live RENAME TO retired", "ALTER TABLE staging RENAME TO live",
+                  "ALTER TYPE grade RENAME VALUE 'low' TO 'minor'", "ALTER TABLE notes ADD pages int DEFAULT 3"])
+        got = [ask(conn, sql) for sql in ("SELECT enumlabel FROM pg_enum", "SELECT count(*) FROM pg_class WHERE relname = 'staging'", "SELECT to_json(notes)::text FROM notes")]
+        for source in "live (n)", "staging (n)", "marks (grade)", "notes (body)", "visits", "notes (pages)", "visits", "notes":
+            with conn.cursor().copy(f"COPY {source} TO STDOUT") as copy:
+                got.append(b"".join(copy).decode().strip())
+    f.expect(got == [[("low",)], [("1",)], [('{"body":"a","pages":3}',)], "1", "2", "low", "a", "", "3", "", "a\t3"], f"one-snapshot: {got}")
+
+
 def expect_late_update_kept(f, depot, tablet, admin):
     tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
     f.sync()

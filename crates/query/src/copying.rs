@@ -146,6 +146,11 @@ fn is_mere_key(table: &Table, position: usize) -> bool {
     })
 }
 
+/// The tables and columns that the result's values are made of, each with its table.
+pub(crate) fn origins_of_result(bound: &Bound) -> BTreeSet<(Oid, Oid)> {
+    Origins::new(&bound.plan, Summaries::Count).of(&bound.plan.outputs)
+}
+
 /// What the statement copies if its result is stored.
 pub(crate) fn of_result(bound: &Bound) -> Copying {
     let origins = Origins::new(&bound.plan, Summaries::Ignore);
@@ -187,7 +192,7 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
         }
         Step::Write(_) => None,
         _ => {
-            let origins = Origins::new(&bound.plan, Summaries::Count).of(&bound.plan.outputs);
+            let origins = origins_of_result(bound);
             let locks = bound.uses.locks.iter();
             let read = locks.filter(|(table, mode)| {
                 *mode == TableLock::AccessShare && origins.contains(&(*table, *table))

@@ -99,7 +99,8 @@ impl Prepared {
     /// Calls `bind` under the schema that suits the statement.
     ///
     /// A reader whose node has rewritten a table since its snapshot needs the snapshot's schema for that table, and for
-    /// the catalogs. For other tables it takes the newest, as in PostgreSQL.
+    /// the catalogs. Names and labels that it has from those must keep their meaning, or a dump would not fit together. So
+    /// it takes the newest schema only for what the snapshot's lacks.
     pub fn under_fitting_schema(host: &dyn Host, bind: impl Fn() -> Result<Self>) -> Result<Self> {
         let transaction = host.transaction();
         if !transaction.has_two_schemas() {
@@ -107,18 +108,26 @@ impl Prepared {
         }
         transaction.take_newer_schema();
         let newer = match bind().ok().filter(|plan| plan.can_read_snapshot(host)) {
-            Some(plan) if !plan.bound.uses.locks.is_empty() => return Ok(plan),
-            // One with no table may be asking about names and OIDs that it has from the catalogs.
+            Some(plan) if plan.bound.uses.writes => return Ok(plan),
             newer => newer,
         };
         transaction.take_snapshots_schema();
         match (bind(), newer) {
-            (Err(_), Some(newer)) => {
+            (Ok(older), Some(newer)) if !newer.needs_more_than(&older) => Ok(older),
+            (_, Some(newer)) => {
                 transaction.take_newer_schema();
                 Ok(newer)
             }
-            (older, _) => older,
+            (older, None) => older,
         }
+    }
+
+    /// Whether this binding of a statement has other columns than that under the snapshot's schema, as by a `*`.
+    fn needs_more_than(&self, older: &Self) -> bool {
+        let names =
+            |plan: &Self| Vec::from_iter(plan.bound.columns.iter().map(|it| it.name.clone()));
+        let is_new = |(object, _): &(Oid, Oid)| older.bound.catalog.definition(*object).is_none();
+        names(self) != names(older) || copying::origins_of_result(&self.bound).iter().any(is_new)
     }
 
     fn can_read_snapshot(&self, host: &dyn Host) -> bool {

@@ -99,7 +99,7 @@ impl Runner {
                 table: name,
                 columns,
             } => {
-                let table = self.lock_table(name, TableLock::AccessShare)?;
+                let table = self.lock_exported_table(name, columns)?;
                 let target = |position: usize| ast::Target {
                     expr: ast::Expr::column(&table.columns[position].name),
                     alias: None,
@@ -121,6 +121,21 @@ impl Runner {
             }
             CopyDirection::OutOfQuery(query) => self.export(query, &copy.options, client),
         }
+    }
+
+    /// A reader with two schemas takes its node's newer one if that has the table and its columns, else its snapshot's.
+    fn lock_exported_table(&self, name: &ast::Name, columns: &[String]) -> Result<Arc<Table>> {
+        if self.transaction.has_two_schemas() {
+            self.transaction.take_newer_schema();
+            let has_all = matches!(
+                self.readable_relation(name),
+                Ok(siding_query::Relation::Table(table)) if copied_columns(&table, columns).is_ok()
+            );
+            if !has_all {
+                self.transaction.take_snapshots_schema();
+            }
+        }
+        self.lock_table(name, TableLock::AccessShare)
     }
 
     fn export(
