@@ -1134,6 +1134,23 @@ def index_that_casts_back_to_text_does_not_restore(f):
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
 
 
+@case("wrong", "SCHEMA-65")
+def index_that_casts_back_answers_under_other_settings(f):
+    """An index that met a change of type is computed in UTC and ISO. A session with other settings must find what a scan finds."""
+    forms = [("timestamp", "timestamptz", "((seen::date))", "seen::timestamp::date = '2027-07-01'", 1), ("text", "date", "(left(seen, 4))", "left(seen::text, 4) = '2027'", 0),
+             ("timestamp", "timestamptz", "(id) WHERE seen::date > '2027-07-01'", "id = 1 AND seen::timestamp::date > '2027-07-01'", 0)]
+    north, _ = apart(f, [f"CREATE TABLE visits{n} (id int, seen {form[0]})" for n, form in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ALTER seen TYPE {form[1]} USING seen::{form[1]}" for n, form in enumerate(forms)],
+                     [f"CREATE INDEX ON visits{n} {form[2]}" for n, form in enumerate(forms)])
+    f.sync()
+    with connect(north.port) as conn:
+        conn.execute("SET timezone = 'America/Denver'; SET datestyle = German")
+        for n, (_, _, _, condition, wanted) in enumerate(forms):
+            conn.execute(f"INSERT INTO visits{n} SELECT i, timestamp '2027-07-01 23:30' + (i - 1) * interval '1 year' FROM generate_series(1, 2000) i")
+            found = conn.execute(f"SELECT count(*) FROM visits{n} WHERE {condition}").fetchone()[0]
+            f.expect(found == wanted, f"as-a-scan: {condition} finds {found} rows")
+
+
 @expected_failure
 @case("wrong", "SCHEMA-2")
 def check_that_met_a_type_change_holds_nothing(f):

@@ -23,6 +23,24 @@ pub struct Index {
     pub options: Vec<(String, String)>,
 }
 
+impl Index {
+    /// The expressions among its keys, and its predicate.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expression> {
+        let keys = self.keys.iter().filter_map(|key| match &key.source {
+            KeySource::Expression(expression, _) => Some(expression),
+            KeySource::Column(_) => None,
+        });
+        keys.chain(&self.predicate)
+    }
+
+    /// False if it casts a column back from a type that another node has given it, and that cast depends on settings.
+    /// The index was computed under fixed ones, so a query with the same expression may mean something else.
+    pub fn is_immutable(&self) -> bool {
+        let mut expressions = self.expressions();
+        expressions.all(|it| it.bound.volatility() == siding_values::Volatility::Immutable)
+    }
+}
+
 /// One part of an index's key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexKey {
