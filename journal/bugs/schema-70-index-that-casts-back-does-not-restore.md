@@ -9,5 +9,8 @@ The rows restore, and only the index is missing.
 
 **Tests.** `index_that_casts_back_by_the_time_zone_does_not_restore` and the case after it.
 
-**What is left.** A cast between text and a date or time has no immutable form, so that definition still fails with 42P17. NULL in its place would restore, but as an index
-that finds and enforces nothing, so the error stays. `index_that_casts_back_to_text_does_not_restore` is expected to fail.
+**Casts to and from text.** One between text and a date, a time or an enum has no immutable form. No query uses such an index (SCHEMA-65), so a plain one is now shown with NULL in the
+cast's place, and restores. The test is `index_that_casts_back_to_text_does_not_restore`.
+
+**What is left.** A unique index or a generated column with such a cast still fails with 42P17. NULL would restore there too, but would silently drop the rule or the values,
+so the error stays. `unique_index_that_casts_back_to_text_does_not_restore` is expected to fail.

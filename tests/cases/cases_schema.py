@@ -1124,14 +1124,24 @@ def every_cast_back_by_the_time_zone_restores_with_its_meaning(f):
         f.expect(rows[0] == rows[1], f"same: {part} gives {rows}")
 
 
-@expected_failure
-@case("promise", "SCHEMA-70")
-def index_that_casts_back_to_text_does_not_restore(f):
-    """One depot makes a column of text a date while another indexes its first letters. No immutable SQL turns a date into text."""
-    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"], ["CREATE INDEX by_year ON visits (left(seen, 4))"])
+def expect_index_of_text_restores(f, create):
+    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"], [create])
     f.sync()
     index = north.one("SELECT pg_get_indexdef('by_year'::regclass)").replace("by_year", "again")
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
+@case("promise", "SCHEMA-70")
+def index_that_casts_back_to_text_does_not_restore(f):
+    """One depot makes a column of text a date while another indexes its first letters. No immutable SQL turns a date into text."""
+    expect_index_of_text_restores(f, "CREATE INDEX by_year ON visits (left(seen, 4)) WHERE seen <> ''")
+
+
+@expected_failure
+@case("promise", "SCHEMA-70")
+def unique_index_that_casts_back_to_text_does_not_restore(f):
+    """The same for a unique index, which a dump must not replace by one that enforces nothing."""
+    expect_index_of_text_restores(f, "CREATE UNIQUE INDEX by_year ON visits (left(seen, 4))")
 
 
 @case("wrong", "SCHEMA-65")

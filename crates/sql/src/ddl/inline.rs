@@ -112,6 +112,28 @@ fn merged_expressions(table: &Table) -> impl Iterator<Item = &Expression> {
     )
 }
 
+/// Whether an expression is part of an index that enforces nothing, and of nothing else.
+fn is_only_for_look_ups(table: &Table, expression: &Expression) -> bool {
+    let is_same = |other: &Expression| other.sql == expression.sql;
+    let plain = table.indexes.iter().filter(|index| !index.unique);
+    let in_plain_indexes = plain
+        .flat_map(|it| it.expressions())
+        .filter(|it| is_same(it));
+    in_plain_indexes.count() == merged_expressions(table).filter(|it| is_same(it)).count()
+}
+
+/// Puts NULL in the place of a cast that has no immutable form, such as that of a date to text.
+///
+/// No query uses an index that has one, so this says what the index is worth, and a dump of it restores.
+fn blank_cast_by_settings(node: &mut Expr) {
+    if let ExprKind::Cast { operand, .. } = &node.kind
+        && operand.as_column().is_some()
+        && node.volatility() != Volatility::Immutable
+    {
+        *node = unless_null(operand, Expr::null(node.ty.clone()));
+    }
+}
+
 impl Runner {
     /// Writes out each function that can be. Other calls stay.
     pub fn inline(&self, expr: &mut Expr) {
@@ -209,6 +231,9 @@ impl Runner {
                 *node = in_utc;
             }
         });
+        if is_only_for_look_ups(table, expression) {
+            declared.walk_mut(&mut blank_cast_by_settings);
+        }
         declared
     }
 
