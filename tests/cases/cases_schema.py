@@ -1161,6 +1161,21 @@ def index_that_casts_back_answers_under_other_settings(f):
             f.expect(found == wanted, f"as-a-scan: {condition} finds {found} rows")
 
 
+@case("stuck", "SCHEMA-69")
+def concurrent_refresh_locks_readers_out(f):
+    """While REFRESH CONCURRENTLY is open, others read the old rows without waiting, and it does not wait for readers. A plain one locks them out."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 1)", "CREATE MATERIALIZED VIEW latest AS TABLE visits", "CREATE UNIQUE INDEX ON latest (id)", "UPDATE visits SET seen = 2"])
+    with connect(node.port) as admin, connect(node.port) as reader:
+        for conn in admin, reader:
+            conn.execute("SET lock_timeout = '1 s'")
+        steps = [(reader, "BEGIN"), (reader, "DECLARE early CURSOR FOR SELECT seen FROM latest"), (admin, "BEGIN"), (admin, "REFRESH MATERIALIZED VIEW CONCURRENTLY latest"),
+                 (reader, "SELECT seen FROM latest WHERE id = 1"), (admin, "COMMIT"), (reader, "FETCH ALL early"), (reader, "SELECT seen FROM latest"),
+                 (admin, "REFRESH MATERIALIZED VIEW latest")]
+        got = [ask(conn, sql) for conn, sql in steps][3:]
+    f.expect(got == ["REFRESH MATERIALIZED VIEW", [("1",)], "COMMIT", [("1",)], [("2",)], "ERROR 55P03"], f"as-postgresql: {got}")
+
+
 @expected_failure
 @case("wrong", "SCHEMA-2")
 def check_that_met_a_type_change_holds_nothing(f):

@@ -300,7 +300,14 @@ impl Transaction {
 
     /// The same, where `copy` is what an earlier transaction had seen when it copied them.
     pub(super) fn remove_rows(&self, table: Oid, copy: Option<Arc<DotSet>>) -> Result<()> {
-        self.lock_table(table, TableLock::AccessExclusive, Wait::Block)?;
+        // REFRESH CONCURRENTLY must let readers in. The other statements that empty a view have locked those out already.
+        let is_view = (self.catalog().table(table)).is_some_and(|it| it.materialized.is_some());
+        let mode = if is_view {
+            TableLock::Exclusive
+        } else {
+            TableLock::AccessExclusive
+        };
+        self.lock_table(table, mode, Wait::Block)?;
         let table = self
             .catalog()
             .table(table)
