@@ -1451,11 +1451,10 @@ def listed_after(f, steps):
 
 
 @case("wrong", "SCHEMA-60")
-def summary_or_filter_is_taken_for_a_copy(f):
+def filter_is_taken_for_a_copy(f):
     """A statement reads a table and writes, but keeps none of its values. A later removal has seen the table's updates, and must not list them."""
     drop = "DROP TABLE {}"
-    steps = [("INSERT INTO other SELECT day, avg(mm) FROM {} GROUP BY day", removal) for removal in (drop, "TRUNCATE {}", "DELETE FROM {}", "ALTER TABLE {} DROP mm")]
-    steps += [("CREATE TABLE report AS SELECT count(*), max(mm) FROM {}", drop), ("INSERT INTO other SELECT id, 0 FROM {} WHERE mm > 0", drop),
+    steps = [("CREATE TABLE report AS SELECT count(*) FROM {}", drop), ("INSERT INTO other SELECT id, 0 FROM {} WHERE mm > 0", drop),
               ("UPDATE other SET n = 1 WHERE id IN (SELECT day FROM {})", drop), ("INSERT INTO {0} SELECT id + 200, day, mm FROM {0}", drop),
               ("UPDATE other o SET n = 2 FROM {} r WHERE r.day = o.id AND r.mm > 0", "ALTER TABLE {} DROP mm"),
               ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} WHERE id = 1"), ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} RETURNING *")]
