@@ -1475,6 +1475,38 @@ def copy_counts_however_its_values_travel(f):
     f.expect(named == copies, f"kept-or-listed: nothing is listed after {[copy for copy in copies if copy not in named]}")
 
 
+def expect_all_listed(f, steps):
+    steps = [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)]
+    named = listed_after(f, steps)
+    f.expect(len(named) == len(steps), f"kept-or-listed: nothing is listed after {[before for before, _ in steps if before not in named]}")
+
+
+@case("loss", "SCHEMA-66")
+def removal_erases_what_a_summary_or_a_backfill_missed(f):
+    """Values live on in totals, in a new column that is filled by conditions, or by way of RETURNING or a DO block. A later removal lists what those missed."""
+    drop, drop_column, add = "DROP TABLE {}", "ALTER TABLE {} DROP mm", "ALTER TABLE {0} ADD grade int; COMMIT; "
+    steps = [("INSERT INTO other SELECT min(id), max(mm) FROM {} GROUP BY day", removal) for removal in (drop, "TRUNCATE {}", "DELETE FROM {}", drop_column)]
+    steps += [(add + "UPDATE {0} SET grade = 1 WHERE mm = 10", drop_column), (add + "UPDATE {0} r SET grade = o.id FROM other o WHERE o.id = r.mm", drop_column),
+              ("CREATE TABLE worn AS SELECT id FROM {} WHERE mm = 10", drop_column), ("WITH u AS (UPDATE {} SET day = 0 RETURNING *) INSERT INTO other SELECT id, mm FROM u", drop),
+              ("DO $$ DECLARE r record; BEGIN FOR r IN TABLE {} LOOP INSERT INTO other VALUES (r.id, r.mm); END LOOP; END $$", drop)]
+    expect_all_listed(f, steps)
+
+
+@case("loss", "SCHEMA-67")
+def drop_of_a_split_table_goes_by_its_last_copy(f):
+    """A table is split in two. An update that arrives between the two copies, of a column that went to the first, must be listed."""
+    expect_all_listed(f, [("CREATE TABLE {0}_a AS SELECT id, mm FROM {0}", "CREATE TABLE {0}_b AS SELECT id, day FROM {0}; " + end + "DROP TABLE {0}") for end in ("", "COMMIT; ")])
+
+
+@case("loss", "SCHEMA-68")
+def delete_takes_a_value_for_seen_that_was_never_shown(f):
+    """After a copy, neither a RETURNING of other columns nor a query that only filters by a column shows the client its late update."""
+    copy = "BEGIN; TABLE {}; INSERT INTO other VALUES (1, 10)"
+    expect_all_listed(f, [(copy, "DELETE FROM {} RETURNING day; COMMIT"), (copy, "DELETE FROM {} RETURNING 1; COMMIT"),
+                          (copy, "DELETE FROM {0} WHERE id = 2 RETURNING day; SELECT id FROM {0} WHERE mm > 0; DELETE FROM {0}; COMMIT"),
+                          (copy, "SELECT day FROM {0} WHERE mm > 0; DELETE FROM {0}; COMMIT"), ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} RETURNING day")])
+
+
 @case("wrong", "SCHEMA-60")
 def copy_in_a_temporary_table_concerns_other_sessions(f):
     """A report has copied a table to a temporary one. Another session's drop must not list what has arrived since."""
