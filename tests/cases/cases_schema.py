@@ -1624,6 +1624,14 @@ def drop_destroys_what_a_copy_in_small_batches_missed(f):
 
 
 @expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_a_function_or_a_using_missed(f):
+    """A function copies a table row by row to an older one, or a USING copies a column to another. An update arrives before the drop."""
+    function = "CREATE FUNCTION copy_{0}() RETURNS void LANGUAGE plpgsql AS 'DECLARE r record; BEGIN FOR r IN TABLE {0} LOOP INSERT INTO other VALUES (r.id, r.mm); END LOOP; END'"
+    expect_all_listed(f, [(function + "; SELECT copy_{0}()", "DROP TABLE {}"), ("ALTER TABLE {} ALTER day TYPE bigint USING mm", "ALTER TABLE {} DROP mm")])
+
+
+@expected_failure
 @case("loss", "SCHEMA-28")
 def delete_destroys_what_an_export_missed(f):
     """One transaction reads a table with no lock, for a file, and deletes its rows. What a tablet delivers in between must be kept or listed."""
