@@ -1185,6 +1185,24 @@ def check_that_met_a_type_change_holds_nothing(f):
     f.expect(north.state("INSERT INTO visits VALUES (1, to_timestamp(-1))") or listed(north), "enforced: the row is taken, and nothing is listed")
 
 
+@case("stuck", "SCHEMA-80")
+def dropped_type_blocks_inserts(f):
+    """One depot drops unused types, and makes one anew, while another adds columns of them with defaults. The table still takes rows, and the types can be dropped."""
+    nodes = apart(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE size AS (mm int)", "CREATE DOMAIN code AS int", "CREATE TABLE jobs (id int)"],
+                  ["DROP TYPE sev, size", "DROP DOMAIN code", "CREATE TYPE sev AS ENUM ('other')"],
+                  ["ALTER TABLE jobs ADD sev sev DEFAULT 'high', ADD sevs sev[] DEFAULT '{low}', ADD size size DEFAULT '(3)', ADD code int DEFAULT 4::code"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "INSERT INTO jobs VALUES (1) RETURNING *, 'other'::sev")
+        f.expect(got == [("1", "high", "{low}", "(3)", "4", "other")], f"usable: an insert on {node.name} gives {got}")
+    f.sync()
+    f.expect((state := nodes[0].state("DROP TYPE size")) == "2BP01", f"in-use: a drop gets {state}")
+    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT"])
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""

@@ -393,6 +393,13 @@ impl Catalog {
         if let Some(function) = self.function(oid) {
             return Some(Definition::Function(Function::clone(function)));
         }
+        if let Some(user_type) = self.user_type(oid) {
+            return Some(match user_type {
+                UserType::Composite(it) => Definition::Composite(Composite::clone(it)),
+                UserType::Enum(it) => Definition::Enum(Enum::clone(it)),
+                UserType::Domain(it) => Definition::Domain(Domain::clone(it)),
+            });
+        }
         let heading = self.objects.live(oid)?.heading();
         let table = || self.table(heading.parent);
         Some(match heading.kind {
@@ -414,15 +421,7 @@ impl Catalog {
             }
             ObjectKind::Sequence => Definition::Sequence(Sequence::clone(self.sequence(oid)?)),
             ObjectKind::View => Definition::View(View::clone(self.view(oid)?)),
-            ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite => {
-                match self.user_type(oid)? {
-                    UserType::Composite(definition) => {
-                        Definition::Composite(Composite::clone(definition))
-                    }
-                    UserType::Enum(definition) => Definition::Enum(Enum::clone(definition)),
-                    UserType::Domain(definition) => Definition::Domain(Domain::clone(definition)),
-                }
-            }
+            ObjectKind::Enum | ObjectKind::Domain | ObjectKind::Composite => return None,
             ObjectKind::Function => Definition::Function(Function::clone(self.function(oid)?)),
             ObjectKind::Comment
             | ObjectKind::EnumLabel

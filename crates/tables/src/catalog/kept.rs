@@ -1,4 +1,4 @@
-//! Functions, sequences and extensions that stay although they were dropped.
+//! Functions, sequences, extensions and types that stay although they were dropped.
 //!
 //! One depot drops a sequence that nothing uses, while another puts it into a default. If the drop won, the
 //! table would take no more rows. So a drop records the texts that seem to mention its object, which the
@@ -142,7 +142,7 @@ impl Catalog {
         texts
     }
 
-    /// The cells by which the drop of a function, a sequence or an extension with these `functions` says what it knew.
+    /// The cells by which the drop of a function, a sequence, a type or an extension with these `functions` says what it knew.
     pub(crate) fn record_of_drop(&self, definition: &Definition, functions: &[&str]) -> Cells {
         let functions = Vec::from_iter(functions.iter().map(|it| (*it).to_owned()));
         let mut texts = self.defaults_and_checks();
@@ -200,8 +200,12 @@ impl Catalog {
 fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&Definition>) {
     let (mut dropped, mut revived) = (BTreeMap::new(), Vec::new());
     for definition in objects.all() {
-        if let Definition::Function(_) | Definition::Sequence(_) | Definition::Extension(_) =
-            definition
+        if let Definition::Function(_)
+        | Definition::Sequence(_)
+        | Definition::Extension(_)
+        | Definition::Enum(_)
+        | Definition::Domain(_)
+        | Definition::Composite(_) = definition
             && let Some(object) = objects.get(definition.oid())
             && let Some(known) = stored::field(&object.cells, stored::DROPPED)
         {

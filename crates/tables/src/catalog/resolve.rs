@@ -3,7 +3,7 @@
 //! The rules hide nothing that holds rows:
 //!
 //! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix.
-//! - A dropped schema stays for as long as something is in it, and a dropped function, sequence or extension for as
+//! - A dropped schema stays for as long as something is in it, and a dropped function, sequence, type or extension for as
 //!   long as a default or a check that its dropper did not know uses it. See `kept`.
 //! - A column whose type was dropped keeps the type, and an enum all of its labels.
 //! - What only describes other objects (an index, constraint, trigger or comment) goes when they do. See `parts`.
@@ -97,7 +97,7 @@ impl Catalog {
         let kept = next.kept_objects(&objects);
         next.resolve_schemas(&objects, &kept);
         next.resolve_extensions_and_settings(&objects, &kept);
-        next.resolve_types(&objects);
+        next.resolve_types(&objects, &kept);
         next.resolve_functions(&objects, &kept);
         // Stored SQL follows the names of functions, and a change of any table can revive one or let it go.
         let is_kept = |function: &&Arc<Function>| objects.live(function.oid).is_none();
@@ -105,6 +105,11 @@ impl Catalog {
             .functions()
             .filter(is_kept)
             .eq(next.functions().filter(is_kept));
+        let kept_types = |catalog: &Self| {
+            let types = catalog.types().map(UserType::oid);
+            BTreeSet::from_iter(types.filter(|oid| objects.live(*oid).is_none()))
+        };
+        all_touched |= kept_types(self) != kept_types(&next);
         next.resolve_relations(&objects, &kept, |oid| {
             (!all_touched && !touched.contains(&oid)).then_some(self)
         });
@@ -140,8 +145,8 @@ impl Catalog {
         }
     }
 
-    fn resolve_types(&mut self, objects: &Objects) {
-        for definition in objects.roots() {
+    fn resolve_types(&mut self, objects: &Objects, kept: &[&Definition]) {
+        for definition in objects.roots().chain(kept.iter().copied()) {
             let heading = definition.heading();
             let mut name = || {
                 claim(

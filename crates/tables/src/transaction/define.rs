@@ -321,7 +321,7 @@ impl Transaction {
                 if let Some(table) = catalog.table(oid) {
                     self.require_all_rows(table)?;
                 }
-                self.remove_rows(oid, self.seen_by_last_copy(oid, oid)?)?;
+                self.remove_rows(oid, self.seen_by_last_copies(oid)?)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
@@ -334,7 +334,11 @@ impl Transaction {
                 cells.insert(stored::REVIVED, stored::to_bytes(&false));
                 cells.extend(catalog.record_of_drop(&definition, &[]));
             }
-            Definition::Sequence(_) | Definition::Extension(_) => {
+            Definition::Sequence(_)
+            | Definition::Extension(_)
+            | Definition::Enum(_)
+            | Definition::Domain(_)
+            | Definition::Composite(_) => {
                 cells.extend(catalog.record_of_drop(&definition, functions));
             }
             // `public` may have no document yet.
