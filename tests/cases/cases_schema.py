@@ -1203,6 +1203,31 @@ def dropped_type_blocks_inserts(f):
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
 
 
+@case("wrong", "SCHEMA-81")
+def materialized_view_takes_up_a_later_column(f):
+    """A table gains a column that has the name of another source's. A REFRESH must neither join by it nor read it, and a dump must not join by it."""
+    node = f.add("alone")
+    queries = ["SELECT count(*) FROM parts NATURAL JOIN stock", "SELECT count(*) FROM parts NATURAL LEFT JOIN (SELECT 1 AS id, 5 AS n) s NATURAL JOIN stock WHERE n = 5",
+               "SELECT count(*) FROM stock WHERE EXISTS (SELECT FROM parts WHERE n = 5)", "SELECT count(n) FROM parts JOIN stock USING (id)"]
+    node.run(["CREATE TABLE parts AS SELECT 1 AS id", "CREATE TABLE stock AS SELECT 1 AS id, 5 AS n",
+              *[f"CREATE MATERIALIZED VIEW held{n} AS {query}" for n, query in enumerate(queries)], "ALTER TABLE parts ADD n int"])
+    for n, query in enumerate(queries):
+        got = node.state(f"REFRESH MATERIALIZED VIEW held{n}") or node.rows(f"TABLE held{n}")
+        f.expect(got == [(1,)], f"as-postgresql: {query} gives {got}")
+    dumped = node.one("SELECT pg_get_viewdef('held0')")
+    f.expect(node.rows(dumped) == [(1,)], f"restores: {dumped}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-81")
+def dumped_view_takes_up_a_later_column(f):
+    """A view joins a table to a WITH query, and the table gains a column that the query has too. The view's dump must give the view's rows."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE parts AS SELECT 1 AS id", "CREATE VIEW held AS WITH s AS (SELECT 1 AS id, 5 AS n) SELECT count(*) FROM parts NATURAL JOIN s", "ALTER TABLE parts ADD n int"])
+    dumped = node.one("SELECT pg_get_viewdef('held')")
+    f.expect(answer(node, dumped) == answer(node, "TABLE held"), f"restores: {dumped}")
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
