@@ -1228,6 +1228,19 @@ def dumped_view_takes_up_a_later_column(f):
     f.expect(answer(node, dumped) == answer(node, "TABLE held"), f"restores: {dumped}")
 
 
+@case("wrong", "SCHEMA-82")
+def default_of_a_parameter_ignores_renames(f):
+    """A function's parameters have labels as their defaults. They must follow the renames of the label and of its type, and so must a later replacement."""
+    create = "CREATE OR REPLACE FUNCTION graded(one sev DEFAULT 'high', many sev[] DEFAULT '{high}') RETURNS text LANGUAGE sql AS 'SELECT concat(one, many)'"
+    depot, tablet = f.pair("CREATE TYPE sev AS ENUM ('low', 'high')", create)
+    depot.run(["ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'", "ALTER TYPE sev RENAME TO grade"])
+    f.sync()
+    for node in depot, tablet:
+        f.expect((got := answer(node, "SELECT graded()")) == [("urgent{urgent}",)], f"as-postgresql: {got} on {node.name}")
+    depot.run([create.replace("sev", "grade"), "ALTER TYPE grade RENAME VALUE 'high' TO 'minor'"])
+    f.expect((got := answer(depot, "SELECT graded()")) == [("minor{minor}",)], f"as-postgresql: {got} after a replacement")
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""

@@ -1,0 +1,13 @@
+# SCHEMA-81: a materialized view took up a column that was added later
+
+**How it showed.** A table gained a column whose name another source of the view had. After a REFRESH, a NATURAL join also matched by it and gave no rows, a subquery read it
+in place of the outer one, or the name was ambiguous. The dump of any view with such a join had the first fault too.
+
+**Cause.** A plain view is bound without the columns that it did not use when it was made. REFRESH bound the view's text like any query. SCHEMA-24 had mended only its stars.
+
+**Fix.** REFRESH binds it as a plain view is bound. `pg_get_viewdef` writes a NATURAL join with USING, as PostgreSQL does.
+
+**Test.** `materialized_view_takes_up_a_later_column`. It cost nothing.
+
+**What is left.** `pg_get_viewdef` keeps NATURAL beside a function, a WITH query or a subquery with a star, and does not qualify the bare names of such a query. A view that is restored from that text
+can take up a later column of the same name. `dumped_view_takes_up_a_later_column` is expected to fail.
