@@ -1241,6 +1241,21 @@ def default_of_a_parameter_ignores_renames(f):
     f.expect((got := answer(depot, "SELECT graded()")) == [("minor{minor}",)], f"as-postgresql: {got} after a replacement")
 
 
+@case("promise", "SCHEMA-83")
+def default_by_a_function_repeats_keys(f):
+    """A depot has a key's default call a function that counts in a new sequence. A tablet must not be given the keys that it took offline."""
+    depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
+    tablet.rows("INSERT INTO jobs DEFAULT VALUES")
+    f.sync()
+    tablet.cut()
+    tablet.rows("INSERT INTO jobs SELECT FROM generate_series(1, 500)")
+    depot.run(["CREATE SEQUENCE numbers AS int", "CREATE FUNCTION next_job() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
+               "ALTER TABLE jobs ALTER id SET DEFAULT next_job()", "SELECT setval('numbers', max(id)) FROM jobs"])
+    tablet.heal()
+    f.sync()
+    f.expect(not (state := tablet.state("INSERT INTO jobs SELECT FROM generate_series(1, 20)")), f"unique-keys: an insert gets {state}")
+
+
 @case("stuck", "SCHEMA-15")
 def dropped_extension_blocks_inserts(f):
     """One depot drops an unused extension while another uses its function in a default. The table still takes rows."""
