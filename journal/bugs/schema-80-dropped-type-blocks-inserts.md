@@ -7,6 +7,6 @@ and with 42804 once the type had been created again. Composite types and domains
 
 **Fix.** Types are kept in the same way (`catalog/kept.rs`). If the name has been taken again, the kept one gets a suffix.
 
-**Test.** `dropped_type_blocks_inserts`.
+**Tests.** `dropped_type_blocks_inserts`, and the control `name_of_a_column_brings_no_type_back`.
 
 **Cost.** The mark of a dropped type has a value now, and such a drop too makes later changes of the schema look at every default and CHECK.

@@ -1203,6 +1203,16 @@ def dropped_type_blocks_inserts(f):
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
 
 
+@case("held", "SCHEMA-80")
+def name_of_a_column_brings_no_type_back(f):
+    """One depot drops a type, while another adds a CHECK and a default that only have a column and a string of its name."""
+    nodes = apart(f, ["CREATE TYPE status AS ENUM ('open')", "CREATE TABLE jobs (status text)"], ["DROP TYPE status"],
+                  ["ALTER TABLE jobs ADD CHECK (status::text <> ''), ALTER status SET DEFAULT 'no status'"])
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT typname FROM pg_type WHERE typname = 'status'", [], 5)
+
+
 @case("wrong", "SCHEMA-81")
 def materialized_view_takes_up_a_later_column(f):
     """A table gains a column that has the name of another source's. A REFRESH must neither join by it nor read it, and a dump must not join by it."""

@@ -9,7 +9,7 @@ use siding_values::{Expr, ExprKind};
 
 use crate::Command;
 use crate::bind::Bound;
-use crate::plan::{Action, Aggregate, Plan, Slot, Step, SubqueryKind, Write, WriteTarget};
+use crate::plan::{Action, Plan, Slot, Step, SubqueryKind, Write, WriteTarget};
 
 /// Traces values back to the columns that they are made of. What only chooses rows is not among those.
 struct Origins<'a> {
@@ -20,26 +20,15 @@ struct Origins<'a> {
     aliases: BTreeMap<Slot, Slot>,
     /// The slots at which a trace ends without a result.
     dead_ends: BTreeSet<Slot>,
-}
-
-/// Whether totals, averages and the like count as the values that they are made from.
-#[derive(Clone, Copy, PartialEq)]
-enum Summaries {
-    Count,
-    Ignore,
-}
-
-/// Whether the groups have only figures about their rows, so that they cannot take the rows' place.
-fn is_summary(aggregate: &Aggregate) -> bool {
-    let mut names = aggregate.calls.iter().map(|it| &it.aggregate.function.name);
-    let collects_rows = names.any(|name| name.ends_with("agg"));
-    !aggregate.calls.is_empty() && !collects_rows && aggregate.dependents.is_empty()
+    /// For each slot of a RETURNING list, the slots of the written row that it reads.
+    returned: BTreeMap<Slot, Vec<Slot>>,
 }
 
 impl<'a> Origins<'a> {
-    fn new(plan: &'a Plan, summaries: Summaries) -> Self {
+    fn new(plan: &'a Plan) -> Self {
         let mut formulas = BTreeMap::<Slot, Vec<&Expr>>::new();
         let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
+        let mut returned = BTreeMap::new();
         let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
         plan.walk(&mut |node| match &node.step {
             Step::Project(assignments) => assignments.iter().for_each(|it| add(it.0, &it.1)),
@@ -59,9 +48,6 @@ impl<'a> Origins<'a> {
                     call.slots.iter().for_each(|slot| add(*slot, &call.call));
                 }
             }
-            Step::Aggregate(groups) if summaries == Summaries::Ignore && is_summary(groups) => {
-                dead_ends.extend(groups.keys.iter().map(|(slot, _)| *slot));
-            }
             Step::Aggregate(groups) => {
                 groups.keys.iter().for_each(|it| add(it.0, &it.1));
                 for call in &groups.calls {
@@ -78,6 +64,13 @@ impl<'a> Origins<'a> {
             Step::Write(write) => {
                 // What an update takes from its own row is for `add_update` to judge.
                 dead_ends.extend(write.first..write.row_id());
+                let is_new_row = write.command == Command::Insert;
+                for (slot, value) in write.returning.iter().filter(|_| !is_new_row) {
+                    add(*slot, value);
+                    let mut read = Vec::from_iter(value.columns());
+                    read.retain(|it| (write.first..write.row_id()).contains(it));
+                    returned.insert(*slot, read);
+                }
                 for clause in write.all_clauses() {
                     if let Action::Update { shared, .. } = &clause.action {
                         shared.iter().for_each(|it| add(it.0, &it.1));
@@ -97,6 +90,7 @@ impl<'a> Origins<'a> {
             formulas,
             aliases,
             dead_ends,
+            returned,
         }
     }
 
@@ -126,12 +120,20 @@ impl<'a> Origins<'a> {
             }
             values.extend(self.formulas.get(&slot).into_iter().flatten());
             slots.extend(self.aliases.get(&slot));
-            if let Some((table, position)) = &self.plan.slots[slot].source
-                && let Some(column) = table.columns.get(*position)
+            for &slot in self
+                .returned
+                .get(&slot)
+                .into_iter()
+                .flatten()
+                .chain([&slot])
             {
-                found.insert((column.oid, table.oid));
-                if !is_mere_key(table, *position) {
-                    found.insert((table.oid, table.oid));
+                if let Some((table, position)) = &self.plan.slots[slot].source
+                    && let Some(column) = table.columns.get(*position)
+                {
+                    found.insert((column.oid, table.oid));
+                    if !is_mere_key(table, *position) {
+                        found.insert((table.oid, table.oid));
+                    }
                 }
             }
         }
@@ -148,16 +150,43 @@ fn is_mere_key(table: &Table, position: usize) -> bool {
 
 /// The tables and columns that the result's values are made of, each with its table.
 pub(crate) fn origins_of_result(bound: &Bound) -> BTreeSet<(Oid, Oid)> {
-    Origins::new(&bound.plan, Summaries::Count).of(&bound.plan.outputs)
+    Origins::new(&bound.plan).of(&bound.plan.outputs)
 }
 
 /// What the statement copies if its result is stored.
 pub(crate) fn of_result(bound: &Bound) -> Copying {
-    let origins = Origins::new(&bound.plan, Summaries::Ignore);
+    let origins = Origins::new(&bound.plan);
     Copying {
         copied: Vec::from_iter(origins.of(&bound.plan.outputs)),
         ..of_reads(bound)
     }
+}
+
+/// The tables and columns that decide what a statement writes, if only by choosing rows.
+///
+/// `UPDATE parts SET grade = 1 WHERE state = 'worn'` carries `state` over to `grade` as surely as a CASE would.
+pub(crate) fn inputs(bound: &Bound) -> Vec<(Oid, Oid)> {
+    let mut inputs = of_reads(bound).sources;
+    bound.plan.walk(&mut |node| {
+        let Step::Write(write) = &node.step else {
+            return;
+        };
+        let WriteTarget::Table(table) = &write.target else {
+            return;
+        };
+        for clause in &write.clauses {
+            let Action::Update { columns, .. } = &clause.action else {
+                continue;
+            };
+            for (position, column) in table.columns.iter().enumerate() {
+                let is_set = columns.iter().any(|(it, _)| *it == position);
+                if !is_set && bound.uses.dependencies.contains(&column.oid) {
+                    inputs.push((column.oid, table.oid));
+                }
+            }
+        }
+    });
+    inputs
 }
 
 /// All that the statement reads, none of which is known to be copied yet.
@@ -188,7 +217,19 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
     }
     match &bound.plan.root.step {
         Step::Write(write) if write.command == Command::Delete => {
-            Some(Showing::Deleted(write.target.oid()))
+            let table = bound.catalog.table(write.target.oid())?;
+            let returned = origins_of_result(bound);
+            let is_read = |position: usize, column: Oid| {
+                is_mere_key(table, position)
+                    || returned.contains(&(column, table.oid))
+                    || bound.uses.dependencies.contains(&column)
+            };
+            let columns = table.columns.iter().enumerate();
+            let unread = columns.filter(|(position, column)| !is_read(*position, column.oid));
+            Some(Showing::Deleted {
+                table: table.oid,
+                unread: unread.map(|(_, column)| column.oid).collect(),
+            })
         }
         Step::Write(_) => None,
         _ => {
@@ -197,7 +238,10 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
             let read = locks.filter(|(table, mode)| {
                 *mode == TableLock::AccessShare && origins.contains(&(*table, *table))
             });
-            Some(Showing::Queried(read.map(|(table, _)| *table).collect()))
+            Some(Showing::Queried {
+                tables: read.map(|(table, _)| *table).collect(),
+                columns: origins.iter().map(|(column, _)| *column).collect(),
+            })
         }
     }
 }
@@ -226,8 +270,10 @@ pub(crate) fn of_writes(bound: &Bound) -> Option<Copying> {
             }
             let copying = copying.get_or_insert_with(|| of_reads(bound));
             // A statement that reads no table can only copy within a row.
-            let reads_others = !copying.sources.is_empty() || copying.has_unknown_sources;
-            let origins = reads_others.then(|| Origins::new(&bound.plan, Summaries::Ignore));
+            let reads_others = !copying.sources.is_empty()
+                || copying.has_unknown_sources
+                || !bound.plan.common_tables.is_empty();
+            let origins = reads_others.then(|| Origins::new(&bound.plan));
             if let Some(origins) = &origins {
                 let mut copied = match &clause.action {
                     Action::Insert(values) => origins.of(values),

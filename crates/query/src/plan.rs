@@ -318,6 +318,8 @@ pub struct Lock {
     pub recheck: Vec<Recheck>,
     /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
     pub only_watches: bool,
+    /// If so, the columns whose values are in that query's result.
+    pub shown: Vec<siding_tables::Oid>,
 }
 
 /// A query within an expression. It runs in a frame of its own.

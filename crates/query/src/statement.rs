@@ -242,10 +242,11 @@ impl Prepared {
 
     /// Tells the transaction that the result is going to be stored in `table`.
     pub fn note_stored_result(&self, host: &dyn Host, table: &Table) {
-        let copying = Copying {
-            is_temporary: table.is_temporary(),
-            ..copying::of_result(&self.bound)
-        };
+        let mut copying = copying::of_result(&self.bound);
+        copying.is_temporary = table.is_temporary();
+        if !copying.copied.is_empty() {
+            copying.copied.extend(copying::inputs(&self.bound));
+        }
         host.transaction().note_copying(&copying);
     }
 
@@ -280,8 +281,11 @@ impl Prepared {
         }
         if is_current && let Some(copying) = &self.copying {
             transaction.note_copying(copying);
+            if transaction.may_be_migrating() {
+                transaction.note_query(&copying::inputs(&self.bound));
+            }
         } else if is_current && self.showing.is_some() && transaction.may_be_migrating() {
-            transaction.note_query(&copying::of_result(&self.bound));
+            transaction.note_query(&copying::of_result(&self.bound).copied);
         }
         Ok(is_current)
     }
@@ -346,7 +350,9 @@ impl Prepared {
         if !tables.any(|(table, _)| is_watched(*table)) || self.writes_or_locks() {
             return None;
         }
-        let plan = watching(&self.bound.plan, is_watched)?;
+        let origins = copying::origins_of_result(&self.bound);
+        let shown = origins.into_iter().map(|(column, _)| column).collect();
+        let plan = watching(&self.bound.plan, is_watched, shown)?;
         let context = WithParameters {
             host,
             parameters,

@@ -89,7 +89,10 @@ impl Runner {
             Statement::Listen(channel) => (self.listen(channel), "LISTEN"),
             Statement::Unlisten(channel) => (self.unlisten(channel.as_deref()), "UNLISTEN"),
             Statement::Notify { channel, payload } => (self.notify(channel, payload), "NOTIFY"),
-            Statement::Do { language, body } => (self.run_block(language.as_deref(), body), "DO"),
+            Statement::Do { language, body } => {
+                self.transaction.note_script();
+                (self.run_block(language.as_deref(), body), "DO")
+            }
             Statement::Lock {
                 tables,
                 mode,

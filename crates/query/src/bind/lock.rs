@@ -102,11 +102,12 @@ fn with_locks(mut node: Node, mut tables: TablesToLock) -> Node {
         tables,
         recheck,
         only_watches: false,
+        shown: Vec::new(),
     }))
 }
 
 /// A plain query's `plan` that also tells the transaction which rows of some tables it returns. `None` if it returns none.
-pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool) -> Option<Plan> {
+pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool, shown: Vec<Oid>) -> Option<Plan> {
     let (mut tables, mut nodes) = (Vec::new(), vec![&plan.root]);
     while let Some(node) = nodes.pop() {
         match &node.step {
@@ -129,6 +130,7 @@ pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool) -> Option<Plan> {
         tables,
         recheck: Vec::new(),
         only_watches: true,
+        shown,
     }));
     Some(plan)
 }

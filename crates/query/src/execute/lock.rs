@@ -36,7 +36,13 @@ impl<'p> LockRows<'p> {
             };
             if self.lock.only_watches {
                 let transaction = run.session().transaction();
-                transaction.see_in(&run.shared.snapshot, &slots.table, id, read)?;
+                transaction.see_in(
+                    &run.shared.snapshot,
+                    &slots.table,
+                    id,
+                    read,
+                    &self.lock.shown,
+                )?;
                 continue;
             }
             match run.session().transaction().lock_row(

@@ -50,12 +50,21 @@ impl Runner {
     /// Adds what the view's query reads now to its sources, which decide where its rows are stored.
     /// They change if an ordinary view that it reads is replaced.
     fn record_sources(&self, view: Oid) -> Result<()> {
-        let query = Prepared::new(self, &self.statement_of(view)?, &Parameters::default())?;
+        let parameters = Parameters {
+            used: self.used_by(view),
+            ..Parameters::default()
+        };
+        let query = Prepared::new(self, &self.statement_of(view)?, &parameters)?;
         let mut definition = self.table(view)?.definition.clone();
         if let Some(materialized) = &mut definition.materialized {
             materialized.sources.add(&query.sources());
         }
         self.store(Definition::Table(definition))
+    }
+
+    /// What the view's query depended on when it was stored. It must not see the columns that were added later.
+    fn used_by(&self, view: Oid) -> Option<Vec<Oid>> {
+        Some(self.catalog().query(view)?.depends_on.clone())
     }
 
     fn statement_of(&self, view: Oid) -> Result<ast::DataStatement> {
@@ -138,10 +147,12 @@ impl Runner {
 
     fn load_from_query(&self, view: Oid) -> Result<()> {
         let table = self.table(view)?;
-        let mut results = self.start(
-            &self.statement_of(view)?,
-            Inputs::new(&PlanCache::default(), &[], &[]),
-        )?;
+        let (cache, used) = (PlanCache::default(), self.used_by(view));
+        let inputs = Inputs {
+            used: used.as_deref(),
+            ..Inputs::new(&cache, &[], &[])
+        };
+        let mut results = self.start(&self.statement_of(view)?, inputs)?;
         let types = results
             .columns()
             .unwrap_or_default()

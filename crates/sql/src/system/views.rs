@@ -197,6 +197,52 @@ impl<'a> Qualifier<'a> {
         }
     }
 
+    /// The names that the view sees of a table, a join, or a subquery that lists its results.
+    fn names_in(&self, source: &FromItem) -> Option<Vec<String>> {
+        let (mut names, alias) = match source {
+            FromItem::Table { name, alias } => (self.columns(&self.relation(name)?), alias),
+            FromItem::Join(join) => {
+                let merged = match &join.condition {
+                    JoinCondition::Natural => self.shared_names(join)?,
+                    JoinCondition::Using { columns, .. } => columns.clone(),
+                    JoinCondition::On(_) | JoinCondition::Cross => Vec::new(),
+                };
+                let mut rest = [self.names_in(&join.left)?, self.names_in(&join.right)?].concat();
+                rest.retain(|name| !merged.contains(name));
+                ([merged, rest].concat(), &join.alias)
+            }
+            FromItem::Subquery { query, alias, .. } => {
+                let QueryBody::Select(select) = &query.body else {
+                    return None;
+                };
+                let name = |target: &Target| match (&target.expr, &target.alias) {
+                    (Expr::Star(..) | Expr::AllFields(_), _) => None,
+                    (_, Some(alias)) => Some(alias.clone()),
+                    (expr, None) => Some(siding_query::column_name(expr)),
+                };
+                (
+                    select.targets.iter().map(name).collect::<Option<_>>()?,
+                    alias,
+                )
+            }
+            _ => return None,
+        };
+        for (name, given) in names
+            .iter_mut()
+            .zip(alias.iter().flat_map(|it| &it.columns))
+        {
+            name.clone_from(given);
+        }
+        Some(names)
+    }
+
+    /// The columns that a NATURAL join matches rows by. Those that were added later are not among them.
+    fn shared_names(&self, join: &Join) -> Option<Vec<String>> {
+        let (mut left, right) = (self.names_in(&join.left)?, self.names_in(&join.right)?);
+        left.retain(|name| right.contains(name));
+        Some(left)
+    }
+
     fn expand(&self, target: Target) -> Vec<Target> {
         let (Expr::Star(qualifiers, _), Some(scope)) = (&target.expr, &self.scope) else {
             return vec![target];
@@ -272,6 +318,15 @@ impl Visitor for Qualifier<'_> {
     }
 
     fn source(&mut self, source: &mut FromItem) {
+        if let FromItem::Join(join) = source
+            && join.condition == JoinCondition::Natural
+            && let Some(columns) = self.shared_names(join).filter(|it| !it.is_empty())
+        {
+            join.condition = JoinCondition::Using {
+                columns,
+                alias: None,
+            };
+        }
         let FromItem::Table { name, alias } = source else {
             return visit::walk_source(self, source);
         };

@@ -125,7 +125,7 @@ impl Catalog {
             }
             let oid = definition.oid();
             for (cell, sql) in sql {
-                let mut oids = self.mentioned_in(oid, siding_store::ColumnId(cell));
+                let mut oids = self.mentioned_in(oid, siding_store::ColumnId(cell), sql);
                 // A sequence is stored as a string with its OID.
                 let takes_sequences = ["nextval", "currval", "setval", "regclass"];
                 if takes_sequences.iter().any(|word| sql.contains(word)) {

@@ -11,6 +11,8 @@ use crate::catalog::{Catalog, Column, Oid, Table};
 pub(crate) struct Columns<'a> {
     catalog: &'a Catalog,
     filled: HashMap<Oid, Vec<(&'a Arc<Table>, usize)>>,
+    /// The sequences that have each name.
+    named: HashMap<&'a str, Vec<Oid>>,
 }
 
 impl<'a> Columns<'a> {
@@ -27,7 +29,10 @@ impl<'a> Columns<'a> {
         for table in catalog.tables().filter(|table| !table.is_temporary()) {
             for (position, column) in table.columns.iter().enumerate() {
                 let mut sequences = owned.remove(&column.oid).unwrap_or_default();
-                sequences.extend(sequences_in_default(column, &named));
+                sequences.extend(sequences_in(
+                    column.default.as_deref().unwrap_or_default(),
+                    &named,
+                ));
                 sequences.dedup();
                 for sequence in sequences {
                     let columns = filled.entry(sequence).or_default();
@@ -35,13 +40,42 @@ impl<'a> Columns<'a> {
                 }
             }
         }
-        Self { catalog, filled }
+        Self {
+            catalog,
+            filled,
+            named,
+        }
     }
 
     /// The integer columns that own the sequence or have it in their defaults.
     pub fn filled_by(&self, sequence: Oid) -> Vec<(&'a Arc<Table>, usize)> {
         let mut columns = self.filled.get(&sequence).cloned().unwrap_or_default();
         columns.retain(|(table, position)| table.columns[*position].data_type.base().is_integer());
+        columns
+    }
+
+    /// [`Self::filled_by`], and the integer columns whose defaults call a function that counts in the sequence.
+    pub fn keyed_by(&self, sequence: Oid) -> Vec<(&'a Arc<Table>, usize)> {
+        let mut columns = self.filled_by(sequence);
+        let counts = |body: &str| sequences_in(body, &self.named).contains(&sequence);
+        let functions = self
+            .catalog
+            .functions()
+            .filter(|it| counts(&it.routine.body));
+        let calls = Vec::from_iter(functions.map(|it| format!("{}(", it.name)));
+        for table in self.catalog.tables().filter(|table| !table.is_temporary()) {
+            for (position, column) in table.columns.iter().enumerate() {
+                let default = column.default.as_deref().unwrap_or_default();
+                let is_known =
+                    |(known, at): &(&Arc<Table>, usize)| (known.oid, *at) == (table.oid, position);
+                if calls.iter().any(|call| default.contains(call))
+                    && column.data_type.base().is_integer()
+                    && !columns.iter().any(is_known)
+                {
+                    columns.push((table, position));
+                }
+            }
+        }
         columns
     }
 
@@ -87,13 +121,13 @@ impl<'a> Columns<'a> {
 }
 
 /// A default is stored as text. It has the OID of the sequence in quotes, or if it was written
-/// `nextval('s'::text)`, the name.
-fn sequences_in_default(column: &Column, named: &HashMap<&str, Vec<Oid>>) -> Vec<Oid> {
+/// `nextval('s'::text)`, the name. So has a function's body.
+fn sequences_in(sql: &str, named: &HashMap<&str, Vec<Oid>>) -> Vec<Oid> {
     let mut sequences = Vec::new();
-    let Some(default) = column.default.as_ref().filter(|it| it.contains("nextval")) else {
+    if !sql.contains("nextval") {
         return sequences;
-    };
-    for literal in default.split('\'').skip(1).step_by(2) {
+    }
+    for literal in sql.split('\'').skip(1).step_by(2) {
         let name = literal.rsplit('.').next().unwrap_or(literal);
         match literal.parse() {
             Ok(oid) => sequences.push(oid),
