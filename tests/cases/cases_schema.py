@@ -1570,6 +1570,19 @@ def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=
         f.expect(node.rows("TABLE orders") == [(9,)] and not listed(node), f"cascades: {node.name} has {node.rows('TABLE orders')}, {listed(node)}")
 
 
+@case("wrong", "SCHEMA-74")
+def new_foreign_key_is_no_concurrent_update_of_its_children(f):
+    """A key is added under an open REPEATABLE READ transaction. Only a child that was really updated may give it 40001."""
+    depot, _ = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int, note text)", "INSERT INTO defects VALUES (6, 1), (7, 1), (8, 1)",
+                      "INSERT INTO orders VALUES (6), (7), (8)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        depot.run(["UPDATE orders SET note = 'other' WHERE defect = 8", ORDERS_KEY])
+        steps = ["UPDATE orders SET note = 'own' WHERE defect = 6", "DELETE FROM orders WHERE defect = 7", "DELETE FROM orders WHERE defect = 8"]
+        got = [ask(conn, sql) for sql in steps]
+        f.expect(got == ["UPDATE 1", "DELETE 1", "ERROR 40001"], f"as-postgresql: {got}")
+
+
 @case("wrong", "SCHEMA-71")
 def tablet_cascade_reaches_children_of_parents_that_were_scoped_last(f):
     """The same where the parents get their scopes after the foreign key."""

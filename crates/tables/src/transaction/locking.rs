@@ -6,6 +6,7 @@ use siding_store::{RowId, ScopeSet};
 use siding_values::{Result, Value, bail};
 
 use super::rows::Change;
+use super::twins::differs_only_by_notes;
 use super::{Isolation, Transaction};
 use crate::catalog::{Oid, Table, identity};
 use crate::errors::{concurrent, schema_moved};
@@ -299,10 +300,11 @@ impl Transaction {
                 Ok(Locked::Deleted)
             };
         };
-        let is_same = latest.stored.sequence() == snapshot.stored.sequence()
-            || snapshot
-                .version(table, row)?
-                .is_some_and(|seen| seen.base == version.base);
+        let mut is_same = latest.stored.sequence() == snapshot.stored.sequence();
+        if !is_same && let Some(seen) = snapshot.version(table, row)? {
+            is_same = seen.base == version.base
+                || (is_repeatable && differs_only_by_notes(&seen.seen()?, &version.seen()?));
+        }
         // Only a tablet's transactions can be sent ahead of what they have seen.
         if *latest.stored.holdings() != ScopeSet::Everything && !table.is_temporary() {
             let seen = version.seen()?;

@@ -246,6 +246,18 @@ impl Snapshot {
     }
 }
 
+/// Whether nothing has happened to a row but that a new foreign key has
+/// [named its parent](Transaction::note_parents_of_stored_rows). That is no update.
+pub(super) fn differs_only_by_notes(earlier: &Document, later: &Document) -> bool {
+    let is_write = |cell: &&Cell| {
+        let is_note =
+            cell.erased && !cell.value.is_empty() && WITNESS_CELLS.contains(&cell.column.0);
+        !is_note
+    };
+    let earlier_writes = earlier.all_cells().filter(is_write);
+    earlier_writes.eq(later.all_cells().filter(is_write))
+}
+
 impl Transaction {
     /// The version of an inserted or updated row, with the rows that its new foreign keys point to.
     pub(super) fn with_parents(
