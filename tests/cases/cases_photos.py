@@ -196,22 +196,41 @@ def scoping_a_table_lists_sound_attachments_as_lost(f):
     f.expect(not (found := until(lambda: listed(depot), 25)), f"not-lost: {found}")
 
 
-@expected_failure
-@by_hand("it must see the entry before the delete arrives")
 @case("wrong", "PROM-71")
-def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f):
-    """The author has deleted the row and freed the file. The delete is in a backlog that takes a while."""
+def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f, removal="DELETE FROM photos WHERE id = 1"):
+    """The author has deleted the row and freed the file. The delete is in a transaction whose large value takes over a minute to send."""
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
     set_mode(tablet, "rows")
     take(tablet, [1])
     f.sync()
     go_offline(tablet)
-    tablet.run(["INSERT INTO photos (id, region, note) SELECT i, 1, md5(i::text) FROM generate_series(2, 80000) i; DELETE FROM photos WHERE id = 1"])
-    f.require(until(lambda: not files(tablet), 60), "set-up: the file was not freed")
+    [old_file] = files(tablet)
+    tablet.run([f"INSERT INTO photos (id, region, note) VALUES (2, 1, '{jpeg(2, 5 * MB).hex()}'); {removal}"])
+    f.require(until(lambda: not old_file.exists(), 60), "set-up: the file was not freed")
     set_mode(tablet, "all")
     tablet.heal(Profile(0.5, 20, 0))
-    f.require(until(lambda: listed(depot) or not count(depot, "id = 1"), 120), "set-up: the delete did not arrive")
-    f.expect(not (found := listed(depot)), f"not-lost: {found}")
+    f.expect(not (found := until(lambda: listed(depot), 20)), f"not-lost: {found}")
+
+
+@case("wrong", "PROM-71")
+def overwritten_photograph_is_listed_as_lost_until_the_update_arrives(f):
+    """The same where the photograph is set to NULL."""
+    deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f, "UPDATE photos SET jpeg = NULL WHERE id = 1")
+
+
+@case("held", "PROM-71")
+def photograph_that_its_author_lost_is_listed_although_its_row_was_edited(f):
+    """The control: the file is gone, and the author's later write is to another column."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH)
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    tablet.rows("UPDATE photos SET note = 'cracked'")
+    f.sync()
+    tablet.stop()
+    for path in files(tablet):
+        path.unlink()
+    set_mode(tablet.start(), "all")
+    f.expect(until(lambda: listed(depot), 120), "listed: the lost photograph never was")
 
 
 def repair_lost_attachment(f, key):

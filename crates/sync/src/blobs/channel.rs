@@ -11,7 +11,7 @@ use super::link::{Link, LinkId, Relayed};
 use super::message::{
     Ask, Control, Data, Denial, MAX_HOPS, MAX_READ_BYTES, News, Read, Reply, Role, decode, encode,
 };
-use super::reference::{Reference, may_read};
+use super::reference::{Reference, is_superseded, may_read};
 use super::spared::is_withheld;
 use super::wants::{Answer, MAX_READS, Waiter};
 use super::{Event, Exchange, Wake};
@@ -181,6 +181,12 @@ impl BlobChannel {
     fn denial(&self, ask: &Ask, snapshot: &Snapshot, is_allowed: bool) -> Result<Option<Denial>> {
         let store = &self.exchange.store;
         if ask.author != Some(store.node()) || store.blobs().has(&ask.blob) {
+            return Ok(None);
+        }
+        // The answer would pass the delete or the new value, and the blob would be listed as lost.
+        if let Some(write) = ask.write
+            && is_superseded(snapshot, ask.blob, write)?
+        {
             return Ok(None);
         }
         // A peer must not be able to test guesses at a value of another scope. A row that has left

@@ -63,7 +63,9 @@ impl Exchange {
             };
             let is_denied_by_author = |want: &Want| {
                 let mut author = want.author.iter();
-                author.any(|author| *author == self.store.node() || has_denied(author))
+                // The author of an attachment also lacks one that it has deleted, but signs no denial.
+                let is_ordinary = want.write.is_none();
+                author.any(|it| *it == self.store.node() || (is_ordinary && has_denied(it)))
             };
             let is_denied_by_all = depots.iter().all(has_denied);
             let has_asked_enough = is_denied_by_all || want.hopeless_reviews >= PATIENCE_REVIEWS;

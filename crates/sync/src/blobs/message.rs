@@ -7,7 +7,9 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use siding_store::{BlobId, BlobSlice, Dependency, FleetId, NodeId, Signature, Store, Version};
+use siding_store::{
+    BlobId, BlobSlice, ColumnId, Dependency, FleetId, NodeId, Signature, Store, Version,
+};
 
 use crate::error::{Error, Result};
 
@@ -63,6 +65,8 @@ pub(super) struct Ask {
     pub keeper: Option<NodeId>,
     /// The node that wrote the blob, if the first asker knows. It sends a [`Denial`] if it lacks it.
     pub author: Option<NodeId>,
+    /// For an attachment, the write that the first asker has. Its author may know of a later one.
+    pub write: Option<(ColumnId, Version)>,
 }
 
 /// An author's word that it lacks a blob. It goes back the way that the [`Ask`] came, and is signed

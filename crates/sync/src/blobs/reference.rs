@@ -13,6 +13,8 @@ pub(super) struct Reference {
     pub is_attachment: bool,
     /// Of the newest cell.
     pub version: Version,
+    /// Of the newest cell.
+    pub column: ColumnId,
     /// Whether an older write refers to the blob too, as in another column.
     pub has_older_write: bool,
     /// Where the newest cell is in the order of sync.
@@ -45,6 +47,7 @@ impl Reference {
         Ok(Some(Self {
             is_attachment,
             version: newest.version,
+            column: newest.column,
             has_older_write: cells.iter().any(|cell| cell.version < newest.version),
             dot: Dependency {
                 scope: newest.scope,
@@ -85,7 +88,24 @@ pub(super) fn withdrawn_at(
     }))
 }
 
-/// Whether an item may be such a withdrawal. The erasures of a delete come with its own cell.
+/// Whether this node has let go of a blob because its write was overwritten or deleted. A peer that
+/// still has the write will learn of that from the rows.
+pub(super) fn is_superseded(
+    snapshot: &Snapshot,
+    id: BlobId,
+    (column, version): (ColumnId, Version),
+) -> Result<bool> {
+    let document = snapshot.document(id.row)?;
+    // A delete leaves an erased cell with the version of the write that it saw.
+    let has_seen_write = document
+        .cell(column)
+        .is_some_and(|it| it.version >= version);
+    Ok(has_seen_write
+        && !snapshot.refers_to(&id)?
+        && withdrawn_at(snapshot, id, version)?.is_none())
+}
+
+/// Whether an item may be a [withdrawal](withdrawn_at). The erasures of a delete come with its own cell.
 pub(crate) fn may_withdraw(item: &Item) -> bool {
     let mut cells = item.cells.iter();
     item.scope == ScopeId::GLOBAL

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use siding_store::{BLOB_BLOCK_BYTES, BlobId, BlobPin, NodeId, ScopeId};
+use siding_store::{BLOB_BLOCK_BYTES, BlobId, BlobPin, ColumnId, NodeId, ScopeId, Version};
 
 use super::State;
 use super::fetch::{Failure, Fetch, Priority, Purpose};
@@ -34,6 +34,8 @@ pub(super) struct Want {
     /// A peer that holds none of these cannot have it. Empty if they are not known.
     scopes: Vec<ScopeId>,
     pub author: Option<NodeId>,
+    /// The newest write of it, if it is an attachment and its row is here.
+    pub write: Option<(ColumnId, Version)>,
     /// Whether the author will never answer, so that any tablet's copy is worth asking for.
     pub is_author_gone: bool,
     /// The id of this node's latest question.
@@ -158,11 +160,13 @@ impl Want {
         }
     }
 
-    /// Whether the peer has passed on an offer of it, and has then not supplied it. Only a question
-    /// brings its author's denial.
+    /// Whether the peer has passed on an offer of it, or made one as its author, and has then not
+    /// supplied it. Only a question brings its author's denial.
     fn doubts_offer(&self, id: BlobId, link: &Link) -> bool {
         let is_passed_on = |offer: &Offer| offer.hops_left < MAX_HOPS;
-        self.is_asked_again && link.offers.has(id) && link.offers.of(id).all(is_passed_on)
+        let leads_to_author =
+            self.author == Some(link.peer) || link.offers.of(id).all(is_passed_on);
+        self.is_asked_again && link.offers.has(id) && leads_to_author
     }
 
     /// What is known of a peer without asking it.
@@ -227,6 +231,7 @@ impl State {
             priority: Priority::Background,
             scopes: Vec::new(),
             author: None,
+            write: None,
             is_author_gone: false,
             search: number,
             denied_search: None,
@@ -240,6 +245,8 @@ impl State {
         });
         if let Some(reference) = reference {
             want.scopes.clone_from(&reference.scopes);
+            let write = (reference.column, reference.version);
+            want.write = reference.is_attachment.then_some(write);
             if std::mem::replace(&mut want.author, reference.author) != reference.author {
                 // Another node has written the same bytes since.
                 want.denied_search = None;
@@ -312,6 +319,7 @@ impl State {
                     is_background,
                     keeper: self.role.is_keeper.then_some(self.node),
                     author: want.author,
+                    write: want.write,
                 }));
             }
         }
@@ -405,7 +413,10 @@ impl State {
         want.search = search;
         want.is_asked_again = true;
         want.answers.retain(|link, answer| {
-            let will_tell = self.role.is_keeper && self.links[link].role.is_keeper;
+            let link = &self.links[link];
+            // The author is asked all the same, since its denial holds only for one question.
+            let is_author = want.author == Some(link.peer);
+            let will_tell = self.role.is_keeper && link.role.is_keeper && !is_author;
             // A silent peer's answer would be to the old question, and would not count.
             let is_stale = matches!(answer, Answer::Lacks | Answer::Awaited);
             !is_stale || (will_tell && *answer == Answer::Lacks)
