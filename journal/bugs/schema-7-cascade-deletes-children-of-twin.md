@@ -24,10 +24,12 @@ otherwise in a new cell. `ON UPDATE CASCADE` from a twin takes that twin's child
 The tests are the cases of SCHEMA-7. It cost a cell for each child that the upkeep hands over, and in a fleet some look-ups for each child that has no cell and that an action reaches.
 A child in doubt may be spared although it was the deleted row's. It is then listed as an orphan.
 
-**What is left.** A tablet's cascade still takes a child with no cell that is newer than the tablet's parent, but was written under a twin that the tablet cannot see.
-That has no fix on the tablet: it holds the same documents whether or not the twin exists, and without the twin the child must go. It takes a child whose writer did not know the foreign key, and that the key's depot had not seen.
-Sparing all such children would leave orphans behind every ordinary cascade on a tablet after such a migration, so that was not done.
-The depot that adds the key now notes the parent in every child that it has (SCHEMA-71). Its upkeep could do so for those that come later, but the tablet
-might still act first; that has not been tried. `tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key` is expected to fail.
+**Third fix.** A tablet's cascade still took a child with no cell that was newer than the tablet's parent, but had been written under a twin that the tablet cannot see.
+Its writer had not known the foreign key. The tablet holds the same rows whether or not the twin exists, so it now goes by the membership: it spares such a child if its writer
+has ever had a scope that the tablet lacks, unless that writer also wrote the tablet's parent. That would leave orphans behind ordinary cascades, so a depot's upkeep
+names the parent in each such child as it arrives (SCHEMA-71). The tests are `tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key`,
+`tablet_cascade_takes_an_unseen_twins_child_that_is_newer_than_its_key`, and the control `tablet_cascade_reaches_a_depots_children_after_migrations`.
+
+**What is left.** A child with no cell is taken for that of a parent which its own writer wrote, although that node may have seen a twin too.
 A child in doubt, such as one that was written in sight of both twins, follows a new key of the last twin, and is that one's from then on.
 The children of a twin that is renumbered with no cascade point to the other twin, as documented, and are listed only when that one goes.

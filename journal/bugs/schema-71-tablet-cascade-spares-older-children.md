@@ -13,5 +13,11 @@ So a tablet also spares a newer child of an unseen twin, which it used to delete
 **Cost.** In a fleet, such a migration writes and sends a cell of 20 bytes for each child. It took 1.6 s for 100,000 children on a busy machine.
 A key that gives the children their scope, or whose parents have none, costs nothing.
 
-**What is left.** A child that the depot had not seen, and that is older than its parent by their writers' clocks, is still spared by other tablets and listed. The tablet cannot tell it from a twin's child.
-`tablet_cascade_spares_anothers_child_that_missed_its_key` is expected to fail.
+**Second fix.** A child that came later, from a node that had not known the key, was still spared. A depot's upkeep now names its parent as it is merged, before the merge is acknowledged.
+It does not if one node wrote both, since tablets then need no cell. Nor does it if the child's writer never had the parent's scope, or a tablet could learn other scopes' keys that way.
+The test is `tablet_cascade_spares_anothers_child_that_missed_its_key`. It costs a depot a few look-ups for each merged child with no cell, which in a first copy is
+each that was written before the fleet had a second node.
+
+**What is left.** A child that still has no cell is spared by other tablets and listed, if it is older than their parent or its writer has had a scope that they lack. That is one that came
+straight from a mate, one whose parent came after it or is in a scope that its writer never had, and one whose key two rows had. Without a depot's word the tablet holds the same rows whether the child is its parent's or an unseen twin's,
+so it cannot be right in both histories, and it takes the side that loses nothing. `tablet_cascade_spares_a_mates_child_that_no_depot_has_had` is expected to fail.

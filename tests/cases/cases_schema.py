@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from rig import Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
+from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
 VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
@@ -1535,22 +1535,28 @@ def tablet_cascade_spares_an_unseen_twins_child_after_a_rebuild(f):
     f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
-def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f):
+def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f, is_key_first=False):
     """The same for an order that another tablet wrote offline while the foreign key was added."""
     depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
     other = f.add("other", [depot], (2,))
     f.settle()
     other.cut()
+    depot.run([ORDERS_KEY] * is_key_first)
     tablet.rows("INSERT INTO defects VALUES (7, 1)")
     other.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)"])
-    depot.rows(ORDERS_KEY)
+    depot.run([ORDERS_KEY] * (not is_key_first))
     other.heal()
     f.sync()
     tablet.rows("DELETE FROM defects")
     f.sync()
     f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_an_unseen_twins_child_that_is_newer_than_its_key(f):
+    """The same where the order is written last, so that not even the depot can tell whose it is."""
+    tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f, is_key_first=True)
 
 
 @case("wrong", "SCHEMA-71")
@@ -1605,15 +1611,52 @@ def tablet_cascade_reaches_its_own_child_that_missed_its_key(f):
     f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-71")
 def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
-    """The same where another tablet deletes the parent. It cannot tell the order from that of an unseen twin."""
+    """The same where another tablet deletes the parent, once the depot has had the order."""
     depot = migrated_while_offline(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)"], ["INSERT INTO orders VALUES (7)"], ["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
     other = f.add("other", [depot], (1,))
     f.settle()
     other.rows("DELETE FROM defects")
     f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
+    """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    mate = f.add("mate", [depot], (1,), start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    f.settle()
+    mate.cut()
+    mate.rows("INSERT INTO orders VALUES (7)")
+    depot.run(["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
+    f.require(tablet.sync(), "set-up: the key did not arrive")
+    tablet.stop()
+    tablet.links = {mate.name: Link(f.emu, mate.sync_port, LAN)}
+    tablet.start()
+    f.require(until(lambda: tablet.rows("TABLE orders"), 60), "set-up: the order did not arrive")
+    tablet.rows("DELETE FROM defects")
+    f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
+
+
+@case("held", "SCHEMA-7")
+def tablet_cascade_reaches_a_depots_children_after_migrations(f):
+    """A depot's orders for a tablet's defects go with them, also after changes that leave the orders naming no parent."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS)
+    migrations = {"widened": ["ALTER TABLE {} ALTER defect TYPE bigint"], "rewritten": ["ALTER TABLE {} ALTER defect TYPE bigint USING defect + 0"],
+                  "rescoped": ["SELECT siding.set_scope_parent('{}', 'defect')", "SELECT siding.set_scope_column('{}', 'region')"]}
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    f.sync()
+    for table, steps in migrations.items():
+        depot.rows(f"CREATE TABLE {table} (defect int NOT NULL REFERENCES defects ON DELETE CASCADE, region int NOT NULL)")
+        depot.run([step.format(table) for step in [*steps[:-1], "INSERT INTO {} VALUES (7, 1)", steps[-1]]])
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    for table in migrations:
+        f.expect(not tablet.rows(f"TABLE {table}"), f"cascades: the order in {table} is left")
 
 
 @case("held", "SCHEMA-7")

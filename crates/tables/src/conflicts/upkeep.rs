@@ -2,7 +2,8 @@
 //!
 //! If it was written under an earlier schema, it may be in the wrong scope, or lack a column whose default differs for
 //! each row. And a child may follow a row that is no longer its parent, because that row was deleted and another has
-//! its key (see `heirs.rs`). Only nodes that hold everything do this, so that a crew's tablets do not
+//! its key (see `heirs.rs`), or it may not name its parent (`transaction/twins.rs`).
+//! Only nodes that hold everything do this, so that a crew's tablets do not
 //! all write the same. Several depots may, and their writes merge.
 
 use siding_store::{
@@ -80,6 +81,7 @@ impl Upkeep<'_> {
             return Ok(());
         };
         self.fill(table, key, &document, draft)?;
+        self.note_parents(table, key, &document, draft)?;
         if let Some(location) = self.rightful_location(table, key.row, &document)? {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
@@ -96,6 +98,27 @@ impl Upkeep<'_> {
             let withdrawal =
                 scopes::withdrawal((table, key), &document, location.scope, &[], |_| false);
             draft.adopt(key, withdrawal).map_err(from_store)?;
+        }
+        Ok(())
+    }
+
+    fn note_parents(
+        &self,
+        table: &Table,
+        key: RowKey,
+        document: &Document,
+        draft: &mut WriteSet,
+    ) -> Result<()> {
+        let (snapshot, mut buffers) = (self.snapshot, RowBuffers::default());
+        let mut row = LazyRow::new(table, key.row, document, &mut buffers);
+        let (catalog, mut parent_key) = (snapshot.catalog(), Vec::new());
+        for link in table.constraints.iter().filter_map(|it| catalog.link(it)) {
+            if link.lacks_note(&mut row, &mut parent_key)
+                && let Some(note) =
+                    snapshot.note_for_merged_child(&link, &parent_key, (key.row, document))?
+            {
+                draft.adopt(key, note).map_err(from_store)?;
+            }
         }
         Ok(())
     }

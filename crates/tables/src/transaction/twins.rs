@@ -13,6 +13,7 @@
 //!
 //! The first kind gets that cell too, when a depot's upkeep takes it from a parent that lives on.
 //! And a depot that adds a foreign key gives it to the children that are there, if tablets may lack their parents.
+//! Its upkeep does so for those that come later, from nodes that did not know the key.
 //!
 //! Where nothing names the parent, times and authors may. If they leave it in doubt, a delete spares the
 //! child, which is then listed as an orphan.
@@ -20,7 +21,7 @@
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
-use siding_store::{Cell, ColumnId, Document, NodeId, RowId, ScopeId, WriteSet};
+use siding_store::{Cell, ColumnId, Document, NodeId, RowId, ScopeId, ScopeSet, WriteSet};
 use siding_values::Result;
 
 use super::Transaction;
@@ -28,9 +29,9 @@ use super::conversions::converted_cell;
 use super::rows::Change;
 use crate::catalog::identity::{WITNESS_CELLS, hash_within};
 use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table};
-use crate::errors::from_store;
+use crate::errors::{from_members, from_store};
 use crate::keys::{Link, Reference};
-use crate::layout::CellSource;
+use crate::layout::{CellSource, LazyRow};
 use crate::renumbering::{self, Parentage};
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
@@ -51,6 +52,18 @@ impl Link<'_> {
         acts(self.key.on_delete) || acts(self.key.on_update)
     }
 
+    /// Whether a tablet may hold a child without its parent, and so cannot follow the actions by keys alone.
+    pub(crate) fn needs_notes(&self) -> bool {
+        self.has_action() && !self.decides_scope() && self.parent.scope != ScopeRule::Global
+    }
+
+    /// Whether the child has a key, and should name its parent but does not. The key is left in `key`.
+    pub(crate) fn lacks_note(&self, child: &mut LazyRow, key: &mut Vec<u8>) -> bool {
+        self.needs_notes()
+            && matches!(self.noted_parent(child.document), Ok(None))
+            && self.parent_key(child.with(&self.key.columns), key) == Reference::Key
+    }
+
     /// The child's cell that names its parent.
     pub(super) fn parent_cell(&self) -> ColumnId {
         let content = ("parent", self.child_key().acknowledgement_cell().0);
@@ -61,7 +74,7 @@ impl Link<'_> {
         ))
     }
 
-    fn hash_of_key(&self, child: &RowVersion) -> Result<[u8; 4]> {
+    fn hash_of_key(&self, child: &impl CellSource) -> Result<[u8; 4]> {
         let mut cells = Vec::new();
         for position in &self.key.columns {
             let cell = child.cell_value(self.child.columns[*position].storage.cell)?;
@@ -71,12 +84,28 @@ impl Link<'_> {
     }
 
     /// What [`Self::parent_cell`] holds to name `parent`.
-    fn note_of(&self, child: &RowVersion, parent: RowId) -> Result<Vec<u8>> {
+    fn note_of(&self, child: &impl CellSource, parent: RowId) -> Result<Vec<u8>> {
         Ok([&parent.0.to_be_bytes()[..], &self.hash_of_key(child)?].concat())
     }
 
+    /// The change that has a stored child name `parent`. It is nobody's write: it loses to any other,
+    /// and counts as erased, so that it keeps no row from being collected that is deleted meanwhile.
+    fn late_note(&self, child: &Document, parent: RowId) -> Result<Document> {
+        let (column, note) = (self.parent_cell(), self.note_of(child, parent)?);
+        let mut cells = Vec::new();
+        if let Some(scope) = child.scope()
+            && let Some(cell) = converted_cell(child, column, (scope, column), &note)
+        {
+            cells.push(Cell {
+                erased: true,
+                ..cell
+            });
+        }
+        Ok(Document::from_cells(cells))
+    }
+
     /// The row that the child's cell names, unless its key has changed since.
-    fn noted_parent(&self, child: &RowVersion) -> Result<Option<RowId>> {
+    fn noted_parent(&self, child: &impl CellSource) -> Result<Option<RowId>> {
         let bytes = child.cell_value(self.parent_cell())?.unwrap_or_default();
         match bytes.split_first_chunk() {
             Some((row, hash)) if *hash == self.hash_of_key(child)? => {
@@ -222,9 +251,66 @@ impl Snapshot {
         Ok(None)
     }
 
-    /// Whether a node other than `this_node` had written a committed child before any of `holders` got its key.
-    /// It was then written for some other row.
-    fn is_older_than(
+    /// The row that a child which names no parent was written under, unless that is in doubt.
+    fn unnoted_parent(
+        &self,
+        link: &Link,
+        key: &[u8],
+        child: RowId,
+        has_renumbered: bool,
+    ) -> Result<Option<RowId>> {
+        let holders = self.parents(link, key)?;
+        if has_renumbered && self.renumbered_candidate(link, child, &holders)?.is_some() {
+            return Ok(None);
+        }
+        match holders[..] {
+            [] => Ok(None),
+            [only] => Ok(Some(only)),
+            _ => self.twin_of_child(link, key, child),
+        }
+    }
+
+    /// For a depot's upkeep: the change that names the parent of a merged child with this `key`.
+    pub(crate) fn note_for_merged_child(
+        &self,
+        link: &Link,
+        key: &[u8],
+        (child, document): (RowId, &Document),
+    ) -> Result<Option<Document>> {
+        let has_renumbered = renumbering::has_entry(&self.stored, link.parent.oid, None)?;
+        let Some(parent) = self.unnoted_parent(link, key, child, has_renumbered)? else {
+            return Ok(None);
+        };
+        let written = self.key_write(link.child, child, &link.key.columns)?;
+        let keyed = self.key_write(link.parent, parent, &link.key.parent_columns)?;
+        let writer = written.and_then(|it| it.node);
+        // Tablets need no note then. This spares all that a node wrote before it had peers.
+        if writer == keyed.and_then(|it| it.node) {
+            return Ok(None);
+        }
+        // A tablet must not learn which keys other scopes have by writing children of them.
+        let parent_row = self.stored.document(link.parent.key(parent));
+        let home = parent_row.map_err(from_store)?.scope();
+        if let Some((held, home)) = self.scopes_ever_held(writer)?.zip(home)
+            && (held.contains(home) || parent.is_born_in(ScopeId::GLOBAL))
+        {
+            return link.late_note(document, parent).map(Some);
+        }
+        Ok(None)
+    }
+
+    fn scopes_ever_held(&self, node: Option<NodeId>) -> Result<Option<ScopeSet>> {
+        let Some(node) = node else {
+            return Ok(None);
+        };
+        let member = Roster::new(&self.stored).member(node);
+        Ok(member.map_err(from_members)?.map(|it| it.ever_held))
+    }
+
+    /// Whether a committed child that names no parent may have been written under a row that this
+    /// tablet cannot see, and not under one of `holders`. That is so if another node wrote it before
+    /// they got their key, or if that node has had a scope which this one lacks.
+    fn may_have_unseen_parent(
         &self,
         link: &Link,
         child: RowId,
@@ -232,17 +318,23 @@ impl Snapshot {
         this_node: NodeId,
     ) -> Result<bool> {
         let written = self.key_write(link.child, child, &link.key.columns)?;
-        let Some(written) = written.filter(|it| it.node != Some(this_node)) else {
+        let Some(written) = written.filter(|it| it.node != Some(this_node) && !holders.is_empty())
+        else {
             return Ok(false);
         };
+        let mut is_older = true;
         for holder in holders {
-            let keyed = self.key_write(link.parent, *holder, &link.key.parent_columns)?;
-            // One node may well load children before their parents.
-            if keyed.is_none_or(|it| it.micros <= written.micros || it.node == written.node) {
-                return Ok(false);
+            match self.key_write(link.parent, *holder, &link.key.parent_columns)? {
+                Some(keyed) if keyed.node != written.node => {
+                    is_older &= written.micros < keyed.micros;
+                }
+                // One node may well load children before their parents.
+                _ => return Ok(false),
             }
         }
-        Ok(!holders.is_empty())
+        let shown = self.stored.shown_scopes();
+        let theirs = self.scopes_ever_held(written.node)?;
+        Ok(is_older || theirs.is_none_or(|theirs| theirs.union(&shown) != shown))
     }
 }
 
@@ -298,7 +390,7 @@ impl Transaction {
     }
 
     /// The foreign keys whose actions a tablet cannot follow by keys alone, and that this transaction has
-    /// added, or whose parents it has `rescoped`.
+    /// added, or whose parents or children it has `rescoped`.
     pub(super) fn new_links_to_scoped_parents<'a>(
         &self,
         catalog: &'a Catalog,
@@ -313,46 +405,33 @@ impl Transaction {
         }
         let earlier = self.stored_catalog();
         let is_new = |oid| defined.contains(&oid) && earlier.objects.get(oid).is_none();
+        let is_rescoped =
+            |it: &Link| rescoped.contains(&it.parent.oid) || rescoped.contains(&it.child.oid);
         let constraints = catalog.tables().flat_map(|table| &table.constraints);
         constraints
             .filter_map(|it| catalog.link(it))
-            .filter(|it| is_new(it.constraint.oid) || rescoped.contains(&it.parent.oid))
-            .filter(|it| it.has_action() && !it.decides_scope())
-            .filter(|it| it.parent.scope != ScopeRule::Global)
+            .filter(|it| is_new(it.constraint.oid) || is_rescoped(it))
+            .filter(Link::needs_notes)
             .collect()
     }
 
-    /// Calls `visit` with each child that names no parent, and with what its cell should hold, unless that is in doubt.
+    /// Calls `visit` with each child that names no parent, and with its parent, unless that is in doubt.
     fn for_each_missing_note(
         &self,
         latest: &Snapshot,
         link: &Link,
-        mut visit: impl FnMut(RowId, RowVersion, Vec<u8>) -> Result<()>,
+        mut visit: impl FnMut(RowId, RowVersion, RowId) -> Result<()>,
     ) -> Result<()> {
         let has_renumbered = self.has_renumbered_rows(link.parent.oid)?;
         let mut scan = latest.scan(link.child, &link.key.columns)?;
         let (mut row, mut key) = (link.child.empty_row(), Vec::new());
         while let Some(child) = scan.next(&mut row)? {
             let version = latest.version(link.child, child)?.unwrap_or_default();
-            if link.parent_key(&row, &mut key) != Reference::Key
-                || link.noted_parent(&version)?.is_some()
+            if link.parent_key(&row, &mut key) == Reference::Key
+                && link.noted_parent(&version)?.is_none()
+                && let Some(parent) = latest.unnoted_parent(link, &key, child, has_renumbered)?
             {
-                continue;
-            }
-            let holders = latest.parents(link, &key)?;
-            let is_in_doubt = has_renumbered
-                && latest
-                    .renumbered_candidate(link, child, &holders)?
-                    .is_some();
-            let parent = match holders[..] {
-                _ if is_in_doubt => None,
-                [] => None,
-                [only] => Some(only),
-                _ => latest.twin_of_child(link, &key, child)?,
-            };
-            if let Some(parent) = parent {
-                let note = link.note_of(&version, parent)?;
-                visit(child, version, note)?;
+                visit(child, version, parent)?;
             }
         }
         Ok(())
@@ -364,9 +443,9 @@ impl Transaction {
         if !latest.writes.contains_key(&link.child.oid) {
             return Ok(());
         }
-        self.for_each_missing_note(&latest, link, |child, version, note| {
+        self.for_each_missing_note(&latest, link, |child, version, parent| {
             if version.changes.is_some() {
-                let mut changes = Vec::new();
+                let (note, mut changes) = (link.note_of(&version, parent)?, Vec::new());
                 push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
                 noted.push((child, version.changed(&mut changes)));
             }
@@ -378,27 +457,15 @@ impl Transaction {
         Ok(())
     }
 
-    /// The same for all others, straight into the draft. These cells are nobody's write: they lose to any
-    /// other, and count as erased, so that they keep no row from being collected that is deleted meanwhile.
+    /// The same for all others, straight into the draft.
     pub(super) fn note_parents_of_stored_rows(
         &self,
         latest: &Snapshot,
         link: &Link,
         draft: &mut WriteSet,
     ) -> Result<()> {
-        let column = link.parent_cell();
-        self.for_each_missing_note(latest, link, |child, version, note| {
-            let seen = version.seen()?;
-            let Some(cell) = seen
-                .scope()
-                .and_then(|scope| converted_cell(&seen, column, (scope, column), &note))
-            else {
-                return Ok(());
-            };
-            let change = Document::from_cells(vec![Cell {
-                erased: true,
-                ..cell
-            }]);
+        self.for_each_missing_note(latest, link, |child, version, parent| {
+            let change = link.late_note(&version.seen()?, parent)?;
             draft
                 .adopt(link.child.key(child), change)
                 .map_err(from_store)
@@ -478,9 +545,8 @@ impl Transaction {
         };
         let Some(meant) = meant else {
             let this_node = self.database().store().node();
-            return Ok(
-                !sees_all_parents && committed.is_older_than(&link, child, &holders, this_node)?
-            );
+            return Ok(!sees_all_parents
+                && committed.may_have_unseen_parent(&link, child, &holders, this_node)?);
         };
         if has_lost_key(meant) || holders.iter().any(|it| is_same_row(*it, meant)) {
             return Ok(false);
