@@ -134,7 +134,7 @@ def serial_values_while_the_founder_lives(f):
     enrol_many(f, founder_retires=False)
 
 
-def insert_after_restore(f, calls_setval):
+def insert_after_restore(f, calls_setval, reset="SELECT setval('jobs_id_seq', max(id)) FROM jobs"):
     depot, tablet = f.pair("CREATE TABLE jobs (id bigserial PRIMARY KEY, title text)")
     insert = "INSERT INTO jobs (title) SELECT 'job' FROM generate_series(1, {})"
     depot.rows(insert.format(100))
@@ -148,7 +148,7 @@ def insert_after_restore(f, calls_setval):
     subprocess.run([f.opts.bin, "restore", "--data", depot.dir, backup], check=True, capture_output=True)
     depot.start()
     if calls_setval:
-        depot.rows("SELECT setval('jobs_id_seq', max(id)) FROM jobs")
+        depot.rows(reset)
     depot.rows(insert.format(10))
     tablet.heal()
     f.sync()
@@ -162,6 +162,12 @@ def insert_after_restore(f, calls_setval):
 def setval_after_a_restore_repeats_keys(f):
     """The only depot is restored and calls setval(max(id)) before its tablets are back. Its bigserial must not repeat their rows' keys."""
     insert_after_restore(f, calls_setval=True)
+
+
+@case("promise", "SCHEMA-75")
+def restart_above_the_keys_after_a_restore_repeats_keys(f):
+    """The same with RESTART WITH the value after the greatest key, which is how an identity column is reset."""
+    insert_after_restore(f, calls_setval=True, reset="ALTER SEQUENCE jobs_id_seq RESTART WITH 101")
 
 
 @case("held")

@@ -285,10 +285,15 @@ impl Running {
     /// Whether `setval` must not put the founder back into the plain count that it has left.
     ///
     /// A founder is restored with the keys up to 100, and its tablets have those up to 1,100. To call
-    /// `setval(max(id))` then is a common habit, and does not ask for those keys again. A lower value does.
+    /// `setval(max(id))` then is a common habit, and does not ask for those keys again. Nor does
+    /// `RESTART WITH 101`. A lower value does, and so does any other RESTART.
     fn must_stay_away(&self, subject: Subject, setting: Setting) -> Result<bool> {
-        if setting.is_restart || !self.has_left_plain_count(&subject.store.snapshot()) {
+        if !self.has_left_plain_count(&subject.store.snapshot()) {
             return Ok(false);
+        }
+        let lineage = Lineage::of(subject.store).map_err(from_members)?;
+        if setting.is_restart {
+            return Ok(lineage.may_lack_work && setting.is_greatest_key && !setting.is_below_keys);
         }
         let layout = &self.terms.layout;
         let next = setting.position.next_rank(layout);
@@ -296,10 +301,7 @@ impl Running {
         if setting.is_greatest_key && next <= reached + layout.step {
             return Ok(true);
         }
-        Ok(next >= reached
-            && Lineage::of(subject.store)
-                .map_err(from_members)?
-                .may_lack_work)
+        Ok(next >= reached && lineage.may_lack_work)
     }
 
     /// Has this node go on above `position`, if it is not there yet.
