@@ -580,6 +580,16 @@ def no_label_fits_between_two_concurrent_ones(f):
         f.expect(labels[2:] == ["today", "tonight", third, "high"], f"in-order: {labels}")
 
 
+@expected_failure
+@case("promise", "PROM-16")
+def thirty_labels_do_not_fit_at_one_place(f):
+    """D41: each new label goes before the last one, as with a label for "other". PostgreSQL numbers them anew when it must."""
+    depot = f.add("depot")
+    depot.rows("CREATE TYPE cause AS ENUM ('wear', 'other')")
+    states = [depot.state(f"ALTER TYPE cause ADD VALUE 'cause {n}' BEFORE 'other'") for n in range(30)]
+    f.expect(not any(states), f"label: {states}")
+
+
 @case("promise", "PROM-17")
 def action_lists_a_child_that_arrives_meanwhile(f):
     """D18, D41: a peer's new child arrives while a referential action waits in a trigger. The statement succeeds, and the child is listed."""
