@@ -26,10 +26,14 @@ A child in doubt may be spared although it was the deleted row's. It is then lis
 
 **Third fix.** A tablet's cascade still took a child with no cell that was newer than the tablet's parent, but had been written under a twin that the tablet cannot see.
 Its writer had not known the foreign key. The tablet holds the same rows whether or not the twin exists, so it now goes by the membership: it spares such a child if its writer
-has ever had a scope that the tablet lacks, unless that writer also wrote the tablet's parent. That would leave orphans behind ordinary cascades, so a depot's upkeep
+has ever had a scope that the tablet lacks. That would leave orphans behind ordinary cascades, so a depot's upkeep
 names the parent in each such child as it arrives (SCHEMA-71). The tests are `tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key`,
 `tablet_cascade_takes_an_unseen_twins_child_that_is_newer_than_its_key`, and the control `tablet_cascade_reaches_a_depots_children_after_migrations`.
 
-**What is left.** A child with no cell is taken for that of a parent which its own writer wrote, although that node may have seen a twin too.
-A child in doubt, such as one that was written in sight of both twins, follows a new key of the last twin, and is that one's from then on.
+A tablet also took every such child whose writer had written its parent, even in sight of a twin. The cell can now say that several rows had the key, or that none had it yet.
+A child is taken for its writer's own row's only in the second case, or if it has no cell and its writer is the depot that added the key, which was then alone. The tests are
+`tablet_cascade_takes_a_child_that_was_written_in_sight_of_both_twins`, `tablet_cascade_takes_a_mates_child_of_an_unseen_twin`, and the control `tablet_cascade_reaches_children_that_were_written_before_their_parents`.
+It costs a cell for each child that is written before its parent or in sight of twins, and a tablet about 15 µs more for each child with no cell that a cascade reaches.
+
+**What is left.** A child in doubt, such as one that was written in sight of both twins, follows a new key of the last twin, and is that one's from then on.
 The children of a twin that is renumbered with no cascade point to the other twin, as documented, and are listed only when that one goes.

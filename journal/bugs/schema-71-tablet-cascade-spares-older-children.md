@@ -14,8 +14,8 @@ So a tablet also spares a newer child of an unseen twin, which it used to delete
 A key that gives the children their scope, or whose parents have none, costs nothing.
 
 **Second fix.** A child that came later, from a node that had not known the key, was still spared. A depot's upkeep now names its parent as it is merged, before the merge is acknowledged.
-It does not if one node wrote both, since tablets then need no cell. Nor does it if the child's writer never had the parent's scope, or a tablet could learn other scopes' keys that way.
-The test is `tablet_cascade_spares_anothers_child_that_missed_its_key`. It costs a depot a few look-ups for each merged child with no cell, which in a first copy is
+It does not where tablets need no cell (SCHEMA-7). And only rows count whose scopes the child's writer has had, or a tablet could learn other scopes' keys that way.
+The test is `tablet_cascade_spares_anothers_child_that_missed_its_key`. It costs a depot about 25 µs for each merged child with no cell, which in a first copy is
 each that was written before the fleet had a second node.
 
 **What is left.** A child that still has no cell is spared by other tablets and listed, if it is older than their parent or its writer has had a scope that they lack. That is one that came

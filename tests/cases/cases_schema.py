@@ -1559,6 +1559,31 @@ def tablet_cascade_takes_an_unseen_twins_child_that_is_newer_than_its_key(f):
     tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f, is_key_first=True)
 
 
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_child_that_was_written_in_sight_of_both_twins(f):
+    """A node of both regions made the tablet's defect, and has seen the other region's. Its orders may be either's, whenever their tables got their keys."""
+    tables = ["orders_first", "orders_missed", "orders_last"]
+    depot, tablet = f.pair(*SCOPED_DEFECTS, *(f"CREATE TABLE {table} (defect int)" for table in tables), ORDERS_KEY.replace("orders", tables[0]))
+    other, both = f.add("other", [depot], (2,)), f.add("both", [depot], (1, 2))
+    f.settle()
+    other.cut()
+    both.rows("INSERT INTO defects VALUES (7, 1)")
+    other.rows("INSERT INTO defects VALUES (7, 2)")
+    other.heal()
+    f.sync()
+    both.cut()
+    depot.rows(ORDERS_KEY.replace("orders", tables[1]))
+    both.run([f"INSERT INTO {table} VALUES (7)" for table in tables])
+    both.heal()
+    f.sync()
+    depot.rows(ORDERS_KEY.replace("orders", tables[2]))
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    for table in tables:
+        f.expect(depot.rows(f"TABLE {table}") == [(7,)], f"kept: the order in {table} is gone")
+
+
 @case("wrong", "SCHEMA-71")
 def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=("INSERT INTO defects SELECT defect, 1 FROM orders", SCOPED_DEFECTS[1], ORDERS_KEY)):
     """A depot makes parents for a tablet's orders, and adds the foreign key. The tablet's cascades must reach those older orders."""
@@ -1621,25 +1646,51 @@ def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
     f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
 
 
-@expected_failure
-@case("wrong", "SCHEMA-71")
-def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
-    """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
+def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
+    """What is left of an order that comes straight from a mate which has missed the foreign key, once the tablet has deleted its defects."""
     depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
-    mate = f.add("mate", [depot], (1,), start=False)
+    mate = f.add("mate", [depot], mates_scopes, start=False)
     mate.sync_port = fleet.free_port()
     mate.enrol()
     f.settle()
     mate.cut()
-    mate.rows("INSERT INTO orders VALUES (7)")
-    depot.run(["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
+    mate.run([*on_mate, "INSERT INTO orders VALUES (7)"])
+    depot.run([*on_depot, ORDERS_KEY])
     f.require(tablet.sync(), "set-up: the key did not arrive")
     tablet.stop()
     tablet.links = {mate.name: Link(f.emu, mate.sync_port, LAN)}
     tablet.start()
     f.require(until(lambda: tablet.rows("TABLE orders"), 60), "set-up: the order did not arrive")
     tablet.rows("DELETE FROM defects")
-    f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
+    return tablet.rows("TABLE orders")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
+    """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
+    f.expect(not cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "cascades: the order is left")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_mates_child_of_an_unseen_twin(f):
+    """The mate made the tablet's defect. But it holds another region too, and may have meant a twin there, so the order must be spared."""
+    f.expect(cascade_meets_a_mates_order(f, (1, 2), ["INSERT INTO defects VALUES (7, 1)"], []), "kept: the order is gone")
+
+
+@case("held", "SCHEMA-7")
+def tablet_cascade_reaches_children_that_were_written_before_their_parents(f):
+    """The founder loads orders before their defects while it is alone, and another depot does under a deferred key. A tablet's cascade takes both."""
+    load = "BEGIN; INSERT INTO orders VALUES ({0}); INSERT INTO defects VALUES ({0}, 1); COMMIT"
+    founder, _ = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", f"{ORDERS_KEY} INITIALLY DEFERRED", load.format(6))
+    depot = f.add("second", [founder])
+    tablet = f.add("crew", [depot], (1,))
+    f.settle()
+    depot.cut()
+    depot.rows(load.format(7))
+    f.sync(tablet)
+    f.require(tablet.rows("DELETE FROM defects") == 2, "set-up: the defects did not arrive")
+    f.expect(not tablet.rows("TABLE orders"), f"cascades: {tablet.rows('TABLE orders')} are left")
 
 
 @case("held", "SCHEMA-7")

@@ -5,7 +5,7 @@
 //! delete them all. So an action asks which row a child was written under.
 //!
 //! A child that takes its scope from its parent has that row in its location. Any other child of a foreign
-//! key with an action is given a cell for it, if one row alone has the key and the node has peers:
+//! key with an action is given a cell for it, if the node has peers:
 //!
 //! ```text
 //! | the parent's row id: 16 | a hash of the child's key, so that a later key is not taken for it: 4 |
@@ -28,13 +28,19 @@ use super::Transaction;
 use super::conversions::converted_cell;
 use super::rows::Change;
 use crate::catalog::identity::{WITNESS_CELLS, hash_within};
-use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table};
+use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table, stored};
 use crate::errors::{from_members, from_store};
 use crate::keys::{Link, Reference};
 use crate::layout::{CellSource, LazyRow};
 use crate::renumbering::{self, Parentage};
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
+
+/// Stands in a note for the parent, if several rows may be that. It tells a tablet that it may see only one of them.
+const IN_DOUBT: RowId = RowId(0);
+
+/// Stands there if no row had the key yet, as under a deferred constraint.
+const YET_TO_COME: RowId = RowId(1);
 
 /// A new row's id is only settled at its commit, by its scope, and a child may have noted it before.
 pub(super) fn is_same_row(one: RowId, other: RowId) -> bool {
@@ -106,6 +112,12 @@ impl Link<'_> {
 
     /// The row that the child's cell names, unless its key has changed since.
     fn noted_parent(&self, child: &impl CellSource) -> Result<Option<RowId>> {
+        let note = self.note_in(child)?;
+        Ok(note.filter(|row| ![IN_DOUBT, YET_TO_COME].contains(row)))
+    }
+
+    /// The same, or [`IN_DOUBT`] or [`YET_TO_COME`].
+    fn note_in(&self, child: &impl CellSource) -> Result<Option<RowId>> {
         let bytes = child.cell_value(self.parent_cell())?.unwrap_or_default();
         match bytes.split_first_chunk() {
             Some((row, hash)) if *hash == self.hash_of_key(child)? => {
@@ -251,23 +263,23 @@ impl Snapshot {
         Ok(None)
     }
 
-    /// The row that a child which names no parent was written under, unless that is in doubt.
+    /// What a child that names no parent should name. `holders` are the rows with its `key` that it
+    /// may have been written under. There is at least one.
     fn unnoted_parent(
         &self,
         link: &Link,
-        key: &[u8],
-        child: RowId,
+        (child, key): (RowId, &[u8]),
+        holders: &[RowId],
         has_renumbered: bool,
-    ) -> Result<Option<RowId>> {
-        let holders = self.parents(link, key)?;
-        if has_renumbered && self.renumbered_candidate(link, child, &holders)?.is_some() {
-            return Ok(None);
+    ) -> Result<RowId> {
+        if has_renumbered && self.renumbered_candidate(link, child, holders)?.is_some() {
+            return Ok(IN_DOUBT);
         }
-        match holders[..] {
-            [] => Ok(None),
-            [only] => Ok(Some(only)),
-            _ => self.twin_of_child(link, key, child),
+        if let [only] = holders {
+            return Ok(*only);
         }
+        let twin = self.twin_of_child(link, key, child)?;
+        Ok(twin.filter(|it| holders.contains(it)).unwrap_or(IN_DOUBT))
     }
 
     /// For a depot's upkeep: the change that names the parent of a merged child with this `key`.
@@ -278,25 +290,36 @@ impl Snapshot {
         (child, document): (RowId, &Document),
     ) -> Result<Option<Document>> {
         let has_renumbered = renumbering::has_entry(&self.stored, link.parent.oid, None)?;
-        let Some(parent) = self.unnoted_parent(link, key, child, has_renumbered)? else {
-            return Ok(None);
-        };
+        let (holders, note) = (self.parents(link, key)?, link.note_in(document)?);
         let written = self.key_write(link.child, child, &link.key.columns)?;
-        let keyed = self.key_write(link.parent, parent, &link.key.parent_columns)?;
         let writer = written.and_then(|it| it.node);
         // Tablets need no note then. This spares all that a node wrote before it had peers.
-        if writer == keyed.and_then(|it| it.node) {
+        if let [only] = holders[..]
+            && self.is_writers_own_parent(link, only, writer, note)?
+        {
             return Ok(None);
         }
-        // A tablet must not learn which keys other scopes have by writing children of them.
-        let parent_row = self.stored.document(link.parent.key(parent));
-        let home = parent_row.map_err(from_store)?.scope();
-        if let Some((held, home)) = self.scopes_ever_held(writer)?.zip(home)
-            && (held.contains(home) || parent.is_born_in(ScopeId::GLOBAL))
-        {
-            return link.late_note(document, parent).map(Some);
+
+        // No other row counts, or a tablet could learn other scopes' keys by writing children of them.
+        let Some(held) = self.scopes_ever_held(writer)? else {
+            return Ok(None);
+        };
+        let mut seen = Vec::new();
+        for holder in holders {
+            let row = self.stored.document(link.parent.key(holder));
+            let row = row.map_err(from_store)?;
+            if row.cells().iter().any(|cell| held.contains(cell.scope)) {
+                seen.push(holder);
+            }
         }
-        Ok(None)
+        if seen.is_empty() {
+            return Ok(None);
+        }
+        let parent = self.unnoted_parent(link, (child, key), &seen, has_renumbered)?;
+        if note == Some(parent) {
+            return Ok(None);
+        }
+        link.late_note(document, parent).map(Some)
     }
 
     fn scopes_ever_held(&self, node: Option<NodeId>) -> Result<Option<ScopeSet>> {
@@ -305,6 +328,32 @@ impl Snapshot {
         };
         let member = Roster::new(&self.stored).member(node);
         Ok(member.map_err(from_members)?.map(|it| it.ever_held))
+    }
+
+    /// Whether a child that names no parent is known to be that of `holder`, since its `writer` wrote both
+    /// and would have noted a twin. A depot that has added the foreign key would have, unless it had no peers.
+    fn is_writers_own_parent(
+        &self,
+        link: &Link,
+        holder: RowId,
+        writer: Option<NodeId>,
+        note: Option<RowId>,
+    ) -> Result<bool> {
+        let keyed = self.key_write(link.parent, holder, &link.key.parent_columns)?;
+        if keyed.and_then(|it| it.node) != writer {
+            return Ok(false);
+        }
+        if let Some(note) = note {
+            return Ok(note == YET_TO_COME);
+        }
+        let definition = self.stored.document(stored::key(link.constraint.oid));
+        let definition = definition.map_err(from_store)?;
+        let Some(creation) = definition.cell(stored::KIND) else {
+            return Ok(false);
+        };
+        let creator = self.stored.written_by(&definition, creation);
+        Ok(creator.map_err(from_store)? == writer
+            && self.scopes_ever_held(writer)? == Some(ScopeSet::Everything))
     }
 
     /// Whether a committed child that names no parent may have been written under a row that this
@@ -318,23 +367,24 @@ impl Snapshot {
         this_node: NodeId,
     ) -> Result<bool> {
         let written = self.key_write(link.child, child, &link.key.columns)?;
-        let Some(written) = written.filter(|it| it.node != Some(this_node) && !holders.is_empty())
-        else {
+        let Some(written) = written.filter(|it| it.node != Some(this_node)) else {
             return Ok(false);
         };
+        let note = link.note_in(&self.version(link.child, child)?.unwrap_or_default())?;
         let mut is_older = true;
-        for holder in holders {
-            match self.key_write(link.parent, *holder, &link.key.parent_columns)? {
-                Some(keyed) if keyed.node != written.node => {
-                    is_older &= written.micros < keyed.micros;
-                }
-                // One node may well load children before their parents.
-                _ => return Ok(false),
+        for &holder in holders {
+            let keyed = self.key_write(link.parent, holder, &link.key.parent_columns)?;
+            if keyed.is_none() || self.is_writers_own_parent(link, holder, written.node, note)? {
+                return Ok(false);
             }
+            // One node may well load children before their parents.
+            is_older &=
+                keyed.is_some_and(|it| written.micros < it.micros && it.node != written.node);
         }
         let shown = self.stored.shown_scopes();
         let theirs = self.scopes_ever_held(written.node)?;
-        Ok(is_older || theirs.is_none_or(|theirs| theirs.union(&shown) != shown))
+        let has_had_other_scope = theirs.is_none_or(|theirs| theirs.union(&shown) != shown);
+        Ok(!holders.is_empty() && (is_older || has_had_other_scope))
     }
 }
 
@@ -375,10 +425,12 @@ impl Transaction {
                 if change.old.is_some() && version.cell_value(link.parent_cell())?.is_some() {
                     push_change(&mut changes, link.parent_cell(), |_| {});
                 }
-            } else if link.parent_key(new, &mut key) == Reference::Key
-                && self.has_peers()
-                && let [parent] = self.latest().parents(&link, &key)?[..]
-            {
+            } else if link.parent_key(new, &mut key) == Reference::Key && self.has_peers() {
+                let parent = match self.latest().parents(&link, &key)?[..] {
+                    [] => YET_TO_COME,
+                    [only] => only,
+                    _ => IN_DOUBT,
+                };
                 let note = link.note_of(&version, parent)?;
                 push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
             }
@@ -415,7 +467,7 @@ impl Transaction {
             .collect()
     }
 
-    /// Calls `visit` with each child that names no parent, and with its parent, unless that is in doubt.
+    /// Calls `visit` with each child that names no parent, and with what it should name.
     fn for_each_missing_note(
         &self,
         latest: &Snapshot,
@@ -427,10 +479,15 @@ impl Transaction {
         let (mut row, mut key) = (link.child.empty_row(), Vec::new());
         while let Some(child) = scan.next(&mut row)? {
             let version = latest.version(link.child, child)?.unwrap_or_default();
-            if link.parent_key(&row, &mut key) == Reference::Key
-                && link.noted_parent(&version)?.is_none()
-                && let Some(parent) = latest.unnoted_parent(link, &key, child, has_renumbered)?
+            if link.parent_key(&row, &mut key) != Reference::Key
+                || link.noted_parent(&version)?.is_some()
             {
+                continue;
+            }
+            let holders = latest.parents(link, &key)?;
+            if !holders.is_empty() {
+                let parent =
+                    latest.unnoted_parent(link, (child, &key), &holders, has_renumbered)?;
                 visit(child, version, parent)?;
             }
         }
