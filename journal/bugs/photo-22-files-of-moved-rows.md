@@ -1,15 +1,18 @@
-# PHOTO-22 (open): the files of a moved row's old values stay
+# PHOTO-22 (open for ordinary values): the files of a moved row's old values stay
 
 **How it showed.** A row moves to another scope, and its photograph is then overwritten. The file stays on the depot and on the old scope's tablets
 until the row is deleted.
 
 **Cause.** The row's fragment in the old scope keeps its cell, which counts as a reference.
 
-**Fix.** None yet. Erasing the old cell, as a delete does, was considered and not done: if a concurrent move brings the row back, a tablet that lacks
-the other scope would show NULL, or fail to read the value, until a depot has forwarded the new one. That is a wrong answer in exchange for disk
-space. A sound fix has a node keep the bytes only of rows that are here, and has a batch that brings a row back wait for the values of cells that it
-does not carry. Erasing would also be sound once every holder of both scopes has seen the move and the overwrite, which only the collector could tell.
+**Fix, for attachments.** Such a cell is no reference on a node that has a later write of its column (`Document::blob_cells`). The file then goes just as if the row had stayed,
+and a keeper tells an author who offers it that it is obsolete. No cell changes. A tablet that lacks the new scope cannot know, and evicts its copy when it needs the room.
 
-**Tests.** `removed_photograph_of_a_moved_row_is_never_freed`, which is expected to fail.
+**Tests.** `replaced_attachment_of_a_moved_row_is_never_freed`, and the control `late_attachments_of_a_moved_row_are_delivered_unless_overwritten`. It cost nothing.
 
-**Cost, and what is left.** No data is lost. The fault run still exempts moved rows from its check that files are freed.
+**What is left.** An ordinary value stays, since every holder of the old scope must have the bytes of its cell. No data is lost. `removed_photograph_of_a_moved_row_is_never_freed` is expected to fail,
+and the fault run still exempts moved rows from its check that files are freed.
+
+Erasing the old cell, as a delete does, was considered and not done. If a concurrent move brings the row back, a tablet that lacks the other scope would show NULL
+until a depot has forwarded the new value. And the erasure can outlive the overwrite: tablets of the old scope carry the one and not the other, so the loss of one depot would take both photographs.
+Erasing would be sound once every holder of both scopes has seen the move and the overwrite, which only the collector could tell. That has not been tried.

@@ -371,6 +371,39 @@ def removed_photograph_of_a_moved_row_is_never_freed(f):
     f.expect(until(lambda: not files(depot) and not files(tablet), 40), f"freed: {len(files(depot))} and {len(files(tablet))} files are left")
 
 
+@case("promise", "PHOTO-22")
+def replaced_attachment_of_a_moved_row_is_never_freed(f):
+    """The same for an attachment. The depot must free the old file and keep the others, and the rows must be whole when they come back."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    take(tablet, [1, 2])
+    f.require(until(lambda: delivered(tablet), 60), "set-up: the photographs were not delivered")
+    depot.rows("UPDATE photos SET region = 2")
+    f.sync()
+    retake(depot, 1, 3)
+    f.require(until(lambda: len(files(depot)) == 2, 60), f"freed: the depot has {len(files(depot))} files")
+    other = f.add("other", [depot], flags=PROMPT)
+    f.require(until(lambda: local(other) == 2, 60), "fetched: a new depot lacks the photographs")
+    depot.rows("UPDATE photos SET region = 1")
+    f.sync()
+    for node in depot, other, tablet:
+        f.expect([read(node, 1), read(node, 2)] == [digest(3), digest(2)] and not listed(node), f"kept: {node.name} lists {listed(node)}")
+
+
+@case("held", "PHOTO-22")
+def late_attachments_of_a_moved_row_are_delivered_unless_overwritten(f):
+    """A tablet replaces two photographs offline while their rows move, and one is replaced again. The other must arrive, and the tablet owe nothing."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    take(tablet, [1, 2])
+    f.sync()
+    go_offline(tablet)
+    retake(tablet, 1, 3), retake(tablet, 2, 4)
+    depot.rows("UPDATE photos SET region = 2")
+    retake(depot, 1, 5)
+    tablet.heal()
+    f.require(until(lambda: delivered(tablet), 60), "delivered: the tablet still owes a photograph")
+    f.expect([read(depot, 1), read(depot, 2)] == [digest(5), digest(4)] and not listed(depot), f"kept: the depot lists {listed(depot)}")
+
+
 @case("stuck", "PHOTO-14")
 def attachments_use_up_a_keepers_inodes(f):
     """A keeper goes on fetching small attachments until its file system has no inode left. It can then write nothing, nor take rows."""

@@ -174,6 +174,28 @@ impl Cell {
     }
 }
 
+impl Document {
+    /// The cells that refer to blobs, each with its blob and whether that is an attachment.
+    ///
+    /// A scope that the row has left keeps its cells. If one is an attachment that has been overwritten
+    /// since, it is left out, as it would be gone had the row stayed. An ordinary value still counts: a
+    /// batch with its cell cannot be applied without it.
+    pub fn blob_cells(&self, row: RowKey) -> impl Iterator<Item = (&Cell, BlobId, bool)> {
+        self.all_cells().filter_map(move |cell| {
+            let (id, is_attachment) = cell.blob(row)?;
+            let is_needed = !(is_attachment && self.has_overwritten(cell));
+            is_needed.then_some((cell, id, is_attachment))
+        })
+    }
+
+    /// Whether another fragment has a later write of the cell's column. A conversion is no write.
+    fn has_overwritten(&self, cell: &Cell) -> bool {
+        let shown = self.cell(cell.column);
+        self.has_fragment(cell.scope)
+            && shown.is_some_and(|it| it.version > cell.version.beyond_conversions())
+    }
+}
+
 /// The blobs that one commit or merge refers to.
 #[derive(Clone, Debug, Default)]
 pub struct References {
@@ -210,13 +232,11 @@ impl References {
 /// of those cells say so.
 fn references(key: RowKey, document: &Document) -> SmallVec<[(BlobId, bool); 1]> {
     let mut found = SmallVec::<[(BlobId, bool); 1]>::new();
-    for cell in document.all_cells() {
+    for (cell, id, is_attachment) in document.blob_cells(key) {
         // A late move copies the cells of a row that has been deleted, and whose files are gone. An
         // ordinary value has come with its batch, and must be here for the next peer.
-        if let Some(reference @ (_, is_attachment)) = cell.blob(key)
-            && !(is_attachment && document.is_deleted() && document.was_seen_by_delete(cell))
-        {
-            found.push(reference);
+        if !(is_attachment && document.is_deleted() && document.was_seen_by_delete(cell)) {
+            found.push((id, is_attachment));
         }
     }
     if found.len() > 1 {

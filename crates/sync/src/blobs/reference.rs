@@ -31,10 +31,8 @@ impl Reference {
         let document = snapshot.document(id.row)?;
         let mut cells = Vec::<&Cell>::new();
         let mut is_attachment = true;
-        for cell in document.all_cells() {
-            if let Some((blob, may_follow)) = cell.blob(id.row)
-                && blob == id
-            {
+        for (cell, blob, may_follow) in document.blob_cells(id.row) {
+            if blob == id {
                 cells.push(cell);
                 is_attachment &= may_follow;
             }
