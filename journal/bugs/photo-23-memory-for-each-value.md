@@ -1,12 +1,16 @@
-# PHOTO-23 (open): a first copy's memory grows with the number of large values
+# PHOTO-23 (open in part): a first copy's memory grows with the number of large values
 
 **How it showed.** A first copy peaked at 60 MB with 2,000 ordinary large values and at 110 MB with 30,000, which is 1.8 kB for each.
 
-**Cause.** A batch is applied only when all of its ordinary values are here. Until then each has a want, a place in a link's queue, an entry in its `Fetch` and two pins, all in memory.
+**Cause.** A batch is applied only when all of its ordinary values are here. Until then each had a want, a place in a link's queue, an entry in its `Fetch` and two pins, all in memory.
 
-**Fix.** None has been tried. Smaller records would only move the limit. A real fix reads the references back from the staging file a window at a time, and keeps the values that have come by
-their records on disk instead of by pins.
+**Fix.** Values now wait for their turns (`State::give_turns` in `blobs/fetch.rs`). A node fetches 1,024 at a time, and each frame may have 16 beyond that, so that no peer holds up another.
+The others have only a pin, and pins are counted by a hash. While it fetched 80,000 values a tablet's heap was 40 to 52 MB, where it had been up to 148 MB.
 
-**Tests.** `memory_grows_with_the_number_of_values`, which is expected to fail and is run by hand.
+**Test.** `each_awaited_value_takes_over_a_kilobyte`, which is run by hand.
 
-**Cost, and what is left.** No data is lost. A million ordinary values, which is at least 32 GB of them, take about 1.8 GB. A backlog from a tablet with more than about half a million is refused for its memory.
+**Cost.** Side by side, that case took 90 s against 87 s.
+
+**What is left.** Each value still has its pin, which by the sizes of the records is about 150 bytes. Applying the batch took another 35 MB for those 80,000. So `memory_grows_with_the_number_of_values`, which allows 5 MB
+for 11,000 values, still measures 15 MB and is expected to fail. It is run by hand. To do without pins, values would have to be kept by their records on disk. Those expire, and another batch can delete them,
+so a row could be applied without its photograph. That was not tried. A backlog from a tablet with more than about half a million values is still refused for its memory.

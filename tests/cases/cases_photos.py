@@ -943,6 +943,22 @@ def memory_grows_with_the_number_of_values(f):
     f.expect(peaks[1] - peaks[0] < 5, f"memory: {peaks[0]:.0f} MB with 1,000 values, and {peaks[1]:.0f} MB with 12,000")
 
 
+@by_hand("it measures memory, and writes over a gigabyte")
+@case("crash", "PHOTO-23")
+def each_awaited_value_takes_over_a_kilobyte(f):
+    """A first copy has its rows, and has fetched its first 3,000 values. 37,000 more that wait for their turns must take little memory."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    peaks = []
+    for region, rows in [(1, 3000), (2, 40000)]:
+        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), 1030)::bytea FROM generate_series(1, {rows}) n")
+        tablet = f.add(f"tablet{region}", [depot], (region,), wait=False)
+        f.require(until(lambda: len(files(tablet)) >= 3000, 120, 0.5), "set-up: the values did not come")
+        peaks.append(tablet.usage()[1])
+        f.sync(tablet.ready(), seconds=300)
+    f.expect(peaks[1] - peaks[0] < 25, f"memory: {peaks[0]:.0f} MB with 3,000 values, and {peaks[1]:.0f} MB with 40,000")
+
+
 # Backups
 
 

@@ -26,6 +26,7 @@ mod stage;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -89,7 +90,11 @@ pub struct Blobs {
     root: PathBuf,
     scratch: PathBuf,
     /// How many pins each blob has. Files are removed only under this lock.
-    pins: Mutex<HashMap<BlobId, usize>>,
+    ///
+    /// A first copy pins all of its values, so the key is only a hash. If two blobs have the same,
+    /// one may be kept for longer.
+    pins: Mutex<HashMap<u64, usize>>,
+    pin_hasher: RandomState,
     /// Blobs whose files have their final names, in directories that are not yet synced.
     not_yet_durable: Mutex<HashSet<BlobId>>,
     /// The directories whose own names are known to be durable.
@@ -124,11 +129,12 @@ impl BlobPin {
 
 impl Drop for BlobPin {
     fn drop(&mut self) {
+        let key = self.blobs.pin_key(&self.id);
         let mut pins = self.blobs.pins.lock();
-        let count = pins.get_mut(&self.id).expect("a pin is counted");
+        let count = pins.get_mut(&key).expect("a pin is counted");
         *count -= 1;
         if *count == 0 {
-            pins.remove(&self.id);
+            pins.remove(&key);
         }
     }
 }
@@ -140,6 +146,7 @@ impl Blobs {
             root,
             scratch,
             pins: Mutex::default(),
+            pin_hasher: RandomState::new(),
             not_yet_durable: Mutex::default(),
             durable_directories: Mutex::default(),
             unsendable: Mutex::default(),
@@ -179,9 +186,13 @@ impl Blobs {
         self.fetcher.read().clone()
     }
 
+    fn pin_key(&self, id: &BlobId) -> u64 {
+        self.pin_hasher.hash_one(id)
+    }
+
     /// Keeps the blob for as long as the result lives. Pin first, and then ask whether it is here.
     pub fn pin(self: &Arc<Self>, id: BlobId) -> BlobPin {
-        *self.pins.lock().entry(id).or_default() += 1;
+        *self.pins.lock().entry(self.pin_key(&id)).or_default() += 1;
         BlobPin {
             blobs: Arc::clone(self),
             id,
@@ -269,7 +280,7 @@ impl Blobs {
 
     /// Whether anything has a pin on the blob.
     pub fn is_pinned(&self, id: &BlobId) -> bool {
-        self.pins.lock().contains_key(id)
+        self.pins.lock().contains_key(&self.pin_key(id))
     }
 
     /// Whether the blob has failed a check, and no sound copy has come since.
@@ -299,7 +310,7 @@ impl Blobs {
     /// The same if `may_go` agrees. No commit that writes the blob can finish while that is asked.
     pub fn evict_if(&self, id: &BlobId, may_go: &dyn Fn() -> bool) -> Result<bool> {
         let pins = self.pins.lock();
-        if pins.contains_key(id) || self.is_kept(id) || !may_go() {
+        if pins.contains_key(&self.pin_key(id)) || self.is_kept(id) || !may_go() {
             return Ok(false);
         }
         for form in Form::ALL {

@@ -109,6 +109,8 @@ struct State {
     role: Role,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
+    /// Its copies count the rows' values that are being fetched.
+    turn: Arc<()>,
     /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
     lent: BTreeSet<(BlobId, NodeId, u64)>,
     custody: Custody,
@@ -170,6 +172,7 @@ impl Exchange {
             },
             links: BTreeMap::new(),
             wants: BTreeMap::new(),
+            turn: Arc::default(),
             lent: BTreeSet::new(),
             custody: Custody::default(),
             excused: BTreeMap::new(),

@@ -48,7 +48,7 @@ impl Blobs {
             return Ok(false);
         }
         let pins = self.pins.lock();
-        if pins.contains_key(&id) || self.is_kept(&id) {
+        if pins.contains_key(&self.pin_key(&id)) || self.is_kept(&id) {
             return Ok(false);
         }
         if self.is_in_any_snapshot(&id)? {

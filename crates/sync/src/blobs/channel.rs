@@ -519,7 +519,11 @@ impl BlobChannel {
             };
             state.note_bad_disk(blob, bad_disk);
         } else if let Some(want) = state.wants.get_mut(&blob) {
+            let fetches = want.fetches();
             want.excuse(blob, self.peer);
+            for fetch in &fetches {
+                state.give_turns(fetch);
+            }
         }
         state.note_answer(blob, self.id, Answer::Lacks);
         Ok(())

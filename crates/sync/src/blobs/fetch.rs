@@ -1,6 +1,6 @@
 //! Waiting for blobs: for a batch, a strict transaction, a query or a peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,11 +12,18 @@ use super::link::{Link, LinkId};
 use super::records::{self, ARRIVED, Arrival};
 use super::reference::{Reference, may_read};
 use super::wants::{Answer, Waiter};
-use super::{Exchange, Wake};
+use super::{Exchange, State, Wake};
 use crate::error::Result;
 
 /// A query fails when none of its blob has come for this long.
 const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A want takes over a kilobyte, and a first copy may have millions of values. So rows' values wait
+/// for their turns while this many others are being fetched.
+const WANTS_AT_A_TIME: usize = 1024;
+
+/// Each fetch may have this many all the same, so that no peer's values hold up another's.
+const WANTS_OF_ANY_FETCH: usize = 16;
 
 /// The order in which blobs are read, first to last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,10 +66,19 @@ pub struct Fetch {
 #[derive(Default)]
 struct Progress {
     pins: Vec<BlobPin>,
-    /// With the bytes that are still to come of each, and their sum.
+    /// Those that are being fetched, with the bytes that are still to come of each.
     missing: BTreeMap<BlobId, u64>,
+    /// Those that wait for their turns, as places in `pins`.
+    queued: VecDeque<usize>,
+    /// Of both kinds.
     missing_bytes: u64,
     failure: Option<Failure>,
+}
+
+impl Progress {
+    fn has_all(&self) -> bool {
+        self.missing.is_empty() && self.queued.is_empty()
+    }
 }
 
 impl Fetch {
@@ -78,7 +94,7 @@ impl Fetch {
     /// Whether all of the blobs are here.
     pub fn is_done(&self) -> bool {
         let progress = self.progress.lock();
-        progress.missing.is_empty() && progress.failure.is_none()
+        progress.has_all() && progress.failure.is_none()
     }
 
     /// Why it will not finish, once that is known.
@@ -121,6 +137,26 @@ impl Fetch {
         is_new
     }
 
+    /// Keeps a missing blob that is not among its others, and has it wait for its turn.
+    fn enqueue(&self, pin: BlobPin) {
+        let progress = &mut *self.progress.lock();
+        progress.missing_bytes += u64::from(pin.id().length);
+        progress.queued.push_back(progress.pins.len());
+        progress.pins.push(pin);
+    }
+
+    /// The next queued blob, if its turn has come. It then counts as being fetched.
+    fn dequeue(&self, has_node_room: bool) -> Option<BlobId> {
+        let progress = &mut *self.progress.lock();
+        let has_room = has_node_room || progress.missing.len() < WANTS_OF_ANY_FETCH;
+        if !has_room || progress.failure.is_some() {
+            return None;
+        }
+        let id = progress.pins[progress.queued.pop_front()?].id();
+        progress.missing.insert(id, id.length.into());
+        Some(id)
+    }
+
     /// Takes in that so many of a blob's bytes are here.
     pub(super) fn note_received(&self, id: BlobId, received: u64) {
         let progress = &mut *self.progress.lock();
@@ -134,7 +170,7 @@ impl Fetch {
     pub(super) fn note_arrival(&self, id: BlobId) {
         let mut progress = self.progress.lock();
         progress.missing_bytes -= progress.missing.remove(&id).unwrap_or(0);
-        if progress.missing.is_empty() {
+        if progress.has_all() {
             drop(progress);
             (self.wake)();
         }
@@ -143,6 +179,23 @@ impl Fetch {
     pub(super) fn fail(&self, failure: Failure) {
         self.progress.lock().failure.get_or_insert(failure);
         (self.wake)();
+    }
+}
+
+impl State {
+    /// Wants those of a fetch's queued blobs whose turn has come. Call it whenever one of its blobs has arrived.
+    pub(super) fn give_turns(&mut self, fetch: &Arc<Fetch>) {
+        while let Some(id) = fetch.dequeue(Arc::strong_count(&self.turn) <= WANTS_AT_A_TIME) {
+            if self.blobs.has(&id) {
+                fetch.note_arrival(id);
+            } else {
+                let waiter = Waiter {
+                    _turn: Some(self.turn.clone()),
+                    ..Waiter::new(fetch)
+                };
+                self.wait_for(id, None, waiter);
+            }
+        }
     }
 }
 
@@ -228,7 +281,9 @@ impl Exchange {
         let fetch = Fetch::new(Purpose::RowsOf(peer), wake);
         let rights = self.authority.rights(&peer);
         let snapshot = self.store.snapshot();
-        for &id in ids {
+        let mut seen = BTreeSet::new();
+        fetch.progress.lock().pins.reserve_exact(ids.len());
+        for &id in ids.iter().filter(|id| seen.insert(**id)) {
             let pin = self.store.blobs().pin(id);
             // A row that has left a scope can still be written there. A tablet that had learnt the
             // hash of a later value could so put a reference in its own scope, and be sent the
@@ -243,7 +298,10 @@ impl Exchange {
                 };
             }
             let mut state = self.state.lock();
-            if fetch.add(pin, needs_proof || !state.blobs.has(&id)) {
+            if !needs_proof && !state.blobs.has(&id) {
+                fetch.enqueue(pin);
+                state.give_turns(&fetch);
+            } else if fetch.add(pin, needs_proof) {
                 let waiter = Waiter {
                     needs_proof,
                     ..Waiter::new(&fetch)

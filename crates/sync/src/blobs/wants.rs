@@ -73,6 +73,8 @@ pub(super) struct Waiter {
     pub fetch: Weak<Fetch>,
     /// Whether the sender of the rows must supply a slice, even if the blob is here.
     pub needs_proof: bool,
+    /// A copy of [`State::turn`], if it had to wait for its turn.
+    pub _turn: Option<Arc<()>>,
 }
 
 impl Waiter {
@@ -80,6 +82,7 @@ impl Waiter {
         Self {
             fetch: Arc::downgrade(fetch),
             needs_proof: false,
+            _turn: None,
         }
     }
 
@@ -108,7 +111,7 @@ impl Want {
         self.fetches().iter().any(is_charged)
     }
 
-    fn fetches(&self) -> Vec<Arc<Fetch>> {
+    pub(super) fn fetches(&self) -> Vec<Arc<Fetch>> {
         self.waiters.iter().filter_map(Waiter::live).collect()
     }
 
@@ -601,6 +604,7 @@ impl State {
         want.own_priority = None;
         want.claim = None;
         want.received = id.length.into();
+        let fetches = want.fetches();
         for waiter in std::mem::take(&mut want.waiters) {
             let Some(fetch) = waiter.live() else {
                 continue;
@@ -617,5 +621,8 @@ impl State {
             }
         }
         self.advance(id);
+        for fetch in &fetches {
+            self.give_turns(fetch);
+        }
     }
 }
