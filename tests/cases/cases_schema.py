@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from rig import Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
+from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
 VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
@@ -1875,22 +1875,53 @@ def tablet_cascade_spares_an_unseen_twins_child_after_a_rebuild(f):
     f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
-def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f):
+def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f, is_key_first=False):
     """The same for an order that another tablet wrote offline while the foreign key was added."""
     depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
     other = f.add("other", [depot], (2,))
     f.settle()
     other.cut()
+    depot.run([ORDERS_KEY] * is_key_first)
     tablet.rows("INSERT INTO defects VALUES (7, 1)")
     other.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)"])
-    depot.rows(ORDERS_KEY)
+    depot.run([ORDERS_KEY] * (not is_key_first))
     other.heal()
     f.sync()
     tablet.rows("DELETE FROM defects")
     f.sync()
     f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_an_unseen_twins_child_that_is_newer_than_its_key(f):
+    """The same where the order is written last, so that not even the depot can tell whose it is."""
+    tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f, is_key_first=True)
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_child_that_was_written_in_sight_of_both_twins(f):
+    """A node of both regions made the tablet's defect, and has seen the other region's. Its orders may be either's, whenever their tables got their keys."""
+    tables = ["orders_first", "orders_missed", "orders_last"]
+    depot, tablet = f.pair(*SCOPED_DEFECTS, *(f"CREATE TABLE {table} (defect int)" for table in tables), ORDERS_KEY.replace("orders", tables[0]))
+    other, both = f.add("other", [depot], (2,)), f.add("both", [depot], (1, 2))
+    f.settle()
+    other.cut()
+    both.rows("INSERT INTO defects VALUES (7, 1)")
+    other.rows("INSERT INTO defects VALUES (7, 2)")
+    other.heal()
+    f.sync()
+    both.cut()
+    depot.rows(ORDERS_KEY.replace("orders", tables[1]))
+    both.run([f"INSERT INTO {table} VALUES (7)" for table in tables])
+    both.heal()
+    f.sync()
+    depot.rows(ORDERS_KEY.replace("orders", tables[2]))
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    for table in tables:
+        f.expect(depot.rows(f"TABLE {table}") == [(7,)], f"kept: the order in {table} is gone")
 
 
 @case("wrong", "SCHEMA-71")
@@ -1908,6 +1939,19 @@ def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=
     f.sync()
     for node in depot, tablet:
         f.expect(node.rows("TABLE orders") == [(9,)] and not listed(node), f"cascades: {node.name} has {node.rows('TABLE orders')}, {listed(node)}")
+
+
+@case("wrong", "SCHEMA-74")
+def new_foreign_key_is_no_concurrent_update_of_its_children(f):
+    """A key is added under an open REPEATABLE READ transaction. Only a child that was really updated may give it 40001."""
+    depot, _ = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int, note text)", "INSERT INTO defects VALUES (6, 1), (7, 1), (8, 1)",
+                      "INSERT INTO orders VALUES (6), (7), (8)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        depot.run(["UPDATE orders SET note = 'other' WHERE defect = 8", ORDERS_KEY])
+        steps = ["UPDATE orders SET note = 'own' WHERE defect = 6", "DELETE FROM orders WHERE defect = 7", "DELETE FROM orders WHERE defect = 8"]
+        got = [ask(conn, sql) for sql in steps]
+        f.expect(got == ["UPDATE 1", "DELETE 1", "ERROR 40001"], f"as-postgresql: {got}")
 
 
 @case("wrong", "SCHEMA-71")
@@ -1932,15 +1976,78 @@ def tablet_cascade_reaches_its_own_child_that_missed_its_key(f):
     f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-71")
 def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
-    """The same where another tablet deletes the parent. It cannot tell the order from that of an unseen twin."""
+    """The same where another tablet deletes the parent, once the depot has had the order."""
     depot = migrated_while_offline(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)"], ["INSERT INTO orders VALUES (7)"], ["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
     other = f.add("other", [depot], (1,))
     f.settle()
     other.rows("DELETE FROM defects")
     f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
+
+
+def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
+    """What is left of an order that comes straight from a mate which has missed the foreign key, once the tablet has deleted its defects."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    mate = f.add("mate", [depot], mates_scopes, start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    f.settle()
+    mate.cut()
+    mate.run([*on_mate, "INSERT INTO orders VALUES (7)"])
+    depot.run([*on_depot, ORDERS_KEY])
+    f.require(tablet.sync(), "set-up: the key did not arrive")
+    tablet.stop()
+    tablet.links = {mate.name: Link(f.emu, mate.sync_port, LAN)}
+    tablet.start()
+    f.require(until(lambda: tablet.rows("TABLE orders"), 60), "set-up: the order did not arrive")
+    tablet.rows("DELETE FROM defects")
+    return tablet.rows("TABLE orders")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
+    """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
+    f.expect(not cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "cascades: the order is left")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_mates_child_of_an_unseen_twin(f):
+    """The mate made the tablet's defect. But it holds another region too, and may have meant a twin there, so the order must be spared."""
+    f.expect(cascade_meets_a_mates_order(f, (1, 2), ["INSERT INTO defects VALUES (7, 1)"], []), "kept: the order is gone")
+
+
+@case("held", "SCHEMA-7")
+def tablet_cascade_reaches_children_that_were_written_before_their_parents(f):
+    """The founder loads orders before their defects while it is alone, and another depot does under a deferred key. A tablet's cascade takes both."""
+    load = "BEGIN; INSERT INTO orders VALUES ({0}); INSERT INTO defects VALUES ({0}, 1); COMMIT"
+    founder, _ = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", f"{ORDERS_KEY} INITIALLY DEFERRED", load.format(6))
+    depot = f.add("second", [founder])
+    tablet = f.add("crew", [depot], (1,))
+    f.settle()
+    depot.cut()
+    depot.rows(load.format(7))
+    f.sync(tablet)
+    f.require(tablet.rows("DELETE FROM defects") == 2, "set-up: the defects did not arrive")
+    f.expect(not tablet.rows("TABLE orders"), f"cascades: {tablet.rows('TABLE orders')} are left")
+
+
+@case("held", "SCHEMA-7")
+def tablet_cascade_reaches_a_depots_children_after_migrations(f):
+    """A depot's orders for a tablet's defects go with them, also after changes that leave the orders naming no parent."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS)
+    migrations = {"widened": ["ALTER TABLE {} ALTER defect TYPE bigint"], "rewritten": ["ALTER TABLE {} ALTER defect TYPE bigint USING defect + 0"],
+                  "rescoped": ["SELECT siding.set_scope_parent('{}', 'defect')", "SELECT siding.set_scope_column('{}', 'region')"]}
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    f.sync()
+    for table, steps in migrations.items():
+        depot.rows(f"CREATE TABLE {table} (defect int NOT NULL REFERENCES defects ON DELETE CASCADE, region int NOT NULL)")
+        depot.run([step.format(table) for step in [*steps[:-1], "INSERT INTO {} VALUES (7, 1)", steps[-1]]])
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    for table in migrations:
+        f.expect(not tablet.rows(f"TABLE {table}"), f"cascades: the order in {table} is left")
 
 
 @case("held", "SCHEMA-7")
