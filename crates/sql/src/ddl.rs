@@ -31,9 +31,10 @@ pub use bound_body::statements;
 pub use dependency::contents_of_schema;
 pub use routine::with_arguments;
 use siding_syntax::ast::{self, Definition as Written};
-use siding_tables::catalog::{Definition, ObjectKind, Schema};
+use siding_tables::catalog::{Definition, ObjectKind, Schema, TEMPORARY_SCHEMA};
 use siding_values::{Error, Result, bail};
 
+use crate::names::Found;
 use crate::runner::Runner;
 use crate::statement::Inputs;
 
@@ -53,13 +54,56 @@ impl Runner {
             self.check_may_write(&tag)?;
             if may_concern_peers(statement) {
                 self.transaction.follow_newest_schema();
-                if !creates_temporary_object(statement) {
+                if !self.is_about_temporary_objects(statement) {
                     let define = || self.run_definition(statement, inputs, tag);
                     return self.transaction.attempt_definition(define);
                 }
             }
         }
         self.run_definition(statement, inputs, tag)
+    }
+
+    /// Such a statement may define nothing, as when it is repeated, and still has nothing to do with peers.
+    fn is_about_temporary_objects(&self, statement: &Written) -> bool {
+        let are_temporary =
+            |objects: &[ast::Object]| objects.iter().all(|it| self.is_temporary_object(it));
+        match statement {
+            Written::CreateView(create) => create.temporary,
+            Written::CreateSequence { persistence, .. } => {
+                *persistence == ast::Persistence::Temporary
+            }
+            Written::AlterTable(alter) => self.names_temporary_relation(&alter.name),
+            Written::AlterSequence { name, .. } => self.names_temporary_relation(name),
+            Written::CreateIndex(create) => self.names_temporary_relation(&create.table),
+            Written::CreateTrigger(create) => self.names_temporary_relation(&create.table),
+            Written::Drop { objects, .. } => are_temporary(objects),
+            Written::Comment { object, .. } | Written::SetOwner { object, .. } => {
+                self.is_temporary_object(object)
+            }
+            Written::Grant(grant) => match &grant.target {
+                ast::GrantTarget::Objects(objects) => are_temporary(objects),
+                _ => false,
+            },
+            _ => false,
+        }
+    }
+
+    /// Whether it is a temporary relation, or a part of one.
+    fn is_temporary_object(&self, object: &ast::Object) -> bool {
+        match object {
+            ast::Object::Relation(_, table)
+            | ast::Object::Column { table, .. }
+            | ast::Object::Constraint { table, .. }
+            | ast::Object::Trigger { table, .. } => self.names_temporary_relation(table),
+            _ => false,
+        }
+    }
+
+    fn names_temporary_relation(&self, name: &ast::Name) -> bool {
+        match self.find_relation(name) {
+            Ok(Some(Found::Stored(found))) => self.catalog().schema_of(&found) == TEMPORARY_SCHEMA,
+            _ => name.schema.as_deref() == Some("pg_temp"),
+        }
     }
 
     fn run_definition(
@@ -213,15 +257,6 @@ fn may_concern_peers(statement: &Written) -> bool {
         Written::CreateTableAs(create) => create.persistence != ast::Persistence::Temporary,
         Written::CreateRole { .. } | Written::DropRole { .. } | Written::GrantRole { .. } => false,
         _ => true,
-    }
-}
-
-/// Such a statement defines nothing if it is repeated, and still has nothing to do with peers.
-fn creates_temporary_object(statement: &Written) -> bool {
-    match statement {
-        Written::CreateView(create) => create.temporary,
-        Written::CreateSequence { persistence, .. } => *persistence == ast::Persistence::Temporary,
-        _ => false,
     }
 }
 

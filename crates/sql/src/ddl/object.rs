@@ -171,7 +171,7 @@ impl Runner {
             }
         }
         // The others may be temporary, and the statement has still found some of its work done.
-        if found.len() < objects.len() {
+        if found.len() < objects.len() && !objects.iter().all(|it| self.is_temporary_object(it)) {
             self.transaction.note_schema_attempt();
         }
         let catalog = self.catalog();
