@@ -9,7 +9,11 @@ the tablet's own rows with it. A revocation, a `setval` or an invite for a depot
 sends those that do not rest on a definition which the depot lacks: their table's, that of a column in which they have a value, or a type's. The change itself is never applied, relayed or passed on, unless
 an administrator accepts it. The tablet stays connected, and so goes on receiving. A lapsed node that brings its own change is hung up on, as before.
 
-**Tests.** The cases `tablet_with_a_distrusted_depots_schema_cannot_deliver`, `tablet_with_a_distrusted_depots_other_changes_cannot_deliver` and `rows_that_rest_on_a_distrusted_depots_schema_wait_for_it`.
+A row's *move* that a lapsed node signed was at first still refused as its frame arrived. It is now noted then, also when a staging file is read back, and holds the batch in the same way.
+See also [PHOTO-50](photo-50-late-change-behind-another-hold.md).
+
+**Tests.** The cases `tablet_with_a_distrusted_depots_move_cannot_deliver`, `late_move_stays_refused_after_a_restart_and_a_release`,
+`tablet_with_a_distrusted_depots_schema_cannot_deliver`, `tablet_with_a_distrusted_depots_other_changes_cannot_deliver` and `rows_that_rest_on_a_distrusted_depots_schema_wait_for_it`.
 
 **Cost.** The peers' protocol has one more field in `Overtake`. The held batches take room in the depot's staging.
 
@@ -17,7 +21,6 @@ an administrator accepts it. The tablet stays connected, and so goes on receivin
 
 - `siding.reached_depot()` stays false there, although its rows have arrived. No fix has been tried. The open case is `tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe`.
 - What cannot overtake stays on the tablet: rows that rest on the change or that the lapsed depot last wrote, moves between scopes, and transactions older than its 16 MB of footprints.
-- A tablet that carries a *move* which the lapsed depot signed is still refused with all its work, since moves are checked as their frames arrive. So is a node that holds everything.
-  No fix has been tried. The open case is `tablet_with_a_distrusted_depots_move_cannot_deliver`.
+- A node that holds everything and carries such a change is still refused with all its work, since it keeps no footprints.
 
 To have the depot overrule the change with a DROP would bring the tablet into step. That was not done: another depot may have accepted the same table, and crews have filled it.

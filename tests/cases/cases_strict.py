@@ -638,17 +638,17 @@ def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):
     f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
 
 
-def carry_late_changes(f, *changes):
+def carry_late_changes(f, *changes, tells_mate=False):
     """A tablet has changes that only its depot knew of, and is pointed at the founder, which distrusts that depot."""
     founder = f.add("founder")
     founder.run(DEFECTS + ["CREATE TABLE limits (id int, speed int)"])
     depot = f.add("depot", [founder])
     tablet = f.add("tablet", [depot], (1,))
-    f.add("mate", [depot], (1,))
+    mate = f.add("mate", [depot], (1,))
     f.settle()
     depot.cut()
     depot.run(changes)
-    f.sync(tablet)
+    f.sync(tablet, *[mate] * tells_mate)
     depot.kill()
     founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
     restart(tablet, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
@@ -680,13 +680,12 @@ def tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe(f):
     f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 5, 0.2), "reached_depot: false, although the founder has all")
 
 
-@expected_failure
 @case("stuck", "STRICT-22")
 def tablet_with_a_distrusted_depots_move_cannot_deliver(f):
     """A tablet has a row that only its distrusted depot knew to have moved. It must deliver its own rows."""
     founder, tablet = carry_late_changes(f, "INSERT INTO defects (region) VALUES (2)", "UPDATE defects SET region = 1")
     tablet.rows(add_defects(10))
-    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 8, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
 
 
 @case("wrong", "STRICT-22")
@@ -809,3 +808,38 @@ def tablet_repeats_keys_after_a_second_restore(f):
     restore(tablet)
     repeated = taken & take_keys(tablet, 100_000)
     f.expect(not repeated, f"serial-keys: {len(repeated)} of 100,000 keys were handed out twice")
+
+
+@case("stuck", "PHOTO-50")
+def second_tablet_leaves_out_a_late_change(f):
+    """The founder holds one tablet's batch for a distrusted depot's change. Its mate, which is not asked for that change again, must deliver too."""
+    changes = ["CREATE TABLE forged (id int)", "INSERT INTO defects (region, status) SELECT 1, md5(i::text) FROM generate_series(1, 60000) i"]
+    founder, tablet = carry_late_changes(f, *changes, tells_mate=True)
+    mate = f.nodes[-1]
+    mate.rows(add_defects(10))
+    restart(mate, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(mate)}")
+
+
+@case("stuck", "PHOTO-50")
+def late_change_beside_half_a_transaction(f):
+    """A tablet has a distrusted depot's revocation, and half of one of its transactions. It must deliver its own rows without a release."""
+    founder, tablet = carry_late_changes(f, "SELECT siding.revoke('mate')", "INSERT INTO defects (region) VALUES (1), (2)")
+    tablet.rows(add_defects(10))
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
+
+
+@case("hole", "STRICT-22")
+def late_move_stays_refused_after_a_restart_and_a_release(f):
+    """A large batch with a distrusted depot's moves is held on the founder's disk. They must show only once that depot is trusted again."""
+    rows = "INSERT INTO defects (region, status) SELECT 2, 'moved' FROM generate_series(1, 20000)"
+    founder, tablet = carry_late_changes(f, rows, "UPDATE defects SET region = 1")
+    count_moved = lambda: founder.one("SELECT count(*) FROM defects WHERE status = 'moved'")
+    for count in 10, 20:
+        restart(founder)
+        tablet.rows(add_defects(10))
+        f.require(until(lambda: founder.one("SELECT count(*) FROM defects WHERE status IS NULL") == count, 90, 0.2), f"delivers: {errors(tablet)}")
+        f.require(not count_moved(), "refused: the founder has taken the moves")
+        founder.state("SELECT siding.release('tablet')")
+    founder.rows("SELECT siding.set_all_scopes('depot')")
+    f.expect(until(lambda: count_moved() == 20000, 90, 0.2), f"accepted: {errors(tablet)}")

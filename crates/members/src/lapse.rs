@@ -176,6 +176,22 @@ impl Roster {
         disowning::commit(store, statements)
     }
 
+    /// Whether [`Self::disown`] has anything to do for this item.
+    pub fn is_disownable<M: AsRef<Member>>(
+        &self,
+        item: &Item,
+        nodes: (&Member, &Member),
+        member: impl Fn(NodeId) -> Option<M>,
+        now: u64,
+    ) -> Result<bool> {
+        for (cell, _) in self.late_cells(item, nodes, member, now)? {
+            if matches!(self.judge_late(item.key, cell, now)?, Verdict::Disown(_)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The cells of `item` that are news and rest on a lapsed right, each with the node that had it.
     fn late_cells<'a, M: AsRef<Member>>(
         &self,

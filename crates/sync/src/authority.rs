@@ -69,6 +69,11 @@ pub trait Authority: Send + Sync {
         Ok(())
     }
 
+    /// Whether [`Self::disarm`] would act on this item, and so may change the verdict on it.
+    fn can_disarm(&self, _peer: &NodeId, _item: &Item) -> bool {
+        false
+    }
+
     /// The members that are not revoked, each with the scopes that it is to hold. None if they
     /// cannot be read.
     fn members(&self) -> Vec<(NodeId, ScopeSet)>;

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use siding_store::{Dependency, NodeId, ScopeId, ScopeSet, Store};
 
+use crate::apply::merge::find_refusal;
 use crate::apply::readiness::Judge;
 use crate::apply::scheduler::{ApplyTurn, Scheduler};
 use crate::authority::Authority;
@@ -395,8 +396,13 @@ impl Replica {
     /// Why a batch of this peer's is held back, if that is for a change which has come too late.
     pub fn refusal(&self, peer: &NodeId) -> Option<String> {
         let inbox = self.inbox.lock();
-        let mut of_peer = inbox.transfers.iter().filter(|it| it.peer == *peer);
-        of_peer.find_map(Transfer::refusal).map(str::to_owned)
+        let is_held = |transfer: &Transfer| transfer.peer == *peer && transfer.is_held_back();
+        if !inbox.transfers.iter().any(is_held) {
+            return None;
+        }
+        let transfers = inbox.transfers.clone();
+        drop(inbox);
+        find_refusal(&self.store.snapshot(), &*self.authority, &transfers, *peer)
     }
 
     /// What this peer's batches wait for here, and on the nodes that have told this one and cannot

@@ -272,6 +272,15 @@ impl siding_sync::Authority for Authority {
         outcome.map_err(|error| error.to_string())
     }
 
+    fn can_disarm(&self, peer: &NodeId, item: &Item) -> bool {
+        let Some((own, sender)) = self.member(self.store.node()).zip(self.member(*peer)) else {
+            return false;
+        };
+        let roster = Roster::new(&self.store.snapshot());
+        let found = roster.is_disownable(item, (&own, &sender), |it| self.member(it), self.now());
+        found.unwrap_or(false)
+    }
+
     fn is_standing(&self, node: &NodeId) -> bool {
         let (mut cache, _) = self.fresh_cache();
         let read = || self.members().iter().map(|(node, _)| *node).collect();

@@ -25,6 +25,7 @@ use std::sync::Arc;
 
 use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq};
 
+use crate::apply::merge::check_in_time;
 use crate::authority::{Authority, Review};
 use crate::error::Result;
 use crate::proto::manifest::{Lane, Span};
@@ -283,10 +284,13 @@ impl<'a> Judge<'a> {
         join: &mut Join,
     ) -> Result<Option<Blocker>> {
         if let Some(change) = &transfer.late_change
-            && self
-                .authority
-                .check_sender(&transfer.peer, &change.item)
-                .is_err()
+            && check_in_time(
+                &self.view.snapshot,
+                self.authority,
+                transfer.peer,
+                &change.item,
+            )
+            .is_err()
         {
             return Ok(Some(Blocker::LateChange));
         }

@@ -90,13 +90,17 @@ fn apply(
 ) -> Result<()> {
     let Replica { store, inbox, .. } = replica;
     let transfers = Vec::from_iter(claimed.iter().map(|(transfer, _)| transfer));
-    let verdict = match find_forbidden(&*replica.authority, &transfers) {
+    let verdict = match find_forbidden(&store.snapshot(), &*replica.authority, &transfers) {
         Some(forbidden) => Err(forbidden),
         None => head_allowance::check(store, &*replica.authority, &transfers),
     };
     if let Err((culprit, error)) = verdict {
         let forbidden = transfers.iter().find(|it| it.id == culprit);
-        if let Some(change) = forbidden.and_then(|it| find_late_change(&*replica.authority, it)) {
+        let change = forbidden.and_then(|transfer| {
+            let items = transfer.requirements.signed_items();
+            find_late_change(&store.snapshot(), &*replica.authority, transfer, items)
+        });
+        if let Some(change) = change {
             let mut inbox = inbox.lock();
             let transfer = inbox.transfers.get_mut(culprit);
             transfer.expect("nobody else may end it").late_change = Some(Arc::new(change));

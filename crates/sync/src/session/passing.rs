@@ -213,7 +213,7 @@ fn choose<'a>(
     let membership = authority.review(&catalog_of(&candidates));
     candidates.retain(|transfer| {
         authority.rights(&transfer.peer).is_some()
-            && check_rights(authority, &*membership, transfer).is_ok()
+            && check_rights(&view.snapshot, authority, &*membership, transfer).is_ok()
     });
 
     let mut others = Judge::new(view, authority).whole_snapshots(candidates)?;

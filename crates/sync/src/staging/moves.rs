@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use siding_store::{Item, Link, NodeId, ScopeId, Store};
+use siding_store::{Item, Link, NodeId, ScopeId, Snapshot, Store};
 
 use crate::authority::{Authority, Review};
 use crate::error::{Error, Result};
@@ -54,25 +54,31 @@ impl Signers {
     }
 }
 
-/// Fails if a link in `item` has a bad signature, or is news that may not be taken from `sender`.
-pub(crate) fn check_signatures(
-    store: &Store,
-    authority: &dyn Authority,
-    sender: &NodeId,
-    item: &Item,
-) -> Result<()> {
+/// Fails if a link in `item` has a bad signature.
+pub(crate) fn check_signatures(store: &Store, item: &Item) -> Result<()> {
     for step in item.cells.iter().filter_map(Link::of).flat_map(Link::moves) {
         if !step.is_authentic(store.fleet(), item.key) {
             return Err(Error::Forbidden(
                 "a row's move between scopes has no good signature".into(),
             ));
         }
-        if let Err(why) = authority.check_mover(sender, &step) {
-            let stored = store.snapshot().document(item.key)?;
-            if stored.proof_of(step.to).is_none() {
-                return Err(Error::Forbidden(why));
-            }
-        }
     }
     Ok(())
+}
+
+/// The signer of a move in `item` that is news and may not be taken from `sender`, and the reason.
+pub(crate) fn find_late_mover(
+    snapshot: impl Fn() -> Snapshot,
+    authority: &dyn Authority,
+    sender: &NodeId,
+    item: &Item,
+) -> Result<Option<(NodeId, String)>> {
+    for step in item.cells.iter().filter_map(Link::of).flat_map(Link::moves) {
+        if let Err(why) = authority.check_mover(sender, &step)
+            && snapshot().document(item.key)?.proof_of(step.to).is_none()
+        {
+            return Ok(Some((step.signer, why)));
+        }
+    }
+    Ok(None)
 }

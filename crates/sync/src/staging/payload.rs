@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use siding_store::{
-    Batch, Dot, Head, Item, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store, VersionVector,
+    Batch, Dot, Head, Item, Link, LiveSet, NodeId, RowKey, ScopeId, ScopeSet, Store, VersionVector,
 };
 
 use crate::authority::{Authority, IMPOSSIBLE_TIME, ceiling_for, is_depot};
@@ -30,9 +30,9 @@ const HEAD_UNDECIDED_MAX: usize = 1 << 16;
 
 /// How much of a frame has to be checked.
 #[derive(Clone, Copy)]
-enum Trust<'a> {
-    /// All of it. With the sender, and who is to say what it may bring.
-    None(&'a dyn Authority, NodeId),
+enum Trust {
+    /// All of it.
+    None,
     /// The frame is from a depot's own store, so its moves have been checked there.
     Depot,
     /// The frame is from a staging file, and so has been checked before.
@@ -44,7 +44,9 @@ enum Trust<'a> {
 pub(crate) struct Checker<'a> {
     store: &'a Store,
     manifest: &'a Manifest,
-    trust: Trust<'a>,
+    /// With who is to say what it may bring. `None` if the frames are only read again for their rows.
+    sender: Option<(&'a dyn Authority, NodeId)>,
+    trust: Trust,
     /// The sender, unless it holds everything.
     tablet: Option<Arc<Tablet>>,
 }
@@ -58,7 +60,7 @@ impl<'a> Checker<'a> {
         let trust = if !transfer.manifest.is_relayed && is_depot(authority, &transfer.peer) {
             Trust::Depot
         } else {
-            Trust::None(authority, transfer.peer)
+            Trust::None
         };
         let scopes = authority
             .rights(&transfer.peer)
@@ -67,6 +69,7 @@ impl<'a> Checker<'a> {
         Self {
             store,
             manifest: &transfer.manifest,
+            sender: Some((authority, node)),
             trust,
             tablet: (scopes != ScopeSet::Everything).then(|| Arc::new(Tablet { node, scopes })),
         }
@@ -74,6 +77,29 @@ impl<'a> Checker<'a> {
 
     fn is_checked_already(&self) -> bool {
         matches!(self.trust, Trust::Staged)
+    }
+
+    /// Fails if `item` has a move that the sender itself has signed too late. Another node's only
+    /// keeps the transfer from being applied, since an honest tablet cannot leave it out.
+    fn note_late_move(&self, item: &Item, addition: &mut Addition) -> Result<()> {
+        let Some((authority, sender)) = self.sender else {
+            return Ok(());
+        };
+        let snapshot = || self.store.snapshot();
+        let Some((signer, why)) = moves::find_late_mover(snapshot, authority, &sender, item)?
+        else {
+            return Ok(());
+        };
+        if signer == sender && !self.is_checked_already() {
+            return Err(Error::Forbidden(why));
+        }
+        let mut links = item.clone();
+        links.cells.retain(|cell| Link::of(cell).is_some());
+        for cell in &links.cells {
+            addition.memory += KEPT_BYTES + cell.value.len();
+        }
+        addition.requirements.late_moves.push(Arc::new(links));
+        Ok(())
     }
 }
 
@@ -225,6 +251,7 @@ impl Payload {
         let checker = Checker {
             store,
             manifest,
+            sender: None,
             trust: Trust::Staged,
             tablet: None,
         };
@@ -415,11 +442,12 @@ impl Payload {
             addition.memory += bytes + KEPT_BYTES * item.cells.len();
             addition.requirements.catalog.push(Arc::new(item.clone()));
         }
-        if let Trust::None(authority, sender) = trust {
-            moves::check_signatures(store, authority, &sender, &item)?;
+        if matches!(trust, Trust::None) {
+            moves::check_signatures(store, &item)?;
         }
         if !matches!(trust, Trust::Depot) {
             addition.requirements.signers.add(&item);
+            checker.note_late_move(&item, addition)?;
         }
         if let Some(sender) = &checker.tablet {
             let head = self.heads.get(&(item.scope, item.place.writer));

@@ -83,13 +83,24 @@ pub(crate) enum Blocker {
     LateChange,
 }
 
-/// A change of the schema or the membership that a tablet took from a depot whose rights have since
-/// lapsed. The tablet cannot leave it out of its batches. So those are held back rather than
-/// failed, and the tablet's own work overtakes them.
+/// A change of the schema or the membership, or a row's move, that a tablet took from a node whose
+/// rights have since lapsed. The tablet cannot leave it out of its batches. So those are held back
+/// rather than failed, and the tablet's own work overtakes them.
 pub(crate) struct LateChange {
     pub item: Arc<Item>,
     /// Why it is refused, for the administrator.
     pub reason: String,
+}
+
+impl LateChange {
+    /// Whether the snapshot that `transfer` was made from has the change. Its frames need not, since
+    /// a sender leaves out what other transfers have brought.
+    pub(crate) fn is_in_snapshot_of(&self, transfer: &Transfer) -> bool {
+        let Item { scope, place, .. } = *self.item;
+        transfer.basis().any(|head| {
+            (head.scope, head.writer) == (scope, place.writer) && place.position <= head.position
+        })
+    }
 }
 
 /// What must be true before a transfer is applied, besides its manifest. It grows with each frame.
@@ -108,6 +119,8 @@ pub(crate) struct Requirements {
     pub writers: BTreeSet<(NodeId, ScopeId)>,
     /// The same for the moves that have to be checked.
     pub signers: Signers,
+    /// The links of the rows whose moves were news when they came, and signed under a lapsed right.
+    pub late_moves: Vec<Arc<Item>>,
     /// Its writes to rows that the sender can have had only before they had scopes.
     pub late_edits: LateEdits,
     /// For a tablet's, how much each signer's heads would add to those that are stored.
@@ -116,6 +129,13 @@ pub(crate) struct Requirements {
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
     pub may_withdraw: bool,
+}
+
+impl Requirements {
+    /// The items that can be a [`LateChange`].
+    pub(crate) fn signed_items(&self) -> impl Iterator<Item = &Arc<Item>> {
+        self.catalog.iter().chain(&self.late_moves)
+    }
 }
 
 /// What one frame adds to a transfer.
@@ -444,13 +464,6 @@ impl Transfer {
         }
     }
 
-    /// The reason, if it is held back for a [`LateChange`].
-    pub(crate) fn refusal(&self) -> Option<&str> {
-        let is_refused = matches!(self.state, TransferState::Blocked(Blocker::LateChange));
-        let change = self.late_change.as_ref().filter(|_| is_refused)?;
-        Some(&change.reason)
-    }
-
     /// Whether it refers to ordinary large values that are not here.
     pub(crate) fn lacks_blobs(&self) -> bool {
         self.requirements.blobs.iter().any(|fetch| !fetch.is_done())
@@ -501,6 +514,7 @@ impl Transfer {
         known.list_writers.extend(added.list_writers);
         known.listed_copies.extend(added.listed_copies);
         known.catalog.extend(added.catalog);
+        known.late_moves.extend(added.late_moves);
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);
         known.may_withdraw |= added.may_withdraw;

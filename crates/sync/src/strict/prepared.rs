@@ -224,7 +224,11 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             place: Dot::MIN,
             cells,
         };
-        moves::check_signatures(&replica.store, &**authority, &writer, &item)?;
+        moves::check_signatures(&replica.store, &item)?;
+        let snapshot = || replica.store.snapshot();
+        if let Some((_, why)) = moves::find_late_mover(snapshot, &**authority, &writer, &item)? {
+            return Err(crate::Error::Forbidden(why));
+        }
         signers.add(&item);
         if key.table.is_catalog() {
             // A writer whose rights this node has yet to hear of is turned away, and comes back
