@@ -9,13 +9,10 @@
 At first a deleted row's key was compared by its bytes, so `1.0` did not wait for the delete of `1.00`. Keys are now compared as an index compares them.
 And a key on a generated column, which has no cell, waited for no update. It now waits for those of any column.
 
-**Tests.** The `SYNC-12` cases.
+A new row also overtook a delete that the tablet had already collected, when the depot was restored to before it. A collected row leaves no key on the tablet.
+But the depot has the old row, and the held batch's live set that removes it. Its request now carries digests of those rows' primary keys (`CollectedRows`).
 
-**What is left.** If the depot is restored to before a delete that the tablet has already collected, a new row with that key still overtakes it. The depot shows both rows, and lists them, until the
-held batch is applied. The open case is `key_overtakes_its_collected_delete`.
-
-The tablet cannot fix that: a collected row leaves no key, so it cannot tell a history in which this key was deleted from one in which another was. It could hold back every insert with a unique key
-whenever anything has been collected since the backup. That is true of most restores, so it would undo the promise that unrelated work passes. The depot does have the old row, and the held batch's
-live set that removes it, so it could name such keys in its request. That has not been tried.
+**Tests.** The `SYNC-12` cases, the last form in `key_overtakes_its_collected_delete`.
 
 **Cost.** Only a deleted row's primary key is still known, so for other unique keys and for parents any held delete in that table, or update of those columns, makes the transaction wait. Each search reads the held rows of those tables.
+`Overtake` has one more field, and a depot reads the rows that a tablet's live set will remove. Beyond 65,536 of them, every new unique key in their tables waits.

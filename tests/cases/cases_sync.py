@@ -769,7 +769,6 @@ def depots_rows_beyond_the_staging_limit_never_arrive(f):
     comes_to(f, "converges", second, "SELECT count(*) FROM defects WHERE note = md5(id::text)", [("100000",)])
 
 
-@expected_failure
 @case("wrong", "SYNC-12")
 def key_overtakes_its_collected_delete(f):
     """A depot is restored to before a delete that the tablet has collected. The tablet uses the key again, and the depot must show no duplicate."""
@@ -784,9 +783,15 @@ def key_overtakes_its_collected_delete(f):
     leave(other, depot)
     leave(tablet, depot)
     restore(f, depot)
-    tablet.run(["INSERT INTO defects VALUES (1, 1, 'again')", "INSERT INTO visits VALUES (1)"])
+    tablet.run(["INSERT INTO defects VALUES (1, 1, 'again')", "INSERT INTO defects VALUES (7, 1, 'unrelated')", "INSERT INTO visits VALUES (1)"])
     tablet.heal()
     f.require(until(lambda: answer(depot, "SELECT region FROM visits") == [("1",)], 90), f"set-up: nothing overtook; {errors(tablet)}")
     f.expect(len(found := depot.rows("SELECT note FROM defects WHERE id = 1")) == 1, f"no-false-conflict: the depot has {found} under one key")
-    for node in f.nodes:
-        node.kill()
+    f.expect(until(lambda: depot.rows("SELECT FROM defects WHERE id = 7"), 60), "overtakes: a row with another key waits too")
+    depot.kill()
+    depot.start()
+    tablet.rows("INSERT INTO visits VALUES (1)")
+    f.require(until(lambda: answer(depot, "SELECT count(*) FROM visits") == [("2",)], 90), f"overtakes: {errors(tablet)}")
+    f.expect(len(found := depot.rows("SELECT note FROM defects WHERE id = 1")) == 1, f"no-false-conflict: after a restart the depot has {found}")
+    other.heal()
+    comes_to(f, "converges", depot, "SELECT note FROM defects ORDER BY id", [("again",), ("unrelated",)])

@@ -7,15 +7,99 @@
 //!
 //! The values that those replaced are gone from this node, except for a deleted row's key. Where they
 //! cannot be compared, every delete in the table counts, and every update of the columns in question.
+//!
+//! Of a delete that has been collected, not even the key is left here. A peer that has been restored
+//! still has the row, and learns from a held batch's live set that it is to go. So the peer says which
+//! rows those are: see [`CollectedRows`].
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use crate::write::outbox::PeerView;
-use crate::{Cell, ColumnId, Document, Dot, Result, RowKey, ScopeId, Snapshot, TableId};
+use crate::{Cell, ColumnId, Document, Dot, LiveSet, Result, RowKey, ScopeId, Snapshot, TableId};
 
 type Place = (ScopeId, Dot);
 type KeyValues = Vec<Vec<u8>>;
+
+/// How many rows are read for one live set. The keys of any more are not compared.
+const COLLECTED_ROWS_READ_MAX: usize = 1 << 16;
+
+/// The rows that a node still shows, and that a peer has deleted and collected.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CollectedRows {
+    /// The tables that have any, and whether all of their primary keys are among `keys`.
+    tables: BTreeMap<TableId, bool>,
+    /// The digests of their primary keys.
+    keys: BTreeSet<u64>,
+}
+
+impl CollectedRows {
+    /// Adds the rows of `ours` that the live set will take away.
+    pub fn add(&mut self, ours: &Snapshot, live_set: &LiveSet) -> Result<()> {
+        let mut rows_read = 0;
+        live_set.visit_candidates(ours, |key| {
+            rows_read += 1;
+            if rows_read > COLLECTED_ROWS_READ_MAX {
+                self.tables.insert(key.table, false);
+                return Ok(());
+            }
+            let row = ours.document(key)?;
+            if row.has_root() && !row.is_deleted() && live_set.has_collected_row(key, &row) {
+                let digest = primary_key_digest(ours, key.table, &row);
+                *self.tables.entry(key.table).or_insert(true) &= digest.is_some();
+                self.keys.extend(digest);
+            }
+            Ok(())
+        })
+    }
+
+    /// Adds `others`.
+    pub fn merge(&mut self, others: &Self) {
+        for (table, has_keys) in &others.tables {
+            *self.tables.entry(*table).or_insert(true) &= has_keys;
+        }
+        self.keys.extend(&others.keys);
+        if self.keys.len() > COLLECTED_ROWS_READ_MAX {
+            self.keys.clear();
+            for has_keys in self.tables.values_mut() {
+                *has_keys = false;
+            }
+        }
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        2 * size_of::<u64>() * (self.tables.len() + self.keys.len())
+    }
+
+    /// Whether one of them may have the same values as `row` in the `columns` of a unique key.
+    fn may_clash(
+        &self,
+        ours: &Snapshot,
+        table: TableId,
+        row: &Document,
+        columns: &[ColumnId],
+    ) -> bool {
+        let Some(&has_keys) = self.tables.get(&table) else {
+            return false;
+        };
+        let is_comparable = has_keys && ours.schema().key_columns(table) == columns;
+        !is_comparable
+            || primary_key_digest(ours, table, row).is_none_or(|it| self.keys.contains(&it))
+    }
+}
+
+fn primary_key_digest(snapshot: &Snapshot, table: TableId, row: &Document) -> Option<u64> {
+    let values = key_values(snapshot, table, row, &snapshot.schema().key_columns(table))?;
+    let bytes = postcard::to_stdvec(&(table, values)).expect("keys serialise");
+    let hash = blake3::hash(&bytes);
+    hash.as_bytes()
+        .first_chunk()
+        .copied()
+        .map(u64::from_le_bytes)
+}
 
 /// The lacking writes that took rows out of one index.
 #[derive(Default)]
@@ -42,11 +126,12 @@ impl<'a> Vacancies<'a> {
     }
 
     /// Adds to `places` the writes that the peer lacks, and that `rows` may rely on as they now are.
+    /// Tells whether those are all: a delete that has been collected has no place.
     pub(super) fn add_relied_on(
         &mut self,
         rows: &[(RowKey, Document)],
         places: &mut BTreeMap<Place, bool>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (snapshot, peer) = (self.snapshot, self.peer);
         let schema = snapshot.schema();
         let mut require = |found: &[Place]| {
@@ -61,6 +146,11 @@ impl<'a> Vacancies<'a> {
                 arriving.retain(|row| !row.is_deleted() && is_new_in(row, &columns, peer));
                 if arriving.is_empty() {
                     continue;
+                }
+                let may_clash =
+                    |row: &&Document| peer.collected.may_clash(snapshot, table, row, &columns);
+                if arriving.iter().any(may_clash) {
+                    return Ok(false);
                 }
                 let departures = self.departures(table, &columns)?;
                 require(&departures.others);
@@ -79,13 +169,16 @@ impl<'a> Vacancies<'a> {
                     !leavings(row, &referrer.parent_columns, peer).is_empty()
                 };
                 if rows.iter().any(leaves) {
+                    if peer.collected.tables.contains_key(&referrer.child) {
+                        return Ok(false);
+                    }
                     let departures = self.departures(referrer.child, &referrer.child_columns)?;
                     require(&departures.others);
                     departures.by_key.values().for_each(|it| require(it));
                 }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn departures(&mut self, table: TableId, columns: &[ColumnId]) -> Result<&Departures> {

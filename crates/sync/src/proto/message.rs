@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, DotSet, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{CollectedRows, Dependency, DotSet, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{seal, unseal};
@@ -165,6 +165,8 @@ pub(crate) struct Request {
     /// Why I do not take some change of the schema or the membership that you carry. Do not wait
     /// for me to have it.
     pub refusal: Option<String>,
+    /// The rows that I show until your held batches take them away, unless I have told you already.
+    pub collected: Option<CollectedRows>,
 }
 
 /// A stretch of a lane, and what this node has there.

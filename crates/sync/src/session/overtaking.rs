@@ -25,7 +25,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, Dot, DotSet, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot};
+use siding_store::{
+    CollectedRows, Dependency, Dot, DotSet, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot,
+};
 
 use crate::authority::Authority;
 use crate::error::{Error, Result};
@@ -65,6 +67,7 @@ pub(crate) struct Requester {
     told_early: DotSet,
     awaited: Vec<ScopeId>,
     told_refusal: Option<String>,
+    told_collected: CollectedRows,
 }
 
 impl Requester {
@@ -132,7 +135,22 @@ impl Requester {
             early,
             awaited: self.awaited.clone(),
             refusal,
+            collected: self.untold_collected(&replica.inbox, peer),
         }))
+    }
+
+    /// Those of all the peer's transfers, since one batch leaves out what an earlier one has brought.
+    fn untold_collected(&mut self, inbox: &SharedInbox, peer: NodeId) -> Option<CollectedRows> {
+        let transfers = inbox.lock().transfers.clone();
+        let mut collected = CollectedRows::default();
+        for transfer in transfers.iter().filter(|it| it.peer == peer) {
+            collected.merge(&transfer.requirements.collected);
+        }
+        if collected == self.told_collected {
+            return None;
+        }
+        self.told_collected.clone_from(&collected);
+        Some(collected)
     }
 
     fn untold_heads(
@@ -233,6 +251,7 @@ pub(crate) struct Responder {
 #[derive(Default)]
 struct SearchState {
     peer_early: DotSet,
+    peer_collected: CollectedRows,
     /// The transactions up to this sequence have been sent, or wait for one of `blockers`.
     examined: u64,
     blockers: BTreeSet<(ScopeId, Dot)>,
@@ -247,7 +266,7 @@ pub(crate) enum Answer {
 }
 
 impl Responder {
-    pub(crate) fn receive(&mut self, request: Request) -> Result<()> {
+    pub(crate) fn receive(&mut self, mut request: Request) -> Result<()> {
         if self.asked.is_some() || Arc::strong_count(&self.search) > 1 {
             return Err(Error::Malformed("it asks again before it is answered"));
         }
@@ -264,6 +283,10 @@ impl Responder {
         self.awaited.clone_from(&request.awaited);
         // What has waited for the schema need not any more.
         if self.refusal.is_none() && request.refusal.is_some() {
+            search.examined = 0;
+        }
+        if let Some(collected) = request.collected.take() {
+            search.peer_collected = collected;
             search.examined = 0;
         }
         let shorten = |reason: &String| reason.chars().take(REASON_CHARS_MAX).collect();
@@ -404,6 +427,7 @@ impl Search {
             scopes: &self.scopes,
             behind: &self.behind,
             early: &state.peer_early,
+            collected: &state.peer_collected,
         };
         let mut blockers = state.blockers.iter();
         if blockers.any(|&(scope, place)| !peer.lacks(scope, place)) {

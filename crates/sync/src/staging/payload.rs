@@ -300,7 +300,7 @@ impl Payload {
             } else {
                 let live_set = LiveSet::decode(&std::mem::take(&mut self.unfinished_live_set))
                     .ok_or(Error::Malformed("its live set is unreadable"))?;
-                self.add_live_set(manifest, live_set, &mut addition)?;
+                self.add_live_set(checker, live_set, &mut addition)?;
             }
         }
         if !self.unfinished_live_set.is_empty() && (end > start || addition.is_last) {
@@ -329,7 +329,7 @@ impl Payload {
 
     fn add_live_set(
         &mut self,
-        manifest: &Manifest,
+        checker: &Checker,
         live_set: LiveSet,
         addition: &mut Addition,
     ) -> Result<()> {
@@ -338,11 +338,24 @@ impl Payload {
             .live_sets
             .last()
             .is_none_or(|last| last.scope() < scope);
-        let span = manifest.spans.binary_search_by_key(&scope, |it| it.lane.0);
+        let span = checker
+            .manifest
+            .spans
+            .binary_search_by_key(&scope, |it| it.lane.0);
         if !is_next || span.is_err() {
             return Err(Error::Malformed(
                 "it has a live set that is no part of its batch",
             ));
+        }
+        // The sender will be told of those rows, so it must be one that may still read them.
+        let rights = checker
+            .sender
+            .and_then(|(authority, sender)| authority.rights(&sender));
+        if checker.tablet.is_some() && rights.is_some_and(|it| it.read.contains(scope)) {
+            addition
+                .requirements
+                .collected
+                .add(&checker.store.snapshot(), &live_set)?;
         }
         addition.has_live_set = true;
         addition.memory += live_set.bytes();

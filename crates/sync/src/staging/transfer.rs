@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet, WriterId};
+use siding_store::{BlobId, CollectedRows, Dependency, Item, NodeId, ScopeId, ScopeSet, WriterId};
 
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
@@ -121,6 +121,8 @@ pub(crate) struct Requirements {
     pub signers: Signers,
     /// The links of the rows whose moves were news when they came, and signed under a lapsed right.
     pub late_moves: Vec<Arc<Item>>,
+    /// For a tablet's, the rows here that its live sets will take away.
+    pub collected: CollectedRows,
     /// Its writes to rows that the sender can have had only before they had scopes.
     pub late_edits: LateEdits,
     /// For a tablet's, how much each signer's heads would add to those that are stored.
@@ -515,6 +517,8 @@ impl Transfer {
         known.listed_copies.extend(added.listed_copies);
         known.catalog.extend(added.catalog);
         known.late_moves.extend(added.late_moves);
+        known.collected.merge(&added.collected);
+        self.memory += added.collected.bytes();
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);
         known.may_withdraw |= added.may_withdraw;
