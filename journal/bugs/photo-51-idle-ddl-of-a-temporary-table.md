@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [STRICT-30](strict-30-repeated-rule-skips-peers.md) told a temporary object's DDL by what it defined, and these define nothing.
 
-**Fix.** It is also told by the relation that the statement names.
+**Fix.** It is also told by the relation that the statement names, or by `pg_temp` in the name.
 
 **Test.** The case `idle_ddl_of_a_temporary_table_waits_for_strict_peers`.
 

@@ -68,6 +68,7 @@ impl Runner {
         let are_temporary =
             |objects: &[ast::Object]| objects.iter().all(|it| self.is_temporary_object(it));
         match statement {
+            Written::CreateTable(create) => create.name.schema.as_deref() == Some("pg_temp"),
             Written::CreateView(create) => create.temporary,
             Written::CreateSequence { persistence, .. } => {
                 *persistence == ast::Persistence::Temporary
