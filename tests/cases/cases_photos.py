@@ -472,7 +472,7 @@ def losing_all_files_holds_up_no_row(f):
     forget_damage(f)
 
 
-def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), region=1):
+def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), region=1, beforehand=lambda author: None):
     """The depot has a row from the author's mate, whose copy of its value was damaged. The author is off, and has the only sound one."""
     depot = f.add("depot", flags=PROMPT)
     depot.run(schema)
@@ -483,6 +483,7 @@ def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), 
     author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
     author.start()
     f.settle()
+    beforehand(author)
     depot.stop()
     take(author, [1], MB, region)
     f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
@@ -1278,6 +1279,45 @@ def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
     f.sync(stranger, crew)
     f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
     f.expect((found := read(crew, 1)) == digest(1, MB), f"kept: a tablet of region 2 gives {found}")
+
+
+def spare_denies_the_value(f, calls_depot):
+    """As above. An older copy of the author's folder then stands in for it, and says that it lacks the value."""
+    spare, original = f.dir / "spare", f.dir / "original"
+
+    def copy(author):
+        author.stop()
+        shutil.copytree(author.dir, spare)
+        author.start()
+
+    depot, mate, author = mate_delivers_without_the_value(f, calls_depot, beforehand=copy)
+    author.dir.rename(original)
+    spare.rename(author.dir)
+    take(author.start(), [2], 10)
+    f.require(until(lambda: delivered(author) and count(depot) == 2, 90), f"converges: {errors(author)}")
+    author.stop()
+    shutil.rmtree(author.dir)
+    original.rename(author.dir)
+    author.heal(Profile(1, 100, 0))
+    return depot, mate, author
+
+
+@case("loss", "PHOTO-52")
+def author_drops_a_value_that_its_copy_has_denied(f):
+    """The original turns up and has lost the scope. It must first send the only sound copy."""
+    depot, mate, author = spare_denies_the_value(f, calls_depot=True)
+    mate.stop()
+    depot.rows("SELECT siding.set_scopes('author', ARRAY['2'])")
+    depot.kill()
+    depot.start()
+    wipe_once_delivered(f, depot, author.start())
+
+
+@case("loss", "PHOTO-52")
+def author_behind_a_mate_waits_for_a_value_that_its_copy_has_denied(f):
+    """The same for an original that keeps the scope, and hears of the depot only through the mate."""
+    depot, _, author = spare_denies_the_value(f, calls_depot=False)
+    wipe_once_delivered(f, depot, author.start())
 
 
 @case("promise", "PHOTO-40")

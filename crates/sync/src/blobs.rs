@@ -114,6 +114,8 @@ struct State {
     custody: Custody,
     /// The ordinary values that rows were applied without, each with its author once that is known.
     excused: BTreeMap<BlobId, Option<NodeId>>,
+    /// Those of them that the author has said it lacks too, since it last made contact.
+    denied: BTreeSet<BlobId>,
     /// What [`Exchange::tend`] has yet to look into.
     events: VecDeque<Event>,
     /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique.
@@ -173,6 +175,7 @@ impl Exchange {
             lent: BTreeSet::new(),
             custody: Custody::default(),
             excused: BTreeMap::new(),
+            denied: BTreeSet::new(),
             events: VecDeque::new(),
             counter: store.writers()[0].0 >> 1,
             full_until: None,

@@ -434,12 +434,12 @@ impl Node {
             }
             let mut positions = open.enquiry.positions_in(&snapshot)?;
             let known = open.statements.get(&(self.id, run));
+            if known.is_none() {
+                self.replica.blobs().ask_for_values_of(open.enquiry.asker);
+            }
             // The asker would take its ordinary values to be here too.
             if self.replica.blobs().awaits_values_of(open.enquiry.asker) {
                 positions.fill(0);
-                if known.is_none() {
-                    self.replica.blobs().ask_for_values_of(open.enquiry.asker);
-                }
             }
             if known.is_some_and(|known| {
                 (known.is_restored, &known.positions) == (is_restored, &positions)

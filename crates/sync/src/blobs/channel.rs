@@ -49,6 +49,7 @@ impl BlobChannel {
         if state.role != Role::default() {
             link.send(Control::Role(state.role));
         }
+        state.ask_author_again(peer);
         let id = LinkId(state.next_number());
         state.links.insert(id, link);
         state.meet(id);

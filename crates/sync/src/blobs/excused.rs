@@ -4,6 +4,9 @@
 //! an ordinary value to be wherever its row is: it would say that its work has reached a depot, or
 //! hand the scope over and delete the file. So this node confirms nothing to the author until it has
 //! the bytes, or the author has said that it lacks them too.
+//!
+//! That is only one folder's word. A backup may stand in for a tablet that later turns up with the
+//! bytes, so the author is asked again at each new contact.
 
 use siding_store::{BlobId, NodeId, Snapshot, Store};
 
@@ -38,7 +41,11 @@ impl Exchange {
     /// Records that rows are about to be applied without a blob.
     pub(super) fn record_excuse(&self, id: BlobId) -> Result<()> {
         let writes = &mut self.chores.lock().writes;
-        self.state.lock().excused.insert(id, None);
+        let mut state = self.state.lock();
+        state.excused.insert(id, None);
+        // The rows may be another author's.
+        state.denied.remove(&id);
+        drop(state);
         writes.put(records::key(EXCUSED, id), &());
         writes.commit(&self.store)
     }
@@ -47,11 +54,13 @@ impl Exchange {
     /// The answer covers all that was applied before the call. If in doubt, it has.
     pub fn awaits_values_of(&self, author: NodeId) -> bool {
         let mut candidates = Vec::new();
-        for (id, known) in &self.state.lock().excused {
-            if known.is_none_or(|known| known == author) {
+        let state = self.state.lock();
+        for (id, known) in &state.excused {
+            if known.is_none_or(|known| known == author) && !state.denied.contains(id) {
                 candidates.push(*id);
             }
         }
+        drop(state);
         candidates.into_iter().any(|id| {
             let found = Reference::find(&self.store.snapshot(), id);
             let is_authors = |it: Reference| !it.is_attachment && it.author == Some(author);
@@ -60,27 +69,20 @@ impl Exchange {
         })
     }
 
-    /// Asks at once for the values that are awaited of `author`, which has just been heard of
+    /// Asks at once for the excused values of `author`, which has just been heard of
     /// through another node. Questions that were in vain are otherwise repeated minutes apart.
     pub fn ask_for_values_of(&self, author: NodeId) {
-        let state = self.state.lock();
-        let awaited = state.excused.iter().filter(|(_, it)| **it == Some(author));
-        let ids = Vec::from_iter(awaited.map(|(id, _)| *id));
-        drop(state);
-        for id in ids {
-            self.state.lock().repeat_question(id);
-        }
+        self.state.lock().ask_author_again(author);
     }
 
-    /// Forgets those that have come, that their authors lack, or that no row needs any more. Those
-    /// that are still wanted are looked up in the store only if `is_thorough`.
+    /// Notes those that their authors lack, and forgets those that have come or that no row needs any
+    /// more. Those that are still wanted are looked up in the store only if `is_thorough`.
     pub(super) fn review_excused(&self, chores: &mut Chores, is_thorough: bool) -> Result<()> {
+        self.note_denials(chores);
         let (mut settled, mut doubtful) = (Vec::new(), Vec::new());
         let state = self.state.lock();
         for &id in state.excused.keys() {
-            if state.is_denied_by_author(id) {
-                settled.push(id);
-            } else if is_thorough || !state.wants.contains_key(&id) {
+            if is_thorough || !state.wants.contains_key(&id) {
                 doubtful.push(id);
             }
         }
@@ -90,7 +92,12 @@ impl Exchange {
             let may_get_row = self.store.blobs().is_pinned(&id);
             let author = self.author_of_missing(&self.store.snapshot(), id)?;
             if author.is_some() {
-                self.state.lock().excused.insert(id, author);
+                let mut state = self.state.lock();
+                let earlier = state.excused.insert(id, author).flatten();
+                // Another node has written the same bytes since.
+                if earlier.is_some() && earlier != author {
+                    state.denied.remove(&id);
+                }
             } else if !may_get_row || self.store.blobs().has(&id) {
                 settled.push(id);
             }
@@ -106,10 +113,39 @@ impl Exchange {
         let mut state = self.state.lock();
         for id in &settled {
             state.excused.remove(id);
+            state.denied.remove(id);
         }
         drop(state);
         (self.wake_rows)();
         Ok(())
+    }
+
+    fn note_denials(&self, chores: &mut Chores) {
+        let mut news = Vec::new();
+        let state = self.state.lock();
+        for &id in state.excused.keys() {
+            if !state.denied.contains(&id) && state.is_denied_by_author(id) {
+                news.push((id, state.wants[&id].search));
+            }
+        }
+        drop(state);
+        if news.is_empty() {
+            return;
+        }
+        // A statement of heads replaces an earlier one only if the store has moved on.
+        for (id, search) in &news {
+            chores.writes.put(records::key(EXCUSED, *id), search);
+        }
+        // A full disk must not hold the authors up.
+        _ = chores.writes.commit(&self.store);
+        let mut state = self.state.lock();
+        for (id, _) in news {
+            if state.is_denied_by_author(id) {
+                state.denied.insert(id);
+            }
+        }
+        drop(state);
+        (self.wake_rows)();
     }
 
     /// The other node that wrote an ordinary value which a row refers to and this node lacks.
@@ -122,12 +158,34 @@ impl Exchange {
 }
 
 impl State {
+    /// Puts the question anew for each excused value of `author`, and forgets what it has said of them.
+    pub(super) fn ask_author_again(&mut self, author: NodeId) {
+        for id in Vec::from_iter(self.excused.keys().copied()) {
+            if let Some(want) = self.wants.get_mut(&id)
+                && want.author == Some(author)
+            {
+                want.denied_search = None;
+                self.denied.remove(&id);
+                self.repeat_question(id);
+            }
+        }
+    }
+
     fn is_denied_by_author(&self, id: BlobId) -> bool {
-        self.wants.get(&id).is_some_and(|want| {
-            want.has_signed_denial()
-                || want.answers.iter().any(|(link, answer)| {
-                    *answer == Answer::Lacks && want.author == Some(self.links[link].peer)
-                })
-        })
+        let Some(want) = self.wants.get(&id) else {
+            return false;
+        };
+        let mut is_denied = want.has_signed_denial();
+        for (link, answer) in &want.answers {
+            let link = &self.links[link];
+            let is_author = want.author == Some(link.peer);
+            if *answer == Answer::Lacks {
+                is_denied |= is_author;
+            } else if !link.is_silent && (is_author || link.role.listens) {
+                // Another copy of the author's folder may be there, or behind it.
+                return false;
+            }
+        }
+        is_denied
     }
 }

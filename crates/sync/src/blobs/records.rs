@@ -3,7 +3,7 @@
 //! ```text
 //! blobs/custody/ | blob     Record     how far an attachment has come, on a node that is no keeper
 //! blobs/arrived/ | blob     Arrival    it came before its row, and stays until that is applied
-//! blobs/excused/ | blob     -          its row was applied without it, and its author may have it
+//! blobs/excused/ | blob     [u64]      its row was applied without it; the last question that its author denied
 //! blobs/spared/  | blob     -          a cell in the global scope is to be erased once it has come
 //! blobs/held/ | blob | holder  -        a strict writer's prepared transaction refers to it
 //! blobs/stored/  | blob     -          this keeper has had the attachment, so it is a fault if it lacks it
