@@ -12,14 +12,17 @@ an administrator accepts it. The tablet stays connected, and so goes on receivin
 A row's *move* that a lapsed node signed was at first still refused as its frame arrived. It is now noted then, also when a staging file is read back, and holds the batch in the same way.
 See also [PHOTO-50](photo-50-late-change-behind-another-hold.md).
 
-**Tests.** The cases `tablet_with_a_distrusted_depots_move_cannot_deliver`, `late_move_stays_refused_after_a_restart_and_a_release`,
+`siding.reached_depot()` at first stayed false for good there, since no batch was acknowledged. The request already says which of the tablet's positions the depot has, early or not. The tablet now counts a scope's commits
+as delivered once that covers all its own lanes there, unless the depot lacks one of its ordinary values.
+
+**Tests.** The cases `tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe`, `work_that_has_passed_a_late_change_is_safe_only_when_it_is`, `author_with_a_late_change_waits_for_a_value_that_the_depot_lacks`,
+`tablet_with_a_distrusted_depots_move_cannot_deliver`, `late_move_stays_refused_after_a_restart_and_a_release`,
 `tablet_with_a_distrusted_depots_schema_cannot_deliver`, `tablet_with_a_distrusted_depots_other_changes_cannot_deliver` and `rows_that_rest_on_a_distrusted_depots_schema_wait_for_it`.
 
-**Cost.** The peers' protocol has one more field in `Overtake`. The held batches take room in the depot's staging.
+**Cost.** The peers' protocol has two more fields in `Overtake`. A new connection takes `reached_depot()` back for some seconds, until the depot has asked again, and attachments are offered again. The held batches take room in the depot's staging.
 
 **What is left.** The tablet keeps the change, and never comes into step.
 
-- `siding.reached_depot()` stays false there, although its rows have arrived. No fix has been tried. The open case is `tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe`.
 - What cannot overtake stays on the tablet: rows that rest on the change or that the lapsed depot last wrote, moves between scopes, and transactions older than its 16 MB of footprints.
 - A node that holds everything and carries such a change is still refused with all its work, since it keeps no footprints.
 

@@ -1281,6 +1281,27 @@ def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
     f.expect((found := read(crew, 1)) == digest(1, MB), f"kept: a tablet of region 2 gives {found}")
 
 
+@case("loss", "STRICT-22")
+def author_with_a_late_change_waits_for_a_value_that_the_depot_lacks(f):
+    """As above, for an author whose batches are held for a distrusted depot's change, so that only a request to overtake confirms its work."""
+    depot, mate, author = mate_delivers_without_the_value(f)
+    mate.stop()
+    lost = f.add("lost", [depot])
+    f.sync(lost)
+    lost.cut()
+    lost.rows("CREATE TABLE forged (id int)")
+    depot.run(["SELECT siding.revoke('lost')", "SELECT siding.distrust('lost')"])
+    to_depot = author.links["depot"]
+    author.links = {"lost": Link(f.emu, lost.sync_port, Profile(1, 100, 0))}
+    author.start()
+    f.require(until(lambda: not author.state("TABLE forged"), 60, 0.01), f"converges: {errors(author)}")
+    lost.kill()
+    author.stop()
+    author.links = {"depot": to_depot}
+    author.heal(Profile(1, 100, 0))
+    wipe_once_delivered(f, depot, author.start())
+
+
 def spare_denies_the_value(f, calls_depot):
     """As above. An older copy of the author's folder then stands in for it, and says that it lacks the value."""
     spare, original = f.dir / "spare", f.dir / "original"

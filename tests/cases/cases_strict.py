@@ -670,14 +670,30 @@ def tablet_with_a_distrusted_depots_other_changes_cannot_deliver(f):
     f.expect(until(lambda: tablet.rows("SELECT FROM defects WHERE status = 'down'"), 60, 0.2), "receives: the founder's row")
 
 
-@expected_failure
 @case("stuck", "STRICT-22")
 def tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe(f):
     """Its rows have passed the change that the founder refuses. It must say that a depot has them."""
     founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)")
     tablet.rows(add_defects(10))
     f.require(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
-    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 5, 0.2), "reached_depot: false, although the founder has all")
+    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60, 0.2), "reached_depot: false, although the founder has all")
+
+
+@case("stuck", "STRICT-22")
+def work_that_has_passed_a_late_change_is_safe_only_when_it_is(f):
+    """Each time that the tablet calls its work safe, the founder has it: after restarts, and after the founder has been restored."""
+    founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)")
+    is_safe = lambda: tablet.one("SELECT siding.reached_depot()")
+    back_up(founder)
+    for count, fault in enumerate([lambda: None, lambda: restart(tablet), lambda: restart(founder), lambda: restore(founder)], 1):
+        fault()
+        tablet.run([add_defects(1), f"INSERT INTO limits VALUES ({count})", f"UPDATE defects SET status = '{count}'"])
+        f.require(until(is_safe, 60, 0.01), f"reached_depot: false in turn {count}; {errors(tablet)}")
+        found = founder.rows(f"SELECT (SELECT count(*) FROM defects WHERE status = '{count}'), count(*) FROM limits")
+        f.expect(found == [(count, count)], f"reached_depot: true in turn {count}, and the founder has {found}")
+    tablet.run(["INSERT INTO forged VALUES (1)", "INSERT INTO limits VALUES (0)"])
+    f.require(until(lambda: founder.rows("SELECT FROM limits WHERE id = 0"), 60, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(not until(is_safe, 2), "reached_depot: true, although a row waits for its table")
 
 
 @case("stuck", "STRICT-22")

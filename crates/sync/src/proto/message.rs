@@ -165,6 +165,9 @@ pub(crate) struct Request {
     /// Why I do not take some change of the schema or the membership that you carry. Do not wait
     /// for me to have it.
     pub refusal: Option<String>,
+    /// With a refusal your batches are never acknowledged. You may then take what I have said here
+    /// of your own lanes for that, unless this is false because I lack an ordinary value of yours.
+    pub confirms: bool,
     /// The rows that I show until your held batches take them away, unless I have told you already.
     pub collected: Option<CollectedRows>,
 }

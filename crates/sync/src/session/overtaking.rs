@@ -19,6 +19,7 @@
 //!
 //! A batch is also held if it carries a change by a depot whose rights have lapsed. Every snapshot
 //! of the sender's has that, so only early transactions pass, and they go without its schema.
+//! That may last for ever, so a scope's commits count as delivered once all of them have passed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -58,6 +59,8 @@ pub(crate) struct Requester {
     /// The store's sequence and the numbers of batches and of answers when a request was last
     /// considered. There can be nothing new to ask for until they change.
     considered: Option<(u64, u64, u64)>,
+    /// Whether it was then for lack of a large value that nothing was confirmed.
+    awaited_values: bool,
     /// Whether there is a reason to ask that waits only for the time.
     is_due: bool,
     requests: u64,
@@ -67,6 +70,7 @@ pub(crate) struct Requester {
     told_early: DotSet,
     awaited: Vec<ScopeId>,
     told_refusal: Option<String>,
+    told_confirms: bool,
     told_collected: CollectedRows,
 }
 
@@ -94,6 +98,9 @@ impl Requester {
             receiver.begun(),
             receiver.answers_applied,
         );
+        if self.awaited_values && !replica.blobs.awaits_values_of(peer) {
+            self.considered = None;
+        }
         if receiver.answers_applied < self.requests || self.considered == Some(state) {
             return Ok(None);
         }
@@ -107,10 +114,14 @@ impl Requester {
         let early = self.untold_early(&replica.inbox, receiver);
         let is_first = self.requests == 0;
         let refusal = replica.refusal(&peer);
+        // After the heads, so that it covers the rows that they stand for.
+        self.awaited_values = refusal.is_some() && replica.blobs.awaits_values_of(peer);
+        let confirms = refusal.is_some() && !self.awaited_values;
         let has_news = !heads.is_empty()
             || !early.is_empty()
             || self.batches < receiver.begun()
-            || refusal != self.told_refusal;
+            || refusal != self.told_refusal
+            || confirms != self.told_confirms;
         if !is_first && !has_news && !receiver.has_more_to_ask_for {
             return Ok(None);
         }
@@ -124,6 +135,7 @@ impl Requester {
         }
         self.told_early.insert_all(&early);
         self.told_refusal.clone_from(&refusal);
+        self.told_confirms = confirms;
         self.requests += 1;
         self.batches = receiver.begun();
         receiver.expects_answer = true;
@@ -135,6 +147,7 @@ impl Requester {
             early,
             awaited: self.awaited.clone(),
             refusal,
+            confirms,
             collected: self.untold_collected(&replica.inbox, peer),
         }))
     }
@@ -297,6 +310,43 @@ impl Responder {
 
     pub(crate) fn is_asked(&self) -> bool {
         self.asked.is_some()
+    }
+
+    /// Those of `scopes` in which the request confirms all that `node` has written, as far as
+    /// `snapshot` goes. The peer has applied that but for the lanes in `behind`.
+    pub(crate) fn confirmed_scopes(
+        &self,
+        node: NodeId,
+        snapshot: &Snapshot,
+        scopes: &ScopeSet,
+        behind: &BTreeMap<Lane, Seq>,
+    ) -> Result<BTreeSet<ScopeId>> {
+        let mut confirmed = BTreeSet::new();
+        let Some(request) = self.asked.as_ref().filter(|it| it.confirms) else {
+            return Ok(confirmed);
+        };
+        confirmed.extend(snapshot.scopes()?);
+        confirmed.retain(|it| scopes.contains(*it) && request.holdings.contains(*it));
+        let search = self.search.lock();
+        for &lane @ (scope, writer) in behind.keys() {
+            let covered = self.peer_head(lane);
+            let head = snapshot.head(scope, writer)?;
+            let Some(head) = head.filter(|it| it.origin.node == node && covered < it.position)
+            else {
+                continue;
+            };
+            // A reissuer's lane has no transaction of its own, and its answer may have been lost.
+            let all_places = Dot::new(writer, 1)..=Dot::new(writer, head.position);
+            let is_reissuer =
+                head.latest == 0 && snapshot.item_keys(scope, all_places).next().is_none();
+            let has_passed = search
+                .peer_early
+                .contains_range(lane, covered, head.position);
+            if !is_reissuer && !has_passed {
+                confirmed.remove(&scope);
+            }
+        }
+        Ok(confirmed)
     }
 
     /// The batches so far bring all of `snapshot` in `scopes`. `behind` has the lanes of those that
