@@ -17,3 +17,12 @@ refused transaction also stays in doubt if its writer is restored before the pee
 Take two histories. In one the writer crashes at that moment. In the other it is snapshotted, commits, answers `08007`, and is put back. Its disk, and all that the peer
 has heard, are the same in both. In the first the copy must be dropped, since after a crash the two are promised to settle everything by themselves. In the second it must be kept.
 The open case is `unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst`.
+
+Both other answers were weighed:
+
+- *Keep it in doubt* was tried, by having a writer call every transaction of an earlier run forgotten. The open case then passes, and its twin `crash_in_the_midst_of_a_commit_leaves_nothing_in_doubt` fails.
+  Each crash of a busy writer would leave copies for an operator on every peer, and their clients have usually run them again, so to settle them as the documents advise would double their rows. It was taken out,
+  since the loss needs a snapshot and a cut link within one round trip and then a return to that very snapshot, and its client was never told of success.
+- *Commit it* is right in both histories, but there is a third with the same disk and the same peer: the writer answers `58000`, and is put back. A refused transaction would then appear.
+
+More rounds of messages only move the moment. Up to its decision the writer's disk has both futures, and the news of that decision can always be lost.

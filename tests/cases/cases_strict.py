@@ -775,6 +775,23 @@ def unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst(f):
     f.expect(is_kept, "durable: the only copy of a committed transaction was thrown away")
 
 
+@case("held", "STRICT-11")
+def crash_in_the_midst_of_a_commit_leaves_nothing_in_doubt(f):
+    """The writer is killed where the last case takes its snapshot. It comes back with the same disk as there, and the copy must go."""
+    depot, writer = strict_pair(f)
+    writer.heal(Profile(1000, 800, 0))
+    client = threading.Thread(target=writer.state, args=["INSERT INTO defects VALUES (3, 1, 'new')"])
+    with connect(depot.port) as conn:
+        client.start()
+        until(lambda: conn.execute("TABLE siding.in_doubt").fetchall() or not client.is_alive(), 60, 0.005)
+    writer.kill()
+    client.join()
+    writer.heal(LAN)
+    writer.start()
+    f.expect(until(lambda: not depot.rows("TABLE siding.in_doubt"), 60), "settles: the copy waits for an operator")
+    f.agree([depot, writer], ["TABLE defects ORDER BY id"])
+
+
 @case("promise", "STRICT-10")
 def keys_that_a_disk_snapshot_repeats_are_listed(f):
     """An offline tablet cannot know what it delivered after a snapshot of its disk. Its repeats are listed, and end once it has synced."""
