@@ -20,7 +20,7 @@ use siding_store::{HybridTimestamp, Version, WriterId};
 use super::{Coordinator, Rows, blobs_in, malformed};
 use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::blobs::release_holds;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::replica::Replica;
 use crate::staging::moves::{self, Signers};
 
@@ -227,7 +227,7 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
         moves::check_signatures(&replica.store, &item)?;
         let snapshot = || replica.store.snapshot();
         if let Some((_, why)) = moves::find_late_mover(snapshot, &**authority, &writer, &item)? {
-            return Err(crate::Error::Forbidden(why));
+            return Err(Error::Forbidden(why));
         }
         signers.add(&item);
         if key.table.is_catalog() {
