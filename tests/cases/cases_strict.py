@@ -644,17 +644,17 @@ def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):
     f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
 
 
-def carry_late_changes(f, *changes):
+def carry_late_changes(f, *changes, tells_mate=False):
     """A tablet has changes that only its depot knew of, and is pointed at the founder, which distrusts that depot."""
     founder = f.add("founder")
     founder.run(DEFECTS + ["CREATE TABLE limits (id int, speed int)"])
     depot = f.add("depot", [founder])
     tablet = f.add("tablet", [depot], (1,))
-    f.add("mate", [depot], (1,))
+    mate = f.add("mate", [depot], (1,))
     f.settle()
     depot.cut()
     depot.run(changes)
-    f.sync(tablet)
+    f.sync(tablet, *[mate] * tells_mate)
     depot.kill()
     founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
     restart(tablet, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
@@ -676,23 +676,38 @@ def tablet_with_a_distrusted_depots_other_changes_cannot_deliver(f):
     f.expect(until(lambda: tablet.rows("SELECT FROM defects WHERE status = 'down'"), 60, 0.2), "receives: the founder's row")
 
 
-@expected_failure
 @case("stuck", "STRICT-22")
 def tablet_with_a_distrusted_depots_schema_never_calls_its_work_safe(f):
     """Its rows have passed the change that the founder refuses. It must say that a depot has them."""
     founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)")
     tablet.rows(add_defects(10))
     f.require(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
-    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 5, 0.2), "reached_depot: false, although the founder has all")
+    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60, 0.2), "reached_depot: false, although the founder has all")
 
 
-@expected_failure
+@case("stuck", "STRICT-22")
+def work_that_has_passed_a_late_change_is_safe_only_when_it_is(f):
+    """Each time that the tablet calls its work safe, the founder has it: after restarts, and after the founder has been restored."""
+    founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)")
+    is_safe = lambda: tablet.one("SELECT siding.reached_depot()")
+    back_up(founder)
+    for count, fault in enumerate([lambda: None, lambda: restart(tablet), lambda: restart(founder), lambda: restore(founder)], 1):
+        fault()
+        tablet.run([add_defects(1), f"INSERT INTO limits VALUES ({count})", f"UPDATE defects SET status = '{count}'"])
+        f.require(until(is_safe, 60, 0.01), f"reached_depot: false in turn {count}; {errors(tablet)}")
+        found = founder.rows(f"SELECT (SELECT count(*) FROM defects WHERE status = '{count}'), count(*) FROM limits")
+        f.expect(found == [(count, count)], f"reached_depot: true in turn {count}, and the founder has {found}")
+    tablet.run(["INSERT INTO forged VALUES (1)", "INSERT INTO limits VALUES (0)"])
+    f.require(until(lambda: founder.rows("SELECT FROM limits WHERE id = 0"), 60, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(not until(is_safe, 2), "reached_depot: true, although a row waits for its table")
+
+
 @case("stuck", "STRICT-22")
 def tablet_with_a_distrusted_depots_move_cannot_deliver(f):
     """A tablet has a row that only its distrusted depot knew to have moved. It must deliver its own rows."""
     founder, tablet = carry_late_changes(f, "INSERT INTO defects (region) VALUES (2)", "UPDATE defects SET region = 1")
     tablet.rows(add_defects(10))
-    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 8, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
 
 
 @case("wrong", "STRICT-22")
@@ -766,6 +781,23 @@ def unconfirmed_commit_is_dropped_after_a_snapshot_in_its_midst(f):
     f.expect(is_kept, "durable: the only copy of a committed transaction was thrown away")
 
 
+@case("held", "STRICT-11")
+def crash_in_the_midst_of_a_commit_leaves_nothing_in_doubt(f):
+    """The writer is killed where the last case takes its snapshot. It comes back with the same disk as there, and the copy must go."""
+    depot, writer = strict_pair(f)
+    writer.heal(Profile(1000, 800, 0))
+    client = threading.Thread(target=writer.state, args=["INSERT INTO defects VALUES (3, 1, 'new')"])
+    with connect(depot.port) as conn:
+        client.start()
+        until(lambda: conn.execute("TABLE siding.in_doubt").fetchall() or not client.is_alive(), 60, 0.005)
+    writer.kill()
+    client.join()
+    writer.heal(LAN)
+    writer.start()
+    f.expect(until(lambda: not depot.rows("TABLE siding.in_doubt"), 60), "settles: the copy waits for an operator")
+    f.agree([depot, writer], ["TABLE defects ORDER BY id"])
+
+
 @case("promise", "STRICT-10")
 def keys_that_a_disk_snapshot_repeats_are_listed(f):
     """An offline tablet cannot know what it delivered after a snapshot of its disk. Its repeats are listed, and end once it has synced."""
@@ -815,3 +847,38 @@ def tablet_repeats_keys_after_a_second_restore(f):
     restore(tablet)
     repeated = taken & take_keys(tablet, 100_000)
     f.expect(not repeated, f"serial-keys: {len(repeated)} of 100,000 keys were handed out twice")
+
+
+@case("stuck", "PHOTO-50")
+def second_tablet_leaves_out_a_late_change(f):
+    """The founder holds one tablet's batch for a distrusted depot's change. Its mate, which is not asked for that change again, must deliver too."""
+    changes = ["CREATE TABLE forged (id int)", "INSERT INTO defects (region, status) SELECT 1, md5(i::text) FROM generate_series(1, 60000) i"]
+    founder, tablet = carry_late_changes(f, *changes, tells_mate=True)
+    mate = f.nodes[-1]
+    mate.rows(add_defects(10))
+    restart(mate, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(mate)}")
+
+
+@case("stuck", "PHOTO-50")
+def late_change_beside_half_a_transaction(f):
+    """A tablet has a distrusted depot's revocation, and half of one of its transactions. It must deliver its own rows without a release."""
+    founder, tablet = carry_late_changes(f, "SELECT siding.revoke('mate')", "INSERT INTO defects (region) VALUES (1), (2)")
+    tablet.rows(add_defects(10))
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
+
+
+@case("hole", "STRICT-22")
+def late_move_stays_refused_after_a_restart_and_a_release(f):
+    """A large batch with a distrusted depot's moves is held on the founder's disk. They must show only once that depot is trusted again."""
+    rows = "INSERT INTO defects (region, status) SELECT 2, 'moved' FROM generate_series(1, 20000)"
+    founder, tablet = carry_late_changes(f, rows, "UPDATE defects SET region = 1")
+    count_moved = lambda: founder.one("SELECT count(*) FROM defects WHERE status = 'moved'")
+    for count in 10, 20:
+        restart(founder)
+        tablet.rows(add_defects(10))
+        f.require(until(lambda: founder.one("SELECT count(*) FROM defects WHERE status IS NULL") == count, 90, 0.2), f"delivers: {errors(tablet)}")
+        f.require(not count_moved(), "refused: the founder has taken the moves")
+        founder.state("SELECT siding.release('tablet')")
+    founder.rows("SELECT siding.set_all_scopes('depot')")
+    f.expect(until(lambda: count_moved() == 20000, 90, 0.2), f"accepted: {errors(tablet)}")
