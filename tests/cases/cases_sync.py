@@ -790,3 +790,40 @@ def key_overtakes_its_collected_delete(f):
     f.expect(len(found := depot.rows("SELECT note FROM defects WHERE id = 1")) == 1, f"no-false-conflict: the depot has {found} under one key")
     for node in f.nodes:
         node.kill()
+
+
+@case("loss", "SYNC-61")
+def release_of_a_lost_scoping_erases_other_regions(f):
+    """A depot gives a table its scopes and is lost, and only a tablet of region 1 has heard. The other depot has every row, and must keep them."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)",
+               "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, scan bytea, jpeg bytea)", "SELECT siding.set_attachment('notes', 'jpeg')",
+               "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open'), (3, 2, 'open'), (4, 3, 'open')"])
+    depot.rows("INSERT INTO notes VALUES (1, 3, %s, %s)", [os.urandom(200_000), os.urandom(200_000)])
+    lost = f.add("lost", [depot])
+    first = f.add("first", [lost, depot], (1,))
+    second = f.add("second", [depot], (2,))
+    f.settle()
+    lost.cut(), first.links["depot"].cut()
+    lost.rows("SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('notes', 'defect')")
+    f.require(until(lambda: first.rows("TABLE siding.scope_rules"), 60), "set-up: the rule did not arrive")
+    lost.kill(), first.links["lost"].cut()
+    second.rows("UPDATE defects SET note = 'mended' WHERE id = 2")
+    f.sync(second)
+    queries = ["SELECT * FROM defects ORDER BY id", "SELECT id, defect, md5(scan), md5(jpeg) FROM notes"]
+    before = [answer(depot, query) for query in queries]
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    f.require(until(lambda: depot.rows("TABLE siding.scope_rules") and second.rows("TABLE siding.scope_rules"), 60), "sync: the release did nothing")
+    until(lambda: [answer(depot, query) for query in queries] == before, 30)
+    after = [answer(depot, query) for query in queries]
+    f.expect(after == before, f"kept: the depot had {before}, and now has {after}")
+    f.agree([depot, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
+    # The depot was not lost after all.
+    second.rows("UPDATE defects SET note = 'closed' WHERE id = 3")
+    lost.start().heal()
+    f.agree([depot, lost], [*queries, "SELECT siding.fingerprint()"])
+    f.agree([lost, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
+    notes = lost.rows("SELECT note FROM defects ORDER BY id")
+    f.expect(notes == [("open",), ("mended",), ("closed",), ("open",)], f"kept: the notes are {notes}")

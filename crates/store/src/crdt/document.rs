@@ -258,6 +258,23 @@ impl Document {
                 .is_some()
     }
 
+    /// The values that the [withdrawals](Cell::withdrawal) in `change` are about to overwrite.
+    pub(crate) fn values_withdrawn_by(&self, change: &Self) -> Vec<Cell> {
+        let mut values = Vec::new();
+        for erasure in cells_in(&change.cells, ScopeId::GLOBAL) {
+            if erasure.erased
+                && erasure.column.is_user()
+                && erasure.value[..] == *WITHDRAWN
+                && let Some(value) = self.cell_in(ScopeId::GLOBAL, erasure.column)
+                && !value.erased
+                && erasure.beats(value)
+            {
+                values.push(value.clone());
+            }
+        }
+        values
+    }
+
     /// A withdrawal does only once the row is deleted. A node that lacks the scope where the delete erased the values would
     /// otherwise take its own copies for late writes.
     fn counts_in_other_fragments(&self, cell: &Cell) -> bool {

@@ -191,6 +191,56 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
     sources
 }
 
+/// Keeps the `withdrawn` values of a row whose withdrawal has come to a depot without their copies. It goes before [`forward`].
+///
+/// That happens when the other half of the transaction is lost with its depot, and this half is released. What this depot had in
+/// the global scope is then all that is left of the row. Nothing proves where the row was going, so it is parked
+/// in the depots' scope, and its table's rule takes it on from there. Every depot writes the same cells.
+pub(crate) fn rescue(
+    key: RowKey,
+    document: &mut Document,
+    withdrawn: Vec<Cell>,
+    holdings: &ScopeSet,
+) {
+    if withdrawn.is_empty() || *holdings != ScopeSet::Everything || document.is_deleted() {
+        return;
+    }
+    let (Some(relocation), Some(mut home)) =
+        (document.cell(ColumnId::RELOCATION), document.scope())
+    else {
+        return;
+    };
+    let mut cells = Vec::new();
+    if !document.may_enter(home) {
+        // Any other row moves with a signed link, so an honest withdrawal of it does not get here.
+        if !key.row.is_born_in(ScopeId::GLOBAL) {
+            return;
+        }
+        home = ScopeId::DEPOTS;
+        cells.push(Cell {
+            scope: home,
+            version: relocation.version.converted(),
+            place: Dot::PENDING,
+            value: Location::of(home).encode(),
+            ..relocation.clone()
+        });
+    }
+    for value in withdrawn {
+        let winner = document.cell(value.column);
+        let is_replaced =
+            winner.is_some_and(|it| !document.is_withdrawal(it) && it.version > value.version);
+        if !is_replaced {
+            cells.push(Cell {
+                scope: home,
+                version: value.version.converted(),
+                place: Dot::PENDING,
+                ..value
+            });
+        }
+    }
+    document.join(Document::from_cells(cells));
+}
+
 /// For each value that a deleted row has left outside `home`, and that has been overwritten or erased
 /// since: an erasure of that value, and the cell that beats it.
 fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cell)> {

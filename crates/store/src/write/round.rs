@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::crdt::location::{drag, followed_parent, forward, has_wandered};
+use crate::crdt::location::{drag, followed_parent, forward, has_wandered, rescue};
 use crate::crdt::provenance::Mover;
 use crate::gc::deaths::keep_dead;
 use crate::gc::forget::{sift_shown, without_hidden};
@@ -147,10 +147,12 @@ impl<'a> Round<'a> {
         let location = document
             .location_cell()
             .map(|cell| (cell.version, cell.value.clone()));
+        let withdrawn = document.values_withdrawn_by(&change);
         document.join(change);
         document.review_fragments(key);
         document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
+        rescue(key, document, withdrawn, holdings);
         let sources = forward(key, document, holdings);
         placer.place(document, &sources)?;
         if location
