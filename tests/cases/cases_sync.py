@@ -827,3 +827,26 @@ def release_of_a_lost_scoping_erases_other_regions(f):
     f.agree([lost, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
     notes = lost.rows("SELECT note FROM defects ORDER BY id")
     f.expect(notes == [("open",), ("mended",), ("closed",), ("open",)], f"kept: the notes are {notes}")
+
+
+@expected_failure
+@case("wrong", "SYNC-60")
+def tablet_that_changes_region_loses_sight_of_its_own_update(f):
+    """A tablet delivers an update in region 1, and is given region 2 instead. A depot that lacks the update has moved the row there."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, visits int)", "SELECT siding.set_scope_column('defects', 'region')",
+               "INSERT INTO defects VALUES (1, 1, 0)"])
+    other = f.add("other", [depot])
+    tablet = f.add("tablet", [depot, other], (1,))
+    f.settle()
+    other.cut(), tablet.links["other"].cut()
+    tablet.rows("UPDATE defects SET visits = visits + 1")
+    f.require(until(lambda: depot.one("SELECT visits FROM defects"), 60), "set-up: the update did not arrive")
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.require(until(lambda: not tablet.rows("TABLE defects"), 60), "set-up: the tablet kept region 1")
+    tablet.cut()
+    other.rows("UPDATE defects SET region = 2")
+    other.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    tablet.links["other"].heal()
+    is_stale = until(lambda: tablet.rows("SELECT 1 FROM defects WHERE visits = 0"), 60)
+    f.expect(not is_stale, "own: the tablet shows the row without its own update")
