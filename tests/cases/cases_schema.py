@@ -1095,7 +1095,6 @@ def index_and_generated_column_that_met_a_type_change_restore(f):
     f.expect(north.state("INSERT INTO restored VALUES (0, now())") == "23514", "enforced: the part that fits is not")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def index_that_casts_back_by_the_time_zone_does_not_restore(f):
     """One depot gives a column a time zone while another indexes its date. What pg_dump would write for the index must be valid."""
@@ -1103,6 +1102,45 @@ def index_that_casts_back_by_the_time_zone_does_not_restore(f):
     f.sync()
     index = north.one("SELECT pg_get_indexdef('by_day'::regclass)").replace("by_day", "again")
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
+@case("promise", "SCHEMA-70")
+def every_cast_back_by_the_time_zone_restores_with_its_meaning(f):
+    """The same for a generated column and a predicate, and for other pairs of types. The copy must compute what the original does."""
+    forms = [("timestamp", "timestamptz", "extract(hour FROM seen)"), ("date", "timestamptz", "seen - date '2027-01-01'"),
+             ("timestamptz", "timestamp", "extract(hour FROM seen AT TIME ZONE 'Asia/Tokyo')"), ("timestamptz", "date", "extract(hour FROM seen AT TIME ZONE 'Asia/Tokyo')")]
+    north, _ = apart(f, [f"CREATE TABLE visits{n} (seen {old})" for n, (old, _, _) in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ALTER seen TYPE {new}" for n, (_, new, _) in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ADD part int GENERATED ALWAYS AS ({part}) STORED; CREATE INDEX late{n} ON visits{n} (seen) WHERE {part} > 1"
+                      for n, (_, _, part) in enumerate(forms)])
+    f.sync()
+    for n, (_, new, _) in enumerate(forms):
+        part = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits{n}'::regclass")
+        index = north.one(f"SELECT pg_get_indexdef('late{n}'::regclass)").replace("late", "again").replace("visits", "restored")
+        for sql in f"CREATE TABLE restored{n} (seen {new}, part int GENERATED ALWAYS AS ({part}) STORED)", index:
+            f.require(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+        north.run(["SET timezone = 'America/Denver'", *(f"INSERT INTO {table}{n} VALUES ('2027-07-01 23:30')" for table in ("visits", "restored"))])
+        rows = [north.rows(f"TABLE {table}{n}") for table in ("visits", "restored")]
+        f.expect(rows[0] == rows[1], f"same: {part} gives {rows}")
+
+
+@expected_failure
+@case("promise", "SCHEMA-70")
+def index_that_casts_back_to_text_does_not_restore(f):
+    """One depot makes a column of text a date while another indexes its first letters. No immutable SQL turns a date into text."""
+    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"], ["CREATE INDEX by_year ON visits (left(seen, 4))"])
+    f.sync()
+    index = north.one("SELECT pg_get_indexdef('by_year'::regclass)").replace("by_year", "again")
+    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-2")
+def check_that_met_a_type_change_holds_nothing(f):
+    """One depot turns seconds into a time while another checks that they are positive. A time before 1970 must be refused or listed."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD CHECK (seen > 0)"])
+    f.sync()
+    f.expect(north.state("INSERT INTO visits VALUES (1, to_timestamp(-1))") or listed(north), "enforced: the row is taken, and nothing is listed")
 
 
 @case("stuck", "SCHEMA-15")
@@ -1197,12 +1235,32 @@ def restored_tablets_delete_is_undone_by_a_collected_reinsert(f):
     restored_tablets_delete_is_undone_by_a_collected_rebuild(f, "CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy")
 
 
-@expected_failure
 @case("loss", "SCHEMA-5")
 def restored_tablets_delete_is_undone_by_a_tablets_collected_refill(f):
-    """The same where a tablet empties and fills the table, which may not record that in the schema."""
+    """The same where a tablet empties and fills the table."""
     refill = "CREATE TEMP TABLE copy AS TABLE readings; TRUNCATE readings; INSERT INTO readings TABLE copy"
     restored_tablets_delete_is_undone_by_a_collected_rebuild(f, refill, on_tablet=True)
+
+
+@case("loss", "SCHEMA-5")
+def offline_delete_is_undone_by_a_tablets_reinsert(f):
+    """A tablet copies a table, deletes its rows and inserts them again. A row that a depot has deleted meanwhile must go, or be listed."""
+    depot = migrated_while_offline(f, ["CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1), (2)"],
+                                   ["BEGIN; CREATE TEMP TABLE copy AS TABLE readings; DELETE FROM readings; INSERT INTO readings TABLE copy; COMMIT"],
+                                   ["DELETE FROM readings WHERE id = 1"])
+    f.expect(depot.rows("TABLE readings") == [(2,)] or len(listed(depot)) == 1, f"kept-or-listed: the row is back, and {listed(depot)} is listed")
+
+
+@case("wrong", "SCHEMA-72")
+def refill_leaves_a_peers_snapshot_alone(f):
+    """A depot copies a row and deletes it. That changes no schema, so an open transaction of a peer still sees its own node's DDL."""
+    north, south = two_depots(f, "CREATE TABLE readings (id int)", "INSERT INTO readings VALUES (1)", "CREATE TABLE notes (id int)")
+    with connect(south.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE readings")
+        north.run(["BEGIN; INSERT INTO readings SELECT id + 1 FROM readings; DELETE FROM readings WHERE id = 1; COMMIT"])
+        arrives(f, south, "TABLE readings", [("2",)])
+        south.rows("ALTER TABLE notes ADD body text")
+        f.expect((got := ask(conn, "INSERT INTO notes VALUES (1)")) == "INSERT 0 1", f"as-postgresql: the INSERT gives {got}")
 
 
 @case("loss", "SCHEMA-1")
@@ -1445,7 +1503,6 @@ def tablet_cascade_spares_old_children_of_an_unseen_twin(f):
     f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
     """The other region's order is newer than the tablet's defect, and older than its foreign key. Nothing on the tablet tells that it is not its own."""
@@ -1458,6 +1515,92 @@ def tablet_cascade_takes_a_newer_unnoted_child_of_an_unseen_twin(f):
     tablet.rows("DELETE FROM defects")
     f.sync()
     f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+SCOPED_DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('defects', 'region')"]
+ORDERS_KEY = "ALTER TABLE orders ADD FOREIGN KEY (defect) REFERENCES defects ON DELETE CASCADE ON UPDATE CASCADE"
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_spares_an_unseen_twins_child_after_a_rebuild(f):
+    """The same where one transaction fills the table of orders and gives it its key."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS)
+    tablet.cut()
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    depot.run(["INSERT INTO defects VALUES (6, 1), (7, 2)", f"BEGIN; CREATE TABLE orders AS SELECT id AS defect FROM defects; {ORDERS_KEY}; COMMIT"])
+    tablet.heal()
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f):
+    """The same for an order that another tablet wrote offline while the foreign key was added."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    other = f.add("other", [depot], (2,))
+    f.settle()
+    other.cut()
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    other.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)"])
+    depot.rows(ORDERS_KEY)
+    other.heal()
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=("INSERT INTO defects SELECT defect, 1 FROM orders", SCOPED_DEFECTS[1], ORDERS_KEY)):
+    """A depot makes parents for a tablet's orders, and adds the foreign key. The tablet's cascades must reach those older orders."""
+    depot, tablet = f.pair(SCOPED_DEFECTS[0], "CREATE TABLE orders (defect int)")
+    tablet.rows("INSERT INTO orders VALUES (6), (7), (8)")
+    f.sync()
+    tablet.cut()
+    tablet.rows("DELETE FROM orders WHERE defect = 6")
+    depot.run(migration)
+    tablet.heal()
+    f.sync()
+    tablet.run(["DELETE FROM defects WHERE id = 7", "UPDATE defects SET id = 9 WHERE id = 8"])
+    f.sync()
+    for node in depot, tablet:
+        f.expect(node.rows("TABLE orders") == [(9,)] and not listed(node), f"cascades: {node.name} has {node.rows('TABLE orders')}, {listed(node)}")
+
+
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_children_of_parents_that_were_scoped_last(f):
+    """The same where the parents get their scopes after the foreign key."""
+    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, ["INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, SCOPED_DEFECTS[1]])
+
+
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_children_of_a_rebuilt_table(f):
+    """The same where one transaction makes the parents' table anew."""
+    steps = ["BEGIN", "DROP TABLE defects", *SCOPED_DEFECTS, "INSERT INTO defects SELECT defect, 1 FROM orders", ORDERS_KEY, "COMMIT"]
+    tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, steps)
+
+
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_reaches_its_own_child_that_missed_its_key(f):
+    """The tablet writes its order offline, and earlier than the depot writes the parent and the key, as it may seem to with a slow clock."""
+    migrated_while_offline(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)"], ["INSERT INTO orders VALUES (7)"], ["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
+    tablet = f.nodes[-1]
+    tablet.rows("DELETE FROM defects")
+    f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
+    """The same where another tablet deletes the parent. It cannot tell the order from that of an unseen twin."""
+    depot = migrated_while_offline(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)"], ["INSERT INTO orders VALUES (7)"], ["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
+    other = f.add("other", [depot], (1,))
+    f.settle()
+    other.rows("DELETE FROM defects")
+    f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
 
 
 @case("held", "SCHEMA-7")
@@ -1536,6 +1679,17 @@ def words_that_call_nothing_keep_no_extension(f):
     differs_from_postgresql(f, ["CREATE EXTENSION pgcrypto", "DROP EXTENSION pgcrypto", "CREATE FUNCTION hmac(int) RETURNS int LANGUAGE sql RETURN $1",
                                 "CREATE TABLE t (digest text DEFAULT 'crypt' CHECK (digest <> ''), n int DEFAULT hmac(1), id uuid DEFAULT gen_random_uuid())"],
                             "SELECT extname FROM pg_extension WHERE extname = 'pgcrypto'", [])
+
+
+@case("wrong", "SCHEMA-73")
+def strings_bring_back_no_extension_or_sequence(f):
+    """On one node, a string looks like a call of a dropped extension's function, or like a dropped sequence's OID. Both stay dropped."""
+    node = f.add("alone")
+    node.run(["CREATE EXTENSION pgcrypto", "CREATE SEQUENCE tickets"])
+    oid = node.one("SELECT 'tickets'::regclass::oid::bigint")
+    node.run(["DROP EXTENSION pgcrypto", "DROP SEQUENCE tickets", f"""CREATE TABLE t ("crew's" text DEFAULT '{oid}' CHECK ("crew's" <> 'digest (weekly)'))"""])
+    for sql in "CREATE EXTENSION pgcrypto", "CREATE SEQUENCE tickets":
+        f.expect(not (state := node.state(sql)), f"as-postgresql: {sql} gets {state}")
 
 
 @case("stuck", "SCHEMA-15")
