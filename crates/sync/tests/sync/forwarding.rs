@@ -289,15 +289,20 @@ fn an_update_that_is_forwarded_again_needs_only_its_original() {
         fleet.pass(Duration::from_secs(5));
         scatter(&fleet, tablet, &[(key, to)]);
     }
+    // No half of a client's move is lost.
+    fleet.sync(loser, SECOND);
     fleet.update(FIRST, &[key], b"late");
-    // The depot has the move before the tablet can forward the update itself.
-    fleet.connect(loser, FIRST);
-    while fleet.exchange().unwrap() {}
-    fleet.stop(loser);
-    fleet.settle();
+    // The depot has each move before the tablet can forward the update itself.
+    for tablet in [loser, winner] {
+        fleet.connect(tablet, FIRST);
+        while fleet.exchange().unwrap() {}
+        fleet.restart(tablet);
+        fleet.settle();
+    }
     fleet.sync(winner, FIRST);
     let status = fleet.sync(winner, SECOND).ends[1].session.status();
     assert!(status.in_sync, "the tablet is held back");
+    assert!(shows(&fleet, SECOND, key, b"late"));
 }
 
 /// The move is written in two scopes, and the copy must need both, whichever a node holds.
