@@ -17,6 +17,4 @@ merge that forwarded the delete again needed them all. The copy in a scope that 
 
 **Cost.** Three bytes in the delete of a row that has moved. It is a change of format.
 
-**What is left.** An update does not name its scope. If its own author's merges have carried it through two scopes, the second copy needs the first, and losing that takes a release (SYNC-52).
-The original's head does not need its copies, which would tell them apart. A draft of that read two heads for each pair of a row's fragments, and a mistake there would tear transactions, so it was
-left out untested. The open test is `an_update_that_is_forwarded_again_needs_only_its_original`.
+[SYNC-52](sync-52-twice-forwarded-update-holds-a-tablet.md) is the like for an update.

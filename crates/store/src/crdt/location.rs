@@ -24,7 +24,8 @@ use smallvec::SmallVec;
 use crate::crdt::provenance::{Link, Mover, needs_no_link};
 use crate::crdt::rootless::word_on_root;
 use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, RowKey, ScopeId, ScopeSet, TableId, Version,
+    Cell, CellValue, ColumnId, Dependency, Document, Dot, Result, RowKey, ScopeId, ScopeSet,
+    Snapshot, TableId, Version,
 };
 
 /// The value of the [`ColumnId::LOCATION`] and [`ColumnId::RELOCATION`] cells.
@@ -95,14 +96,19 @@ pub(crate) type Sources = SmallVec<[(ScopeId, Dot); 2]>;
 /// What a move writes does not grow with the number of scopes that the row has visited, since a
 /// scope that knows that the row has left is not told where it goes next. One that saw it dragged
 /// away is told of a new parent, or it would take the row back when the old one returns.
-pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet) -> Sources {
+pub(crate) fn forward(
+    now: &Snapshot,
+    key: RowKey,
+    document: &mut Document,
+    holdings: &ScopeSet,
+) -> Result<Sources> {
     let mut sources = Sources::new();
     let Some(home) = document.location().map(|location| location.scope) else {
-        return sources;
+        return Ok(sources);
     };
     let is_at_home = !document.has_fragments() && document.cells()[0].scope == home;
     if is_at_home || key.table < TableId::FIRST_USER {
-        return sources;
+        return Ok(sources);
     }
     if let Some(mark) = word_on_root(document) {
         document.join_cell(mark);
@@ -167,12 +173,12 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
             place: Dot::PENDING,
             ..cell.clone()
         });
-        sources.extend(sources_of(document, cell));
+        sources.extend(sources_of(now, document, cell)?);
     }
     if is_deleted {
         for (erasure, winner) in erasures_of_old_values(document, home) {
             copies.push(erasure);
-            sources.extend(sources_of(document, winner));
+            sources.extend(sources_of(now, document, winner)?);
         }
     }
     sources.sort_unstable();
@@ -188,7 +194,7 @@ pub(crate) fn forward(key: RowKey, document: &mut Document, holdings: &ScopeSet)
         }
     }
     document.join(Document::from_cells(copies));
-    sources
+    Ok(sources)
 }
 
 /// Keeps the `withdrawn` values of a row whose withdrawal has come to a depot without their copies. It goes before [`forward`].
@@ -322,10 +328,10 @@ fn original_delete(document: &Document) -> Option<&Cell> {
 /// There can be several places. A move is written in two scopes, and a writer's own copies of its
 /// write look like the original. A node that gets the new copy may hold any one of those scopes.
 /// A drag has no place that matters, since any node that has the parent and the child makes the same one.
-fn sources_of(document: &Document, cell: &Cell) -> Sources {
+fn sources_of(now: &Snapshot, document: &Document, cell: &Cell) -> Result<Sources> {
     let mut sources = Sources::new();
     if is_drag(cell) {
-        return sources;
+        return Ok(sources);
     }
     let is_alike =
         |other: &&Cell| other.column == cell.column && other.compare_writes(cell).is_eq();
@@ -335,7 +341,7 @@ fn sources_of(document: &Document, cell: &Cell) -> Sources {
         && let Some(beside) = document.cell_in(delete.scope, cell.column).filter(is_alike)
         && beside.place == delete.place
     {
-        return Sources::from_slice(&[(delete.scope, delete.place)]);
+        return Ok(Sources::from_slice(&[(delete.scope, delete.place)]));
     }
     for other in document.cells().iter().filter(is_alike) {
         if other.place.writer == other.version.author {
@@ -348,7 +354,10 @@ fn sources_of(document: &Document, cell: &Cell) -> Sources {
         && root.version == cell.version
         && let Some(&original) = sources.iter().find(|(it, _)| is_location_in(root, *it))
     {
-        return Sources::from_slice(&[original]);
+        return Ok(Sources::from_slice(&[original]));
+    }
+    if sources.len() > 1 && cell.column.is_user() && !cell.erased {
+        sources = possible_originals(now, sources)?;
     }
     // A conversion or a settled write has no author's place, and may have begun in any of its scopes.
     if sources.is_empty() {
@@ -357,7 +366,39 @@ fn sources_of(document: &Document, cell: &Cell) -> Sources {
             sources.push((other.scope, Dot::PENDING));
         }
     }
-    sources
+    Ok(sources)
+}
+
+/// Those of the `places` that its author has given to one update, any of which may be the original.
+///
+/// The head of a copy always needs the original, by itself or through its writer's head of the global scope. So a
+/// place is only a copy if the head of another does not need it.
+fn possible_originals(now: &Snapshot, places: Sources) -> Result<Sources> {
+    let mut originals = places.clone();
+    for &(scope, Dot { writer, position }) in &places {
+        let head = now.head(scope, writer)?;
+        let Some(head) = head.filter(|head| head.position >= position) else {
+            continue;
+        };
+        let mut needs = head.needs;
+        needs.retain(|need| need.writer == writer);
+        if needs.iter().any(|need| need.scope == ScopeId::GLOBAL) {
+            let Some(hub) = now.head(ScopeId::GLOBAL, writer)? else {
+                continue;
+            };
+            needs.extend(hub.needs.iter().filter(|need| need.writer == writer));
+        }
+        originals.retain(|(other, place)| {
+            let is_needed = |it: &Dependency| it.scope == *other && it.position >= place.position;
+            *other == scope || needs.iter().any(is_needed)
+        });
+    }
+    // None is left if the original is in a scope that this node lacks.
+    Ok(if originals.is_empty() {
+        places
+    } else {
+        originals
+    })
 }
 
 /// Whether the row has ever lived in another scope than it does now. Only such a row can have left children behind.

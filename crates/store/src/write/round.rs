@@ -153,7 +153,7 @@ impl<'a> Round<'a> {
         document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
         rescue(key, document, withdrawn, holdings);
-        let sources = forward(key, document, holdings);
+        let sources = forward(now, key, document, holdings)?;
         placer.place(document, &sources)?;
         if location
             != document

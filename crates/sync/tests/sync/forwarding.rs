@@ -277,7 +277,6 @@ fn a_delete_that_is_forwarded_again_needs_only_its_original() {
 
 /// The depot forwards its own update after one tablet's move, and again after another's, which wins. Then it is lost.
 #[test]
-#[should_panic(expected = "the tablet is held back")] // Open bug: SYNC-52
 fn an_update_that_is_forwarded_again_needs_only_its_original() {
     let (loser, winner) = (2, 3);
     let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "ab", "ac"]);
