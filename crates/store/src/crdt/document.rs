@@ -258,8 +258,9 @@ impl Document {
                 .is_some()
     }
 
-    /// The values that the [withdrawals](Cell::withdrawal) in `change` are about to overwrite.
-    pub(crate) fn values_withdrawn_by(&self, change: &Self) -> Vec<Cell> {
+    /// If `change` takes this row out of the global scope: the values that its [withdrawals](Cell::withdrawal) are about
+    /// to overwrite. A plain move has none.
+    pub(crate) fn values_withdrawn_by(&self, change: &Self) -> Option<Vec<Cell>> {
         let mut values = Vec::new();
         for erasure in cells_in(&change.cells, ScopeId::GLOBAL) {
             if erasure.erased
@@ -272,7 +273,9 @@ impl Document {
                 values.push(value.clone());
             }
         }
-        values
+        let departure = change.cell_in(ScopeId::GLOBAL, ColumnId::RELOCATION);
+        let leaves = !values.is_empty() || (departure.is_some() && self.is_visible());
+        leaves.then_some(values)
     }
 
     /// A withdrawal does only once the row is deleted. A node that lacks the scope where the delete erased the values would

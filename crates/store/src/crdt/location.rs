@@ -197,7 +197,7 @@ pub(crate) fn forward(
     Ok(sources)
 }
 
-/// Keeps the `withdrawn` values of a row whose withdrawal has come to a depot without their copies. It goes before [`forward`].
+/// Keeps a row, and its `withdrawn` values, if a depot hears only that it has left the global scope. It goes before [`forward`].
 ///
 /// That happens when the other half of the transaction is lost with its depot, and this half is released. What this depot had in
 /// the global scope is then all that is left of the row. Nothing proves where the row was going, so it is parked
@@ -205,10 +205,15 @@ pub(crate) fn forward(
 pub(crate) fn rescue(
     key: RowKey,
     document: &mut Document,
-    withdrawn: Vec<Cell>,
+    withdrawn: Option<Vec<Cell>>,
     holdings: &ScopeSet,
 ) {
-    if withdrawn.is_empty() || *holdings != ScopeSet::Everything || document.is_deleted() {
+    let Some(withdrawn) = withdrawn else {
+        return;
+    };
+    // The node's own rows never move, and a cell that is made here would lack their signature.
+    let is_users = key.table >= TableId::FIRST_USER;
+    if !is_users || *holdings != ScopeSet::Everything || document.is_deleted() {
         return;
     }
     let (Some(relocation), Some(mut home)) =
