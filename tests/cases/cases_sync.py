@@ -907,3 +907,17 @@ def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
     comes_to(f, "kept", depot, "SELECT id, note FROM defects ORDER BY id", [("1", "open"), ("2", "later")], 30)
     depot.rows("UPDATE defects SET region = 2 WHERE id = 1")
     comes_to(f, "kept", second, "TABLE defects", [("1", "2", "open")])
+
+
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_changed_parent_before_the_rule_stays_with_the_old_one(f):
+    """An offline tablet gives a note to another defect, while the depot gives both tables their scopes. The note must go where its defect is."""
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects ON DELETE CASCADE)", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("UPDATE notes SET defect = 1")
+    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')"])
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "1")], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")

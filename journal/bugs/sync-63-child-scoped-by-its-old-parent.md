@@ -1,0 +1,15 @@
+# SYNC-63: a child that changed its parent before the scope rule stays with the old one (open)
+
+**How it showed.** An offline tablet gave a note to a defect of region 1, while a depot gave both tables their scopes. The note stayed in its old defect's region. Its crew
+did not see it, and the depot listed it as `foreign_key` although its parent was there. Nothing is lost, and `siding.dismiss` moves it. Random migrations on five nodes found it.
+
+**Cause.** The tablet knew of no rule, so it wrote the key and no location. The child then looks like one that another scope's row is trying to draw away (`tables/src/heirs.rs`).
+
+**A fix that was undone.** A key that is still in the global scope after the rule has withdrawn the row's values came too late for it, so upkeep moved such a child as it does a late row.
+That passed the case, and brought two bugs:
+
+- Upkeep's move beat a client's concurrent change of parent, and so stranded a child that had been right. A lower version for the move should mend that.
+- If the parent that the tablet meant has been deleted, a stolen tablet can give its key to a row of its own, and is sent the child. The late key is in the global scope for all to read.
+  Nothing signed tells the real parent from that one. This was only read in the code, and is worse than a listed row.
+
+**Test.** The case `child_that_changed_parent_before_the_rule_stays_with_the_old_one`.
