@@ -102,6 +102,8 @@ pub(crate) struct Manifest {
 pub(crate) struct PassedOn {
     /// The node that made it.
     pub sender: NodeId,
+    /// The scopes that it is whole in: those of its maker that every node on its way has held too.
+    pub scopes: ScopeSet,
     /// The heads of the batches before it, which must be covered too.
     pub conditions: Vec<Dependency>,
     /// Where it stops, if it was interrupted. Another batch then has the rest.

@@ -40,7 +40,7 @@ use crate::replica::Replica;
 use crate::replica::wants::Moment;
 use crate::session::narrowing::{Narrowing, narrow_cursor};
 use crate::staging::files::OpenFile;
-use crate::staging::transfer::{Transfer, TransferId};
+use crate::staging::transfer::{Transfer, TransferId, scopes_of_maker};
 use crate::staging::view::InboxView;
 
 /// How long after a change a session looks at what is awaited. Most holds are over by then.
@@ -153,7 +153,12 @@ impl Passer {
         let mut parcels = Vec::new();
         for transfer in choose(&view, &*self.replica.authority, &wants, scopes)? {
             if transfer.peer != self.peer && self.passed.insert(transfer.id) {
-                parcels.push(Parcel::new(transfer, &view, scopes)?);
+                parcels.push(Parcel::new(
+                    transfer,
+                    &view,
+                    &*self.replica.authority,
+                    scopes,
+                )?);
             }
         }
         self.passed.retain(|id| view.transfers.get(*id).is_some());
@@ -259,7 +264,12 @@ pub(crate) struct Parcel {
 }
 
 impl Parcel {
-    fn new(transfer: &Transfer, view: &InboxView, scopes: &ScopeSet) -> Result<Self> {
+    fn new(
+        transfer: &Transfer,
+        view: &InboxView,
+        authority: &dyn Authority,
+        scopes: &ScopeSet,
+    ) -> Result<Self> {
         let mut conditions = Vec::new();
         let earlier = view.transfers.heads_before(transfer);
         for head in earlier.iter().chain(transfer.conditions.iter()) {
@@ -275,8 +285,10 @@ impl Parcel {
         let is_narrowed = spans.len() < whole.spans.len();
         let reach = narrow_cursor(whole, scopes, transfer.cursor);
         let is_complete = transfer.has_last_frame || (is_narrowed && reach.span == spans.len());
+        let shared = scopes.intersection(&view.snapshot.shown_scopes());
         let passed_on = PassedOn {
             sender: transfer.first_sender(),
+            scopes: scopes_of_maker(whole, transfer.peer, authority).intersection(&shared),
             conditions,
             reach: (!is_complete).then_some(reach),
         };

@@ -190,14 +190,16 @@ impl Addition {
 }
 
 /// The scopes that the maker of a batch from `peer` holds. Its rights must do where that is not known, although it may
-/// have yet to gain some.
+/// have yet to gain some. A batch that is passed on may have lost some on its way.
 pub(crate) fn scopes_of_maker(
     manifest: &Manifest,
     peer: NodeId,
     authority: &dyn Authority,
 ) -> ScopeSet {
-    let maker = manifest.passed_on.as_ref().map_or(peer, |it| it.sender);
-    let rights = authority.rights(&maker);
+    if let Some(passed_on) = &manifest.passed_on {
+        return passed_on.scopes.clone();
+    }
+    let rights = authority.rights(&peer);
     let allowed = rights.map_or(ScopeSet::only([]), |rights| rights.read);
     match &manifest.sender_holds {
         // A depot's batch always gets through.

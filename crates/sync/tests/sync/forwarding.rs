@@ -374,3 +374,35 @@ fn a_row_that_its_writer_has_moved_twice_waits_for_the_transaction_that_wrote_it
         }
     }
 }
+
+/// The maker holds both destinations, but the hub was sent only the first, and holds that batch back for a half that the reader has.
+#[test]
+fn a_batch_that_is_passed_on_without_a_scope_brings_no_half_of_a_forwarded_transaction() {
+    let (writer, maker, hub, in_f, reader) = (1, 2, 3, 4, 5);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "cde", "cef", "f", "cdef"]);
+    let keys = fleet.insert(FIRST, "a", 2);
+    fleet.sync(writer, FIRST);
+    scatter(&fleet, FIRST, &[(keys[0], 'c'), (keys[1], 'd')]);
+    fleet.restart(FIRST);
+    for node in [hub, reader] {
+        fleet.sync(node, FIRST);
+    }
+    fleet.update(writer, &keys, b"late");
+    fleet.sync(writer, FIRST);
+    fleet.insert(FIRST, "ef", 1);
+    for (node, peer) in [(maker, FIRST), (in_f, FIRST), (maker, hub), (in_f, reader)] {
+        fleet.sync(node, peer);
+    }
+
+    fleet.connect(hub, reader);
+    for _ in 0..20 {
+        fleet.settle();
+        let shown = [0, 1].map(|index| shows(&fleet, reader, keys[index], b"late"));
+        assert_eq!(shown, [false; 2]);
+        fleet.pass(Duration::from_secs(1));
+    }
+    assert!(shows(&fleet, hub, keys[0], b"late"), "the halves have met");
+    fleet.connect(maker, reader);
+    fleet.settle();
+    assert!(keys.iter().all(|key| shows(&fleet, reader, *key, b"late")));
+}
