@@ -9,10 +9,13 @@
 At first a deleted row's key was compared by its bytes, so `1.0` did not wait for the delete of `1.00`. Keys are now compared as an index compares them.
 And a key on a generated column, which has no cell, waited for no update. It now waits for those of any column.
 
-A delete that the tablet had already collected left it no key to compare, so a depot that was restored to before it still listed a duplicate. But that depot has the old row, and the held
-batch's live set that removes it. Its request now names such rows by table and a digest of the primary key (`Leaving`), in the scopes that the tablet may read.
-
 **Tests.** The `SYNC-12` cases.
 
+**What is left.** If the depot is restored to before a delete that the tablet has already collected, a new row with that key still overtakes it. The depot shows both rows, and lists them, until the
+held batch is applied. The open case is `key_overtakes_its_collected_delete`.
+
+The tablet cannot fix that: a collected row leaves no key, so it cannot tell a history in which this key was deleted from one in which another was. It could hold back every insert with a unique key
+whenever anything has been collected since the backup. That is true of most restores, so it would undo the promise that unrelated work passes. The depot does have the old row, and the held batch's
+live set that removes it, so it could name such keys in its request. That has not been tried.
+
 **Cost.** Only a deleted row's primary key is still known, so for other unique keys and for parents any held delete in that table, or update of those columns, makes the transaction wait. Each search reads the held rows of those tables.
-The same goes for collected deletes, and for the primary key too once a table has over 16,384 of them. `Overtake` has a new field, and a tablet's live set is compared with the store once more, as it arrives.

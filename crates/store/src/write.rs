@@ -20,5 +20,5 @@ pub(crate) mod sorter;
 pub(crate) mod staged;
 pub(crate) mod undecided;
 pub(crate) mod unsynced;
-pub(crate) mod vacancies;
+mod vacancies;
 pub(crate) mod write_set;

@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering;
 use serde::{Deserialize, Serialize};
 
 use crate::rocks::keys;
-use crate::write::vacancies::{Leaving, Vacancies};
+use crate::write::vacancies::Vacancies;
 use crate::{
     Cell, CellValue, ColumnId, Document, Dot, DotSet, Error, Result, RowKey, ScopeId, ScopeSet,
     Seq, Snapshot, Store, TableId, WriterId,
@@ -140,8 +140,6 @@ pub struct PeerView<'a> {
     pub behind: &'a BTreeMap<(ScopeId, WriterId), Seq>,
     /// What it has beyond those positions.
     pub early: &'a DotSet,
-    /// The rows that it still shows, although they have been deleted and collected.
-    pub leaving: &'a Leaving,
 }
 
 impl PeerView<'_> {
@@ -326,7 +324,7 @@ impl Snapshot {
 
     /// The places that a transaction depends on and the peer lacks, its own among them. With each,
     /// whether it has only [plain](crate::ColumnId::is_plain) cells, as a move goes only with a whole snapshot.
-    /// `None` if one of its rows has been collected, or one whose delete it may rely on.
+    /// `None` if one of its rows has been collected.
     fn prerequisites(
         &self,
         footprint: &Footprint,
@@ -363,9 +361,7 @@ impl Snapshot {
                 }
             }
         }
-        if !vacancies.add_relied_on(&written, &mut places)? {
-            return Ok(None);
-        }
+        vacancies.add_relied_on(&written, &mut places)?;
         places.retain(|&(scope, place), _| peer.lacks(scope, place));
         Ok(Some(places))
     }

@@ -7,82 +7,15 @@
 //!
 //! The values that those replaced are gone from this node, except for a deleted row's key. Where they
 //! cannot be compared, every delete in the table counts, and every update of the columns in question.
-//!
-//! Of a row that has been collected not even that is left. The peer still has the row, and says what is [`Leaving`].
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
-use crate::crdt::ids::digest;
 use crate::write::outbox::PeerView;
 use crate::{Cell, ColumnId, Document, Dot, Result, RowKey, ScopeId, Snapshot, TableId};
 
 type Place = (ScopeId, Dot);
 type KeyValues = Vec<Vec<u8>>;
-
-/// How many keys of one table are told apart in a [`Leaving`].
-const LEAVING_KEYS_MAX: usize = 1 << 14;
-
-/// The rows that a node shows, and that the live sets of its staged batches will remove.
-///
-/// Each table has the digests of their primary keys, or `None` if those are too many or cannot be compared.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Leaving(BTreeMap<TableId, Option<BTreeSet<[u8; 8]>>>);
-
-impl Leaving {
-    pub(crate) fn add_row(&mut self, snapshot: &Snapshot, table: TableId, row: &Document) {
-        self.add(table, digest_of_key(snapshot, table, row));
-    }
-
-    pub fn add_all(&mut self, other: &Self) {
-        for (&table, keys) in &other.0 {
-            let Some(keys) = keys else {
-                self.add(table, None);
-                continue;
-            };
-            for &key in keys {
-                self.add(table, Some(key));
-            }
-        }
-    }
-
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        self.0.values().flatten().map(|keys| 16 * keys.len()).sum()
-    }
-
-    fn add(&mut self, table: TableId, key: Option<[u8; 8]>) {
-        let known = self.0.entry(table).or_insert(Some(BTreeSet::new()));
-        match (known.as_mut(), key) {
-            (Some(keys), Some(key)) if keys.len() < LEAVING_KEYS_MAX => _ = keys.insert(key),
-            _ => *known = None,
-        }
-    }
-
-    /// Whether one of them may have the same values of the unique `columns` as `row`.
-    fn may_clash(
-        &self,
-        snapshot: &Snapshot,
-        (table, row): (TableId, &Document),
-        columns: &[ColumnId],
-    ) -> bool {
-        match self.0.get(&table) {
-            None => false,
-            Some(Some(keys)) if snapshot.schema().key_columns(table) == columns => {
-                digest_of_key(snapshot, table, row).is_none_or(|key| keys.contains(&key))
-            }
-            Some(_) => true,
-        }
-    }
-}
-
-fn digest_of_key(snapshot: &Snapshot, table: TableId, row: &Document) -> Option<[u8; 8]> {
-    let values = key_values(snapshot, table, row, &snapshot.schema().key_columns(table))?;
-    let parts = Vec::from_iter(values.iter().map(Vec::as_slice));
-    Some(digest("leaving", &parts))
-}
 
 /// The lacking writes that took rows out of one index.
 #[derive(Default)]
@@ -109,12 +42,11 @@ impl<'a> Vacancies<'a> {
     }
 
     /// Adds to `places` the writes that the peer lacks, and that `rows` may rely on as they now are.
-    /// False if they may rely on a delete that has been collected, which has no place any more.
     pub(super) fn add_relied_on(
         &mut self,
         rows: &[(RowKey, Document)],
         places: &mut BTreeMap<Place, bool>,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let (snapshot, peer) = (self.snapshot, self.peer);
         let schema = snapshot.schema();
         let mut require = |found: &[Place]| {
@@ -129,11 +61,6 @@ impl<'a> Vacancies<'a> {
                 arriving.retain(|row| !row.is_deleted() && is_new_in(row, &columns, peer));
                 if arriving.is_empty() {
                     continue;
-                }
-                let clashes =
-                    |row: &&Document| peer.leaving.may_clash(snapshot, (table, row), &columns);
-                if arriving.iter().any(clashes) {
-                    return Ok(false);
                 }
                 let departures = self.departures(table, &columns)?;
                 require(&departures.others);
@@ -152,16 +79,13 @@ impl<'a> Vacancies<'a> {
                     !leavings(row, &referrer.parent_columns, peer).is_empty()
                 };
                 if rows.iter().any(leaves) {
-                    if peer.leaving.0.contains_key(&referrer.child) {
-                        return Ok(false);
-                    }
                     let departures = self.departures(referrer.child, &referrer.child_columns)?;
                     require(&departures.others);
                     departures.by_key.values().for_each(|it| require(it));
                 }
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     fn departures(&mut self, table: TableId, columns: &[ColumnId]) -> Result<&Departures> {

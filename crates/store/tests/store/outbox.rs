@@ -21,7 +21,6 @@ fn is_separable(node: &Node, key: RowKey) -> bool {
         scopes: &ScopeSet::Everything,
         behind: &behind,
         early: &DotSet::default(),
-        leaving: &Leaving::default(),
     };
     let found = snapshot.separable(&peer, 0, u64::MAX).unwrap();
     let root = snapshot.document(key).unwrap().cells()[0].clone();

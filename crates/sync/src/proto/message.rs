@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, DotSet, Leaving, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, DotSet, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{seal, unseal};
@@ -160,8 +160,6 @@ pub(crate) struct Request {
     pub heads: Vec<Dependency>,
     /// The same for the early transactions that I have in those lanes, from any peer.
     pub early: DotSet,
-    /// The rows that I show and your batches will remove, unless that is as I last told you.
-    pub leaving: Option<Leaving>,
     /// The scopes in which your batches wait for something. They are only for your operator.
     pub awaited: Vec<ScopeId>,
     /// Why I do not take some change of the schema or the membership that you carry. Do not wait

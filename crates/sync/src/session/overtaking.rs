@@ -25,9 +25,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{
-    Dependency, Dot, DotSet, Leaving, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot,
-};
+use siding_store::{Dependency, Dot, DotSet, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot};
 
 use crate::authority::Authority;
 use crate::error::{Error, Result};
@@ -65,7 +63,6 @@ pub(crate) struct Requester {
     batches: u64,
     told_heads: BTreeMap<Lane, Seq>,
     told_early: DotSet,
-    told_leaving: Leaving,
     awaited: Vec<ScopeId>,
     told_refusal: Option<String>,
 }
@@ -103,16 +100,12 @@ impl Requester {
         }
         (self.considered, self.not_before) = (Some(state), Some(now + PAUSE));
 
-        let view = replica.view();
-        let heads = self.untold_heads(&view, &*replica.authority, receiver)?;
-        let leaving = leaving_rows(&view, &*replica.authority, peer, receiver);
-        let leaving = Some(leaving).filter(|it| *it != self.told_leaving);
+        let heads = self.untold_heads(&replica.view(), &*replica.authority, receiver)?;
         let early = self.untold_early(&replica.inbox, receiver);
         let is_first = self.requests == 0;
         let refusal = replica.refusal(&peer);
         let has_news = !heads.is_empty()
             || !early.is_empty()
-            || leaving.is_some()
             || self.batches < receiver.begun()
             || refusal != self.told_refusal;
         if !is_first && !has_news && !receiver.has_more_to_ask_for {
@@ -127,9 +120,6 @@ impl Requester {
                 .insert((head.scope, head.writer), head.position);
         }
         self.told_early.insert_all(&early);
-        if let Some(leaving) = &leaving {
-            self.told_leaving.clone_from(leaving);
-        }
         self.told_refusal.clone_from(&refusal);
         self.requests += 1;
         self.batches = receiver.begun();
@@ -140,7 +130,6 @@ impl Requester {
                 && takes_heads_of(&*replica.authority, peer, receiver),
             heads,
             early,
-            leaving,
             awaited: self.awaited.clone(),
             refusal,
         }))
@@ -207,29 +196,6 @@ impl Requester {
     }
 }
 
-/// What the staged batches that stand for the state of `peer` will remove, in the scopes that it may read.
-fn leaving_rows(
-    view: &InboxView,
-    authority: &dyn Authority,
-    peer: NodeId,
-    receiver: &Receiver,
-) -> Leaving {
-    let mut all = Leaving::default();
-    let Some(rights) = authority.rights(&peer) else {
-        return all;
-    };
-    for transfer in view.transfers.iter() {
-        if transfer.peer == peer || receiver.counted_on.iter().any(|it| it.id == transfer.id) {
-            for (scope, leaving) in &transfer.requirements.leaving {
-                if rights.read.contains(*scope) {
-                    all.add_all(leaving);
-                }
-            }
-        }
-    }
-    all
-}
-
 /// Such a node keeps no footprints, and so has no early transactions.
 fn holds_everything(authority: &dyn Authority, peer: NodeId) -> bool {
     let rights = authority.rights(&peer);
@@ -267,7 +233,6 @@ pub(crate) struct Responder {
 #[derive(Default)]
 struct SearchState {
     peer_early: DotSet,
-    peer_leaving: Leaving,
     /// The transactions up to this sequence have been sent, or wait for one of `blockers`.
     examined: u64,
     blockers: BTreeSet<(ScopeId, Dot)>,
@@ -282,7 +247,7 @@ pub(crate) enum Answer {
 }
 
 impl Responder {
-    pub(crate) fn receive(&mut self, mut request: Request) -> Result<()> {
+    pub(crate) fn receive(&mut self, request: Request) -> Result<()> {
         if self.asked.is_some() || Arc::strong_count(&self.search) > 1 {
             return Err(Error::Malformed("it asks again before it is answered"));
         }
@@ -299,10 +264,6 @@ impl Responder {
         self.awaited.clone_from(&request.awaited);
         // What has waited for the schema need not any more.
         if self.refusal.is_none() && request.refusal.is_some() {
-            search.examined = 0;
-        }
-        if let Some(leaving) = request.leaving.take() {
-            search.peer_leaving = leaving;
             search.examined = 0;
         }
         let shorten = |reason: &String| reason.chars().take(REASON_CHARS_MAX).collect();
@@ -443,7 +404,6 @@ impl Search {
             scopes: &self.scopes,
             behind: &self.behind,
             early: &state.peer_early,
-            leaving: &state.peer_leaving,
         };
         let mut blockers = state.blockers.iter();
         if blockers.any(|&(scope, place)| !peer.lacks(scope, place)) {

@@ -273,7 +273,7 @@ impl Payload {
             } else {
                 let live_set = LiveSet::decode(&std::mem::take(&mut self.unfinished_live_set))
                     .ok_or(Error::Malformed("its live set is unreadable"))?;
-                self.add_live_set(checker, live_set, &mut addition)?;
+                self.add_live_set(manifest, live_set, &mut addition)?;
             }
         }
         if !self.unfinished_live_set.is_empty() && (end > start || addition.is_last) {
@@ -302,11 +302,11 @@ impl Payload {
 
     fn add_live_set(
         &mut self,
-        checker: &Checker,
+        manifest: &Manifest,
         live_set: LiveSet,
         addition: &mut Addition,
     ) -> Result<()> {
-        let (manifest, scope) = (checker.manifest, live_set.scope());
+        let scope = live_set.scope();
         let is_next = self
             .live_sets
             .last()
@@ -316,11 +316,6 @@ impl Payload {
             return Err(Error::Malformed(
                 "it has a live set that is no part of its batch",
             ));
-        }
-        if checker.tablet.is_some() {
-            let leaving = live_set.leaving(&checker.store.snapshot())?;
-            addition.memory += leaving.bytes();
-            addition.requirements.leaving.push((scope, leaving));
         }
         addition.has_live_set = true;
         addition.memory += live_set.bytes();

@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use siding_store::{BlobId, Dependency, Item, Leaving, NodeId, ScopeId, ScopeSet, WriterId};
+use siding_store::{BlobId, Dependency, Item, NodeId, ScopeId, ScopeSet, WriterId};
 
 use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
@@ -116,8 +116,6 @@ pub(crate) struct Requirements {
     pub blobs: Vec<Arc<Fetch>>,
     /// Whether it may take values out of the global scope, which this node may have in custody.
     pub may_withdraw: bool,
-    /// For a tablet's, the rows that its live sets will remove from each scope.
-    pub leaving: Vec<(ScopeId, Leaving)>,
 }
 
 /// What one frame adds to a transfer.
@@ -507,7 +505,6 @@ impl Transfer {
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
         known.blobs.extend(added.blobs);
-        known.leaving.extend(added.leaving);
         known.may_withdraw |= added.may_withdraw;
         self.memory += known.signers.merge(added.signers);
         for (signer, bytes) in added.head_growth {
