@@ -380,7 +380,7 @@ def no_code_of_a_tablet_reaches_other_scopes(f):
     depot.run(["CREATE FUNCTION keep(text) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES ($1)'",
                "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM keep(NEW.note); RETURN NEW; END'"])
     f.sync(tablet)
-    bodies = ["INSERT INTO defects VALUES (9, 1, NEW.note)", "NEW.region := 1", "NEW.note := (SELECT max(note) FROM defects)", "PERFORM keep(NEW.note)",
+    bodies = ["INSERT INTO defects VALUES (9, 1, NEW.note)", "NEW.region := 1", "NEW.note := (SELECT string_agg(note, '') FROM defects)", "PERFORM keep(NEW.note)",
               "PERFORM set_config('my.loot', NEW.note, false)", "EXECUTE format('COMMENT ON TABLE loot IS %L', NEW.note)"]
     trigger = "CREATE OR REPLACE TRIGGER steal BEFORE UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION %s()"
     for body in bodies:
