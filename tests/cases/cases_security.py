@@ -300,6 +300,19 @@ def replaced_function_chooses_what_an_administrator_executes(f):
     f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
 
 
+@case("stuck", "SEC-51")
+def migration_executes_role_changes_after_calling_an_applications_function(f):
+    """A migration is one transaction. Its DO block owes nothing to the function that an earlier statement has called."""
+    depot = f.add("depot")
+    depot.run(APP)
+    with log_in(depot, "app", "app") as app, log_in(depot, "siding", fleet.PASSWORD) as administrator:
+        app.execute("CREATE FUNCTION tidy(text) RETURNS text RETURN lower($1)")
+        state = attempt(administrator, "BEGIN", "SELECT tidy('A')", "DO $$ BEGIN EXECUTE format('CREATE ROLE %I', 'reporter'); END $$")
+        f.expect(state is None, f"honest: the block gave {state}")
+        state = attempt(administrator, "DO $$ DECLARE t text := tidy('CREATE ROLE chosen'); BEGIN EXECUTE format('DO %L', format('BEGIN EXECUTE %L; END', t)); END $$")
+        f.expect(state == "42501", f"refused: a block within a block gave {state}")
+
+
 @case("hole", "SEC-7")
 def only_a_depots_superuser_writes_functions_that_administer_elsewhere(f):
     """A function that invites works on a second depot if a depot's superuser wrote it, and not if a writer or a tablet's superuser did."""

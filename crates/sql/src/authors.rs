@@ -96,6 +96,19 @@ impl Runner {
         }
     }
 
+    /// Runs a DO block. One that the client has sent takes no arguments, so no function that an earlier
+    /// statement called can have chosen what it executes.
+    pub fn apart_from_earlier_calls<T>(&self, block: impl FnOnce() -> T) -> T {
+        if self.depth.get() > 0 {
+            return block();
+        }
+        let had_called = self.has_called_foreign_code.replace(false);
+        let outcome = block();
+        self.has_called_foreign_code
+            .update(|has_called| has_called || had_called);
+        outcome
+    }
+
     /// Runs `work`, as another's code if `is_foreign` or if such code has called it.
     pub fn foreign_if<T>(&self, is_foreign: bool, work: impl FnOnce() -> T) -> T {
         let was_foreign = self.runs_foreign_code.get();

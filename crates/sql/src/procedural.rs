@@ -662,10 +662,12 @@ impl Runner {
             ty: &Type::VOID,
             set: false,
         };
-        self.nested(None, || {
-            Frame::new(self, &program, "inline_code_block".to_owned(), wanted)
-                .run()
-                .map(drop)
+        self.apart_from_earlier_calls(|| {
+            self.nested(None, || {
+                Frame::new(self, &program, "inline_code_block".to_owned(), wanted)
+                    .run()
+                    .map(drop)
+            })
         })
     }
 }
