@@ -12,8 +12,8 @@ and all that it calls can use only unscoped tables. If it is handed arguments or
 **Tests.** The cases `trigger_copies_other_scopes_to_a_tablet`, `no_code_of_a_tablet_reaches_other_scopes` and the one after it. The honest side is
 `harmless_or_adopted_code_of_a_tablet_runs_on_a_depot`.
 
-**Cost.** Honest code from a node with scopes is held to the same. An audit trigger, or a function that reads a scoped table, now fails with `42501` on depots and
-on other regions' tablets until a depot's superuser has written it anew. `CREATE FUNCTION` on such a node warns of that. Code from depots is not affected.
+**Cost.** Honest code from a node with scopes was held to the same. SEC-50 has since narrowed the limits to what could leave a scope. `CREATE FUNCTION` on such
+a node warns of them. Code from depots is not affected.
 
 **What is left: SEC-40.** The tablet needs no code to redirect rows. It can rename a scoped table and create an unscoped one under its name, replace a view that a
 client copies from, name a depot's function in a default, or change a scope rule. The first is also what an honest migration does, with the very same cells, and

@@ -449,6 +449,146 @@ def harmless_or_adopted_code_of_a_tablet_runs_on_a_depot(f):
     f.expect(notes == [("adopted",), ("home",), ("part",)], f"audit: it has {notes}")
 
 
+TRIGGER_FUNCTION = "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$"
+SCOPED_LOGS = ["CREATE TABLE history (region int, note text)", "SELECT siding.set_scope_column('history', 'region')",
+               "CREATE TABLE remarks (defect int REFERENCES defects, note text)", "SELECT siding.set_scope_parent('remarks', 'defect')"]
+
+
+@case("stuck", "SEC-50")
+def code_of_a_tablet_that_takes_nothing_to_another_scope_runs_on_a_depot(f):
+    """A report, a trigger that checks a parent, and one that keeps a history in the row's own scope."""
+    trigger = "CREATE TRIGGER {0} {1} ON {2} FOR EACH ROW EXECUTE FUNCTION {0}()"
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(SCOPED_LOGS)
+    f.sync(tablet)
+    tablet.run(["CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM defects'", "CREATE VIEW report AS SELECT total()",
+                TRIGGER_FUNCTION % ("guard", "PERFORM FROM defects WHERE id = NEW.defect AND note <> 'closed' FOR SHARE; IF NOT FOUND THEN RAISE 'closed'; END IF"),
+                trigger.format("guard", "BEFORE UPDATE", "remarks"),
+                TRIGGER_FUNCTION % ("keep", "INSERT INTO history VALUES (OLD.region, OLD.note); INSERT INTO remarks VALUES (NEW.id, 'edited')"),
+                trigger.format("keep", "AFTER UPDATE", "defects")])
+    f.sync(tablet)
+    for query in ("SELECT total()", "TABLE report"):
+        f.expect(answer(depot, query) == [("3",)], f"report: {query} gave {answer(depot, query)}")
+    for statement, wanted in [("UPDATE defects SET note = 'open' WHERE id = 2", None), ("UPDATE remarks SET note = 'seen'", None),
+                              ("UPDATE defects SET note = 'closed' WHERE id = 2", None), ("UPDATE remarks SET note = 'late'", "P0001")]:
+        state = depot.state(statement)
+        f.expect(state == wanted, f"trigger: {statement} gave {state}")
+    history = list(answer(depot, "TABLE history ORDER BY note"))
+    f.expect(history == [("2", "open"), ("2", "secret")], f"history: it has {history}")
+
+
+@case("hole", "SEC-50")
+def code_of_a_tablet_stores_nothing_that_it_has_read(f):
+    """Neither the reading of scoped tables nor the inserts beside a trigger's row take the secret out of its scope."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run([*SCOPED_LOGS, "CREATE SEQUENCE signal", "CREATE UNIQUE INDEX ON history (note)", "INSERT INTO history VALUES (1, 'own')"])
+    f.sync(tablet)
+    tablet.run(["CREATE FUNCTION peek() RETURNS text LANGUAGE sql AS 'SELECT max(note) FROM defects'",
+                "CREATE FUNCTION copy() RETURNS void LANGUAGE sql AS 'INSERT INTO loot SELECT peek()'",
+                "CREATE FUNCTION later() RETURNS void LANGUAGE plpgsql AS 'DECLARE n text := peek(); BEGIN INSERT INTO loot VALUES (n); END'",
+                "CREATE TABLE stamped (id int, note text DEFAULT peek())"])
+    f.sync(tablet)
+    for statement in ["SELECT copy()", "SELECT later()", "INSERT INTO loot SELECT peek()", "INSERT INTO stamped (id) VALUES (1)", "CREATE TABLE made AS SELECT peek()",
+                      "WITH w AS (INSERT INTO loot SELECT peek()) SELECT 1", "ALTER TABLE defects ADD extra text DEFAULT peek()",
+                      "DO $$ DECLARE n text := peek(); BEGIN INSERT INTO loot VALUES (n); END $$"]:
+        state = depot.state(statement)
+        f.expect(state == "42501", f"refused: {statement} gave {state}")
+    bodies = ["INSERT INTO history VALUES (1, NEW.note)", "INSERT INTO remarks VALUES (1, NEW.note)", "INSERT INTO history SELECT 2, max(note) FROM history",
+              "INSERT INTO history VALUES (2, peek())", "INSERT INTO history VALUES (2, 'own') ON CONFLICT (note) DO UPDATE SET note = NEW.note",
+              "WITH w AS (UPDATE history SET note = NEW.note) INSERT INTO history VALUES (2, 'x')", "PERFORM peek(); PERFORM nextval('signal')"]
+    for body in bodies:
+        tablet.run([TRIGGER_FUNCTION % ("steal", body), "CREATE OR REPLACE TRIGGER steal AFTER UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION steal()"])
+        f.sync(tablet)
+        state = depot.state("UPDATE defects SET note = note WHERE id = 2")
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+    tablet.run([TRIGGER_FUNCTION % ("steal", "NEW.note := peek()"), "CREATE OR REPLACE TRIGGER steal BEFORE UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION steal()"])
+    f.sync(tablet)
+    state = depot.state("UPDATE defects SET note = note WHERE id = 1")
+    f.expect(state == "42501", f"refused: a change of its row after a read gave {state}")
+
+
+def give_trigger(f, tablet, event, body):
+    tablet.run([TRIGGER_FUNCTION % ("given", body), f"CREATE OR REPLACE TRIGGER given {event} FOR EACH ROW EXECUTE FUNCTION given()"])
+    f.sync(tablet)
+
+
+@case("stuck", "SEC-50")
+def trigger_of_a_tablet_fills_a_column_from_the_rows_parent_on_a_depot(f):
+    """The value stays in its scope, whether or not the parent has been committed."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(SCOPED_LOGS)
+    f.sync(tablet)
+    give_trigger(f, tablet, "BEFORE INSERT ON remarks", "NEW.note := (SELECT note FROM defects WHERE id = NEW.defect)")
+    state = depot.state("INSERT INTO defects VALUES (4, 2, 'new'); INSERT INTO remarks VALUES (1), (2), (4)")
+    f.expect(state is None, f"insert: it gave {state}")
+    notes = list(answer(depot, "SELECT note FROM remarks ORDER BY defect"))
+    f.expect(notes == [("own",), ("secret",), ("new",)], f"remarks: they have {notes}")
+
+
+@case("stuck", "SEC-50")
+def code_of_a_tablet_does_on_a_depot_what_its_author_could(f):
+    """With the rows of its author's scopes, and with what the client sends it, it has no limits."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(SCOPED_LOGS)
+    f.sync(tablet)
+    tablet.run(["CREATE PROCEDURE remark(int, text) LANGUAGE sql AS 'INSERT INTO remarks VALUES ($1, $2)'",
+                "CREATE VIEW inbox AS SELECT 0 AS defect, ''::text AS note", TRIGGER_FUNCTION % ("file", "CALL remark(NEW.defect, NEW.note)"),
+                "CREATE TRIGGER file INSTEAD OF INSERT ON inbox FOR EACH ROW EXECUTE FUNCTION file()"])
+    give_trigger(f, tablet, "AFTER INSERT ON remarks", "UPDATE defects SET note = NEW.note WHERE id = NEW.defect; INSERT INTO loot VALUES (NEW.note)")
+    for statement in ["INSERT INTO remarks VALUES (1, 'first')", "CALL remark(1, 'second')", "INSERT INTO inbox VALUES (3, 'third')"]:
+        state = depot.state(statement)
+        f.expect(state is None, f"honest: {statement} gave {state}")
+    notes = list(answer(depot, "SELECT note FROM defects ORDER BY id"))
+    f.expect(notes == [("second",), ("secret",), ("third",)], f"defects: they have {notes}")
+    f.expect(answer(depot, "SELECT count(*) FROM loot") == [("3",)], "audit: it lacks rows")
+
+
+@case("hole", "SEC-50")
+def trigger_of_a_tablets_own_row_reaches_no_other_scope(f):
+    """It may write unscoped tables there, so it must not see the secret, nor change it."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run([*SCOPED_LOGS, "INSERT INTO defects SELECT n, 1, 'own' FROM generate_series(100, 30000) n", "INSERT INTO remarks VALUES (2, 'secret')"])
+    f.sync(tablet)
+    bodies = ["INSERT INTO loot SELECT note FROM defects WHERE id = 2", "INSERT INTO loot SELECT max(note) FROM defects", "INSERT INTO loot SELECT note FROM remarks",
+              "NEW.note := (SELECT note FROM defects WHERE id = 2)", "DELETE FROM defects WHERE id = 2", "UPDATE defects SET region = 1 WHERE id = 2",
+              "UPDATE defects SET region = 2 WHERE id = 1", "INSERT INTO defects VALUES (9, 2, 'planted')", "NEW.region := 2",
+              "INSERT INTO defects VALUES (2, 1, '') ON CONFLICT (id) DO UPDATE SET region = 1 WHERE defects.note::int = 1",
+              "DECLARE c refcursor; BEGIN OPEN c FOR TABLE defects; END"]
+    for body in bodies:
+        give_trigger(f, tablet, "BEFORE INSERT ON history", body)
+        state = depot.state("INSERT INTO history VALUES (1, 'own')")
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+    tablet.run(["CREATE FUNCTION peek() RETURNS text LANGUAGE sql AS 'SELECT max(note) FROM defects'",
+                "CREATE FUNCTION stash(note text DEFAULT peek()) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES (note)'"])
+    f.sync(tablet)
+    state = depot.state("SELECT stash()")
+    f.expect(state == "42501", f"refused: an argument's default gave {state}")
+
+
+@case("hole", "SEC-52")
+def view_of_a_tablet_hands_its_function_a_secret_in_a_setting(f):
+    """The view is not limited, and the function is handed no argument. A depot's own trigger may still use a setting."""
+    depot, tablet = schema_change_on_a_tablet(
+        f, "CREATE FUNCTION stash() RETURNS text LANGUAGE sql AS $$ INSERT INTO loot VALUES (current_setting('my.loot')) RETURNING note $$",
+        "CREATE VIEW report AS SELECT set_config('my.loot', note, true) AS note, stash() FROM defects")
+    depot.state("TABLE report")
+    depot.run([TRIGGER_FUNCTION % ("mark", "PERFORM set_config('my.seen', NEW.note, true)"),
+               "CREATE TRIGGER mark BEFORE UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION mark()", "UPDATE defects SET note = note"])
+    f.expect(("secret",) not in list(answer(depot, "TABLE loot")), "scopes: an unscoped table has the note of region 2")
+
+
+@expected_failure
+@case("stuck", "SEC-50")
+def trigger_of_a_tablet_updates_a_parent_of_another_scope_on_a_depot(f):
+    """Nothing leaves its scope, but the depot cannot tell this from a thief's change of another region's rows."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(SCOPED_LOGS)
+    f.sync(tablet)
+    give_trigger(f, tablet, "AFTER INSERT ON remarks", "UPDATE defects SET note = NEW.note WHERE id = NEW.defect")
+    state = depot.state("INSERT INTO remarks VALUES (2, 'seen')")
+    f.expect(state is None, f"insert: it gave {state}")
+
+
 @expected_failure
 @case("hole", "SEC-40")
 def tablet_puts_an_unscoped_table_in_the_place_of_a_scoped_one(f):

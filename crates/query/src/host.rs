@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_syntax::ast;
 use siding_tables::catalog::{Timing, Trigger, View};
-use siding_tables::{Oid, Snapshot, Table, Transaction};
+use siding_tables::{LockedRow, Oid, RowId, Snapshot, Table, Transaction};
 use siding_values::{Context, Field, Function, Result, Type, Value};
 
 use crate::Memory;
@@ -21,6 +21,18 @@ pub trait Host: Context {
 
     /// Fails if the statement may not use `relation`, however it was found.
     fn check_may_read(&self, relation: &Relation) -> Result<()>;
+
+    /// Whether each row that the statement reads in `table` is to be put to [`Self::check_may_see`].
+    fn watches_rows(&self, table: &Table) -> bool;
+
+    /// Fails if the statement may not read this row, of which only the columns that decide its scope are given.
+    fn check_may_see(&self, table: &Arc<Table>, id: RowId, row: &[Value]) -> Result<()>;
+
+    /// Fails if the statement may not update or delete `row`.
+    fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()>;
+
+    /// Fails if the statement may not keep this row, which it has just inserted or updated.
+    fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()>;
 
     /// The type with this name and modifier, or 42704.
     fn data_type(&self, name: &ast::TypeName) -> Result<Type>;

@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use siding_syntax::ast;
 use siding_tables::catalog::Sources;
-use siding_tables::{Copying, Oid, Showing, Snapshot, TableLock, Wait};
+use siding_tables::{Copying, Oid, Showing, Snapshot, Table, TableLock, Wait};
 use siding_values::{Expr, Field, Result, Type, Value};
 
 use crate::Host;
@@ -235,6 +235,20 @@ impl Prepared {
     pub fn note_stored_result(&self, host: &dyn Host) {
         let copying = copying::of_result(&self.bound);
         host.transaction().note_copying(&copying);
+    }
+
+    /// Whether all that it reads, itself or through views, are tables for which `is_allowed` holds.
+    pub fn reads_only(&self, is_allowed: impl Fn(&Table) -> bool) -> bool {
+        let mut reads_more = false;
+        self.bound.plan.walk(&mut |node| {
+            reads_more |= match &node.step {
+                Step::Scan(scan) => !is_allowed(&scan.slots.table),
+                Step::Write(write) => write.on_conflict.is_some(),
+                Step::Virtual(_) => true,
+                _ => false,
+            }
+        });
+        !reads_more
     }
 
     /// The tables that the statement inserts into, updates or deletes from.

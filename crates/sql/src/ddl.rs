@@ -72,7 +72,7 @@ impl Runner {
             Written::CreateTable(create) => self.create_table(create),
             Written::CreateTableAs(create) => {
                 return Ok(self
-                    .create_table_as(create, inputs)?
+                    .filling_table(|| self.create_table_as(create, inputs))?
                     .map_or(tag, |count| format!("SELECT {count}").into()));
             }
             Written::AlterTable(alter) => self.alter_table(alter),

@@ -9,7 +9,6 @@ use siding_values::{Call, Context, Library, Result, Value, bail, error, quote_id
 
 use crate::activity::Activity;
 use crate::names::{Found, column_position, parse_name, undefined_relation};
-use crate::reach::Reach;
 use crate::runner::Runner;
 
 /// These functions and those of the `siding` schema. Their OIDs are from 10000 to 10499.
@@ -30,13 +29,7 @@ pub fn runner<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     if runner.is_guarded && call.function.schema == "siding" {
         runner.check_unguarded(format_args!("call siding.{}()", call.function.name))?;
     }
-    let needed = match (&*call.function.schema, &*call.function.name) {
-        ("siding", _) | (_, "current_query") => Reach::Everything,
-        // They could keep a value for code that may write it.
-        (_, "set_config" | "setval") => Reach::WriteUnscoped,
-        _ => Reach::ReadUnscoped,
-    };
-    runner.check_reach(needed, format_args!("call {}()", call.function.name))?;
+    runner.check_reach_to_call(call.function)?;
     Ok(runner)
 }
 

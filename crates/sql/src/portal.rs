@@ -325,6 +325,8 @@ impl Runner {
         if let Some(error) = self.needs_block("DECLARE CURSOR").filter(|_| !declare.hold) {
             return Err(error);
         }
+        // Its query would go on with the reach of whoever fetches from it.
+        self.check_reach(Reach::Everything, "open a cursor")?;
         let plan = self.plan(&declare.statement, inputs)?;
         let text = Arc::clone(&self.session.activity.progress.lock().query);
         let formats = if declare.binary {

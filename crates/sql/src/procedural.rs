@@ -395,14 +395,16 @@ impl Runner {
         Ok(!is_own)
     }
 
-    /// Whether this node holds a scope that the author of this function or trigger has never held.
-    pub fn has_narrower_author(&self, oid: Oid) -> Result<bool> {
+    /// The scopes that the author of this function or trigger has ever held, if this node holds another.
+    pub fn narrower_author(&self, oid: Oid) -> Result<Option<ScopeSet>> {
         let mut authors = self.routine_cache().authors.borrow_mut();
         let scopes = match authors.entry(oid) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => place.insert(self.transaction.scopes_of_author(oid)?),
         };
-        Ok(*scopes != ScopeSet::Everything && self.transaction.holds_more_than(scopes))
+        let is_narrower =
+            *scopes != ScopeSet::Everything && self.transaction.holds_more_than(scopes);
+        Ok(is_narrower.then(|| scopes.clone()))
     }
 
     fn body(&self, function: &Arc<Function>, trigger: Oid) -> Result<Rc<Body>> {
@@ -411,7 +413,7 @@ impl Runner {
             function.oid,
             trigger,
             self.runs_foreign_code.get(),
-            self.reach.get(),
+            self.reach(),
         );
         if let Some((known, body)) = bodies.borrow().get(&key)
             && (Arc::ptr_eq(known, function) || known == function)
@@ -534,8 +536,8 @@ impl Runner {
         if is_foreign && !call.function.is_in_stored_sql {
             self.note_call(&function);
         }
-        let reach = self.reach_of_call(&function, call.values)?;
-        self.within(reach, || {
+        let grant = self.grant_for_call(&function, call)?;
+        self.within(grant, self.course_of_call(), || {
             self.foreign_if(is_foreign, || self.call_routine(&function, call))
         })
     }

@@ -2,99 +2,302 @@
 //!
 //! A tablet that may change the schema still reads only its own scopes. But its trigger runs on the
 //! depot too, where it could copy any row to a table that every node holds. So wherever a function or a
-//! trigger runs among rows that its author has never held, it cannot read a scoped table. If it is
-//! handed values that may come from one, it cannot keep them either: it only returns its result.
+//! trigger runs among rows that its author has never held, it is *limited*.
+//!
+//! It may do what its author could: use the unscoped tables, and the rows of its author's scopes. Beyond
+//! that it may do only what takes no value out of its scope:
+//!
+//! - Read any row, if it stores nothing and its result is not stored: see [`Course`].
+//! - As the trigger of another scope's row, change that row, and read and insert rows in that scope.
+//!   It then stores nothing anywhere else.
 //!
 //! The author is the node that signed the definition. A depot lifts the limits by writing it anew.
 
+use std::cell::{Cell, RefCell};
+use std::fmt::Display;
+use std::sync::Arc;
+
 use siding_query::{Prepared, Relation};
-use siding_tables::Oid;
-use siding_tables::catalog::{Function, ScopeRule, Trigger};
-use siding_values::{Result, Value, error};
+use siding_store::{ScopeId, ScopeSet};
+use siding_tables::catalog::{Function, ScopeRule, Table, Trigger};
+use siding_tables::{LockedRow, Oid, RowId};
+use siding_values::{Call, Result, Value, error};
 
 use crate::runner::Runner;
 
-/// What the running code may do with rows, from the least to the most.
+/// Where the running code may store values, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reach {
-    ReadUnscoped,
-    WriteUnscoped,
+    /// It has been handed values that may come from a scope which its author lacks.
+    ScopeOfRow,
+    ScopesOfAuthor,
     Everything,
 }
 
-impl Reach {
-    /// That of limited code, which is or is not handed values that may come from another scope.
-    fn given(has_scoped_values: bool) -> Self {
-        if has_scoped_values {
-            Self::ReadUnscoped
-        } else {
-            Self::WriteUnscoped
+/// Limited code, with all that it calls, either reads rows of other scopes or stores something. What it
+/// does first decides.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Course {
+    Undecided,
+    Reading,
+    /// It has stored something, or its result may be stored.
+    #[default]
+    Storing,
+}
+
+/// What one call of limited code may do.
+#[derive(Clone)]
+pub struct Grant {
+    reach: Reach,
+    /// The scopes that its author has held, and those of all limited code that has called it.
+    scopes: ScopeSet,
+    /// The scope of the trigger's row, if that is not among them.
+    scope_of_row: Option<ScopeId>,
+}
+
+impl Grant {
+    fn is_authors(&self, scope: Option<ScopeId>) -> bool {
+        scope.is_some_and(|it| self.scopes.contains(it))
+    }
+
+    fn is_rows(&self, scope: Option<ScopeId>) -> bool {
+        scope.is_some() && scope == self.scope_of_row
+    }
+
+    /// Whether it may store what it reads there.
+    fn may_see(&self, scope: Option<ScopeId>) -> bool {
+        match self.scope_of_row {
+            Some(_) => self.is_rows(scope),
+            None => self.is_authors(scope),
         }
+    }
+
+    fn may_change(&self, scope: Option<ScopeId>) -> bool {
+        self.reach == Reach::ScopesOfAuthor && self.is_authors(scope)
     }
 }
 
+/// One transaction's part in all this.
+#[derive(Default)]
+pub struct Limits {
+    /// `None` unless limited code is running.
+    grant: RefCell<Option<Grant>>,
+    course: Cell<Course>,
+    /// Whether limited code has read a row of another scope, which it may have returned.
+    has_read_others: Cell<bool>,
+    /// Whether a query is running for CREATE TABLE AS or a materialized view.
+    fills_table: Cell<bool>,
+}
+
+fn is_for_all_nodes(table: &Table) -> bool {
+    table.scope == ScopeRule::Global && !table.is_temporary()
+}
+
 impl Runner {
-    /// The reach of `function` for a call with these arguments.
-    pub fn reach_of_call(&self, function: &Function, arguments: &[Value]) -> Result<Reach> {
-        let reach = self.reach.get();
-        if reach == Reach::Everything && !self.is_limited_function(function)? {
-            return Ok(reach);
+    fn running_grant(&self) -> Option<Grant> {
+        self.limits.grant.borrow().clone()
+    }
+
+    pub fn reach(&self) -> Reach {
+        let grant = self.limits.grant.borrow();
+        grant.as_ref().map_or(Reach::Everything, |it| it.reach)
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.reach() != Reach::Everything
+    }
+
+    /// Whether `holds` for the running statement, and it is the client's own.
+    fn is_clients_statement(&self, holds: impl FnOnce(&Prepared) -> bool) -> bool {
+        self.depth.get() == 0 && matches!(&self.running.borrow()[..], [plan] if holds(plan))
+    }
+
+    /// Whether the client's own statement is running, and has no value from a stored row with a scope.
+    fn has_only_clients_values(&self) -> bool {
+        !self.limits.has_read_others.get()
+            && self.is_clients_statement(|plan| plan.reads_only(is_for_all_nodes))
+    }
+
+    /// The course on which a function that is called now starts. Its result is safe only in a client's own query.
+    pub fn course_of_call(&self) -> Course {
+        let is_only_shown = !self.limits.fills_table.get()
+            && self.is_clients_statement(|plan| plan.targets().next().is_none());
+        if is_only_shown {
+            Course::Undecided
+        } else {
+            Course::Storing
         }
-        Ok(reach.min(Reach::given(!arguments.is_empty())))
     }
 
-    /// The reach of a trigger, which is limited if either it or its function is by such a node.
-    pub fn reach_of_trigger(&self, trigger: &Trigger, function: &Function) -> Result<Reach> {
-        let reach = self.reach.get();
-        if reach == Reach::Everything
-            && !self.has_narrower_author(trigger.oid)?
-            && !self.is_limited_function(function)?
-        {
-            return Ok(reach);
-        }
-        // Limited code can set this off too, by a write that cascades to a scoped table.
-        Ok(reach.min(Reach::given(!self.is_for_all_nodes(trigger.table))))
-    }
-
-    fn is_limited_function(&self, function: &Function) -> Result<bool> {
-        Ok(self.has_narrower_author(function.oid)? && !self.is_own_function(function)?)
-    }
-
-    fn is_for_all_nodes(&self, table: Oid) -> bool {
-        let catalog = self.catalog();
-        let table = catalog.table(table);
-        table.is_some_and(|table| table.scope == ScopeRule::Global && !table.is_temporary())
-    }
-
-    /// Runs `work` with this reach.
-    pub fn within<T>(&self, reach: Reach, work: impl FnOnce() -> T) -> T {
-        let outer = self.reach.replace(reach);
-        assert!(reach <= outer, "code gains nothing by calling other code");
+    /// Runs `work`, which stores the result of a query in a table.
+    pub fn filling_table<T>(&self, work: impl FnOnce() -> T) -> T {
+        let outer = self.limits.fills_table.replace(true);
         let outcome = work();
-        self.reach.set(outer);
+        self.limits.fills_table.set(outer);
+        outcome
+    }
+
+    /// Fails if limited code has taken the other course.
+    fn take_course(&self, course: Course, action: impl Display) -> Result<()> {
+        if ![Course::Undecided, course].contains(&self.limits.course.get()) {
+            return self.check_reach(Reach::Everything, action);
+        }
+        self.limits.course.set(course);
+        Ok(())
+    }
+
+    /// The running grant, narrowed to an author with these scopes.
+    fn grant_for_author(&self, author: Option<ScopeSet>) -> Option<Grant> {
+        let Some(scopes) = author else {
+            return self.running_grant();
+        };
+        Some(match self.running_grant() {
+            Some(outer) => Grant {
+                scopes: outer.scopes.intersection(&scopes),
+                ..outer
+            },
+            None => Grant {
+                reach: Reach::ScopesOfAuthor,
+                scopes,
+                scope_of_row: None,
+            },
+        })
+    }
+
+    fn narrower_author_of(&self, function: &Function) -> Result<Option<ScopeSet>> {
+        match self.narrower_author(function.oid)? {
+            Some(scopes) if !self.is_own_function(function)? => Ok(Some(scopes)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether the running code has no values but those that code with `grant` could get by itself, or
+    /// that the client has sent.
+    fn may_hand_values_to(&self, grant: &Grant) -> bool {
+        match self.running_grant() {
+            Some(outer) => outer.scopes == grant.scopes,
+            None => self.has_only_clients_values(),
+        }
+    }
+
+    /// What `function` may do in this call. `None` if it is not limited.
+    pub fn grant_for_call(&self, function: &Function, call: &Call) -> Result<Option<Grant>> {
+        let Some(mut grant) = self.grant_for_author(self.narrower_author_of(function)?) else {
+            return Ok(None);
+        };
+        // A check or a generated column is given the values of any row.
+        let is_for_any_row = call.function.is_in_stored_sql && !self.is_limited();
+        if !call.values.is_empty() && (is_for_any_row || !self.may_hand_values_to(&grant)) {
+            grant.reach = Reach::ScopeOfRow;
+        }
+        Ok(Some(grant))
+    }
+
+    /// What a trigger may do for these rows, the new and the old. It is limited if either it or its
+    /// function is by such a node.
+    pub fn grant_for_trigger(
+        &self,
+        trigger: &Trigger,
+        function: &Function,
+        rows: &[Value; 2],
+        has_transition_tables: bool,
+    ) -> Result<Option<Grant>> {
+        let authors = [
+            self.narrower_author(trigger.oid)?,
+            self.narrower_author_of(function)?,
+        ];
+        let authors = authors.into_iter().flatten();
+        let scopes = authors.reduce(|one, other| one.intersection(&other));
+        let Some(mut grant) = self.grant_for_author(scopes) else {
+            return Ok(None);
+        };
+        let catalog = self.catalog();
+        let Some(table) = catalog.table(trigger.table).filter(|it| !it.is_temporary()) else {
+            if !self.may_hand_values_to(&grant) {
+                grant.reach = Reach::ScopeOfRow;
+            }
+            return Ok(Some(grant));
+        };
+        let mut scopes = Vec::new();
+        for row in rows.iter().filter_map(Value::as_record) {
+            scopes.push(self.transaction.scope_of_row(table, None, &row.values)?);
+        }
+        if has_transition_tables && !is_for_all_nodes(table) {
+            (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, None);
+        } else if !scopes.iter().all(|scope| grant.is_authors(*scope)) {
+            (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, scopes[0]);
+        }
+        Ok(Some(grant))
+    }
+
+    /// Runs `work` with this grant. It starts on `course`, unless limited code has called it.
+    pub fn within<T>(&self, grant: Option<Grant>, course: Course, work: impl FnOnce() -> T) -> T {
+        let outer_reach = self.reach();
+        let outer = self.limits.grant.replace(grant);
+        assert!(
+            self.reach() <= outer_reach,
+            "code gains nothing by calling other code"
+        );
+        if outer.is_none() {
+            self.limits.course.set(course);
+        }
+        let outcome = work();
+        self.limits.grant.replace(outer);
         outcome
     }
 
     /// Fails if the running code has less reach than `needed`.
-    pub fn check_reach(&self, needed: Reach, action: impl std::fmt::Display) -> Result<()> {
-        if self.reach.get() >= needed {
+    pub fn check_reach(&self, needed: Reach, action: impl Display) -> Result<()> {
+        if self.reach() >= needed {
             return Ok(());
         }
-        let error = error!(
-            INSUFFICIENT_PRIVILEGE,
-            "a function or a trigger that a node with other scopes has written cannot {action} here"
-        );
-        Err(error.with_hint(
-            "If it is trusted, have a superuser on a depot run its CREATE OR REPLACE FUNCTION, and drop and create its trigger.",
-        ))
+        Err(refusal(action))
+    }
+
+    /// Fails if the running code may not call this function of the session's.
+    pub fn check_reach_to_call(&self, function: &siding_values::Function) -> Result<()> {
+        let name = &*function.name;
+        // They could keep a value for code that may write it.
+        let keeps_value = matches!(name, "set_config" | "setval");
+        if !self.is_limited() {
+            // What a trigger or a function calls is marked as stored too, and that has an author.
+            let has_no_author = function.is_in_stored_sql && !self.runs_foreign_code.get();
+            if keeps_value && has_no_author && self.has_scoped_schema_author()? {
+                return Err(error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "a view, a default or a check cannot call {name}(), since a node with scopes may change the schema"
+                )
+                .with_hint("Call it from a function that a superuser has created on a depot."));
+            }
+            return Ok(());
+        }
+        if function.schema == "siding" || name == "current_query" {
+            return Err(refusal(format_args!("call {name}()")));
+        }
+        if keeps_value {
+            self.check_reach(Reach::ScopesOfAuthor, format_args!("call {name}()"))?;
+        }
+        if keeps_value || name == "nextval" || name.contains("_advisory_") {
+            let action = format_args!("both read other scopes and call {name}()");
+            self.take_course(Course::Storing, action)?;
+        }
+        Ok(())
+    }
+
+    /// A view, a default or a check has no author of its own, so any such node may have written it.
+    fn has_scoped_schema_author(&self) -> Result<bool> {
+        let roster = self.engine().network.membership().roster();
+        let answer = roster.has_scoped_schema_author();
+        answer.map_err(siding_tables::from_members)
     }
 
     pub fn check_reach_to_read(&self, relation: &Relation) -> Result<()> {
-        if self.reach.get() == Reach::Everything {
+        if !self.is_limited() {
             return Ok(());
         }
         let is_open = match relation {
-            Relation::Table(table) => self.is_for_all_nodes(table.oid),
+            // Each row of a scoped one is checked when it is read.
+            Relation::Table(table) => !table.is_temporary(),
             // What it reads is checked in its turn.
             Relation::View(_) => true,
             Relation::Virtual(it) => {
@@ -105,39 +308,75 @@ impl Runner {
         if is_open {
             return Ok(());
         }
-        self.check_reach(
-            Reach::Everything,
-            format_args!("use \"{}\"", relation.name()),
-        )
+        Err(refusal(format_args!("use \"{}\"", relation.name())))
     }
 
     pub fn check_reach_to_write(&self, plan: &Prepared) -> Result<()> {
-        if self.reach.get() == Reach::Everything {
+        if !self.is_limited() || plan.targets().next().is_none() {
             return Ok(());
         }
-        let is_unscoped = |oid| self.catalog().table(oid).is_none() || self.is_for_all_nodes(oid);
-        if plan.targets().all(is_unscoped) {
-            self.check_reach(Reach::WriteUnscoped, "write rows")
-        } else {
-            self.check_reach(Reach::Everything, "write rows that have scopes")
-        }
+        self.take_course(Course::Storing, "both read other scopes and write rows")
     }
 
-    /// Fails if a trigger that was given the row `new` has put it in another scope, and may not.
-    pub fn check_reach_to_move(&self, table: Oid, new: &Value, result: &Value) -> Result<()> {
-        if self.reach.get() == Reach::Everything {
-            return Ok(());
-        }
-        let catalog = self.catalog();
-        let (Some(table), Some(new), Some(result)) =
-            (catalog.table(table), new.as_record(), result.as_record())
-        else {
+    pub fn check_reach_to_see(&self, table: &Arc<Table>, id: RowId, row: &[Value]) -> Result<()> {
+        let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        for &position in siding_tables::deciding_columns(table) {
-            let values = new.values.get(position).zip(result.values.get(position));
-            if values.is_some_and(|(before, after)| !before.is_identical(after)) {
-                return self.check_reach(Reach::Everything, "choose a row's scope");
+        let scope = self.transaction.scope_of_row(table, Some(id), row)?;
+        if grant.may_see(scope) {
+            return Ok(());
+        }
+        self.limits.has_read_others.set(true);
+        let action = format_args!("read other scopes in \"{}\" and store anything", table.name);
+        self.take_course(Course::Reading, action)
+    }
+
+    /// Fails if limited code is about to update or delete a row that its author could not.
+    pub fn check_reach_to_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
+        let Some(grant) = self.running_grant() else {
+            return Ok(());
+        };
+        let transaction = &self.transaction;
+        if grant.may_change(transaction.scope_of_row(table, Some(row.id), &row.values)?) {
+            return Ok(());
+        }
+        Err(refusal(format_args!(
+            "change this row of \"{}\"",
+            table.name
+        )))
+    }
+
+    /// Fails if limited code has put these values in a scope where it may store nothing.
+    pub fn check_reach_to_keep(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
+        let Some(grant) = self.running_grant() else {
+            return Ok(());
+        };
+        let scope = self.transaction.scope_of_row(table, None, row)?;
+        if grant.may_change(scope) || grant.is_rows(scope) {
+            return Ok(());
+        }
+        Err(refusal(format_args!("put this row in \"{}\"", table.name)))
+    }
+
+    /// Fails if a trigger that was given the row `new` has made `result` of it, and may not.
+    pub fn check_reach_to_return(&self, table: Oid, new: &Value, result: &Value) -> Result<()> {
+        if !self.is_limited() {
+            return Ok(());
+        }
+        let (Some(new), Some(result)) = (new.as_record(), result.as_record()) else {
+            return Ok(());
+        };
+        let catalog = self.catalog();
+        let table = catalog.table(table);
+        for (position, (before, after)) in new.values.iter().zip(&result.values).enumerate() {
+            if before.is_identical(after) {
+                continue;
+            }
+            self.take_course(Course::Storing, "both read other scopes and change its row")?;
+            if let Some(table) = table
+                && siding_tables::deciding_columns(table).contains(&position)
+            {
+                self.check_reach_to_keep(table, &result.values)?;
             }
         }
         Ok(())
@@ -148,9 +387,21 @@ impl Runner {
         if !self.transaction.holds_everything() {
             let warning = error!(
                 WARNING,
-                "this node has scopes, so on nodes with others its functions and triggers cannot use scoped tables"
+                "this node has scopes, so its functions and triggers are limited in what they do with rows of other scopes"
             );
-            self.warn(warning.with_hint("Create them on a depot if they need to."));
+            self.warn(warning.with_hint(
+                "Create them on a depot if they change such rows, or store what they read there in another scope.",
+            ));
         }
     }
+}
+
+fn refusal(action: impl Display) -> siding_values::Error {
+    let error = error!(
+        INSUFFICIENT_PRIVILEGE,
+        "a function or a trigger that a node with other scopes has written cannot {action} here"
+    );
+    error.with_hint(
+        "If it is trusted, have a superuser on a depot run its CREATE OR REPLACE FUNCTION, and drop and create its trigger.",
+    )
 }

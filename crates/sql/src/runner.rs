@@ -22,7 +22,7 @@ use siding_values::{Context, Error, Result, Settings, Type, bail, error};
 
 use crate::memory::Budget;
 use crate::procedural::TriggerState;
-use crate::reach::Reach;
+use crate::reach::Limits;
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
 use crate::steps::StepLimit;
@@ -63,8 +63,8 @@ pub struct Runner {
     pub impostor: RefCell<Option<String>>,
     /// Whether the client's own code has [called](Self::note_call) any function of another's.
     pub has_called_foreign_code: Cell<bool>,
-    /// It is limited while the code of a node with other scopes is running.
-    pub reach: Cell<Reach>,
+    /// What the code of a node with other scopes may do, while it is running.
+    pub limits: Limits,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
@@ -121,7 +121,7 @@ impl Runner {
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
             impostor: RefCell::default(),
             has_called_foreign_code: Cell::new(false),
-            reach: Cell::new(Reach::Everything),
+            limits: Limits::default(),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             running: RefCell::default(),

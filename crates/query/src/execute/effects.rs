@@ -237,6 +237,7 @@ impl Effects {
     /// Inserts a row that the BEFORE triggers have seen.
     pub fn insert(&mut self, host: &dyn Host, writer: &Writer, new: &mut [Value]) -> Result<RowId> {
         let id = host.transaction().insert(writer.table()?, new, host)?;
+        host.check_written(writer.table()?, new)?;
         self.note(host, writer, &[], new).map(|()| id)
     }
 
@@ -265,6 +266,7 @@ impl Effects {
         }
         host.transaction()
             .update_by_action(writer.table()?, old, new, acted_on, host)?;
+        host.check_written(writer.table()?, new)?;
         self.find_orphans(host, writer, old, Some(new))?;
         self.note(host, writer, &old.values, new).map(|()| true)
     }
@@ -287,6 +289,7 @@ impl Effects {
         old: &LockedRow,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
+        host.check_may_change(writer.table()?, old)?;
         if writer.firings(Timing::Before, true).next().is_some() {
             let (transaction, before) = (host.transaction(), host.transaction().snapshot());
             if !writer.before(host, Some(&old.values), new)? {

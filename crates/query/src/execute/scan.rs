@@ -43,6 +43,8 @@ pub struct TableScan<'p> {
     only: KeyRange,
     /// The rows so far, if the parts may overlap.
     seen: Option<(HashSet<RowId, foldhash::fast::RandomState>, Reservation)>,
+    /// Reads the columns that decide a row's scope, if the host is to judge each row.
+    watcher: Option<siding_tables::Scan>,
 }
 
 enum Part<'p> {
@@ -60,6 +62,7 @@ impl<'p> TableScan<'p> {
             is_reading: false,
             only: KeyRange::equal(Vec::new()),
             seen: None,
+            watcher: None,
         }
     }
 
@@ -251,6 +254,14 @@ impl<'p> Operator<'p> for TableScan<'p> {
             );
         }
         run.check_interrupt()?;
+        if self.watcher.is_none() && run.session.is_some_and(|host| host.watches_rows(table)) {
+            let deciding = siding_tables::deciding_columns(table);
+            self.watcher = Some(siding_tables::Scan::new(
+                &run.shared.snapshot,
+                table,
+                deciding,
+            ));
+        }
         let reader = self.reader.get_or_insert_with(|| {
             siding_tables::Scan::lazy(&run.shared.snapshot, table, &self.scan.wanted)
         });
@@ -291,7 +302,7 @@ impl<'p> Operator<'p> for TableScan<'p> {
         Ok(())
     }
 
-    fn next(&mut self, _: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
+    fn next(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<bool> {
         let (slots, backwards) = (&self.scan.slots, self.is_backwards());
         let Some(reader) = &mut self.reader else {
             return Ok(false);
@@ -305,6 +316,11 @@ impl<'p> Operator<'p> for TableScan<'p> {
                         continue;
                     }
                     reservation.grow(2 * size_of::<RowId>())?;
+                }
+                if let Some(watcher) = &mut self.watcher {
+                    let mut row = vec![Value::Null; slots.table.columns.len()];
+                    watcher.read(id, &mut row)?;
+                    run.session().check_may_see(&slots.table, id, &row)?;
                 }
                 frame[slots.row_id()].set(row_id_value(id));
                 return Ok(true);
@@ -324,7 +340,9 @@ impl<'p> Operator<'p> for TableScan<'p> {
     where
         'p: 'a,
     {
-        self.reader.as_mut().filter(|_| self.is_reading)
+        // A helper's thread could not ask the host about its rows.
+        let may_share = self.is_reading && self.watcher.is_none();
+        self.reader.as_mut().filter(|_| may_share)
     }
 }
 

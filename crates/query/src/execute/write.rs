@@ -266,6 +266,8 @@ impl<'p> WriteRows<'p> {
             {
                 continue;
             }
+            // No scan has found this row, and the condition is about to see it.
+            run.session().check_may_change(table, &existing)?;
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);
             frame[write.row_id()] = row_id_value(id);

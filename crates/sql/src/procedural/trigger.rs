@@ -14,6 +14,7 @@ use siding_values::{Array, Error, Result, Type, Value};
 use super::interpreter::Frame;
 use super::{Body, Cached, Wanted};
 use crate::names::SIDING_SCHEMA;
+use crate::reach::Course;
 use crate::runner::{Effect, Runner};
 use crate::statement::{Inputs, PlanCache};
 
@@ -241,7 +242,7 @@ impl Runner {
         tables: Vec<TransitionTable>,
     ) -> Result<Value> {
         let function = self.stored_function(trigger.function)?;
-        let reach = self.reach_of_trigger(trigger, &function)?;
+        let grant = self.grant_for_trigger(trigger, &function, &rows, !tables.is_empty())?;
         let new = rows[0].clone();
         let run = || {
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
@@ -275,10 +276,10 @@ impl Runner {
             firing_on.borrow_mut().pop();
             result
         };
-        self.within(reach, || {
+        self.within(grant, Course::Undecided, || {
             let result = self.foreign_if(true, || self.nested(Some(&function.routine), run))?;
-            if trigger.timing == Timing::Before {
-                self.check_reach_to_move(trigger.table, &new, &result)?;
+            if trigger.timing != Timing::After {
+                self.check_reach_to_return(trigger.table, &new, &result)?;
             }
             Ok(result)
         })
@@ -315,8 +316,9 @@ impl Runner {
             ..Inputs::new(&condition.plan, &types, rows)
         };
         let evaluate = || self.evaluate(&condition.expr, Some(&Type::BOOL), inputs);
-        let reach = self.reach_of_trigger(trigger, &*self.stored_function(trigger.function)?)?;
-        let (value, _) = self.within(reach, || self.foreign_if(true, evaluate))?;
+        let function = self.stored_function(trigger.function)?;
+        let grant = self.grant_for_trigger(trigger, &function, rows, false)?;
+        let (value, _) = self.within(grant, Course::Storing, || self.foreign_if(true, evaluate))?;
         Ok(value.is_true())
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use siding_query::{Firing, Host, Relation};
 use siding_syntax::ast;
-use siding_tables::catalog::ScopeRule;
-use siding_tables::{Oid, Snapshot, Transaction};
+use siding_tables::catalog::{ScopeRule, Table};
+use siding_tables::{LockedRow, Oid, RowId, Snapshot, Transaction};
 use siding_values::{Call, Context, EnumLabel, Function, Result, Settings, Type, Value, error};
 
 use super::Runner;
@@ -109,6 +109,22 @@ impl Host for Runner {
             return Ok(());
         }
         self.check_unguarded(format_args!("read \"{}\"", relation.name()))
+    }
+
+    fn watches_rows(&self, table: &Table) -> bool {
+        self.is_limited() && table.scope != ScopeRule::Global
+    }
+
+    fn check_may_see(&self, table: &Arc<Table>, id: RowId, row: &[Value]) -> Result<()> {
+        self.check_reach_to_see(table, id, row)
+    }
+
+    fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
+        self.check_reach_to_change(table, row)
+    }
+
+    fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
+        self.check_reach_to_keep(table, row)
     }
 
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {

@@ -12,7 +12,7 @@ use siding_values::{Result, Value};
 
 use super::renumber::key_of;
 use super::{Locked, Transaction};
-use crate::catalog::Table;
+use crate::catalog::{ScopeRule, Table};
 use crate::errors::{concurrent, from_store};
 use crate::heirs::Succession;
 use crate::keys::{Link, Reference};
@@ -82,6 +82,49 @@ impl Transaction {
             (true, true) => {
                 self.remember_parent(key.to_vec(), None);
                 Ok(true)
+            }
+        }
+    }
+
+    /// The scope that a committed row is in, or else the one that these values give it, if that is
+    /// known yet. It takes no lock.
+    pub fn scope_of_row(
+        &self,
+        table: &Arc<Table>,
+        id: Option<RowId>,
+        values: &[Value],
+    ) -> Result<Option<ScopeId>> {
+        let latest = self.latest();
+        if let Some(id) = id {
+            let stored = latest.stored.document(table.key(id)).map_err(from_store)?;
+            if let Some(scope) = stored.scope().filter(|scope| *scope != ScopeId::GLOBAL) {
+                return Ok(Some(scope));
+            }
+        }
+        if values.len() != table.columns.len() {
+            return Ok(None);
+        }
+        match table.scope {
+            ScopeRule::Global => Ok(Some(ScopeId::GLOBAL)),
+            ScopeRule::Depots | ScopeRule::LOST_COLUMN => Ok(None),
+            ScopeRule::Column(position) => {
+                let (value, column) = (&values[position], &table.columns[position]);
+                Ok((!value.is_null()).then(|| crate::scopes::scope_of(value, &column.data_type)))
+            }
+            ScopeRule::Parent(_) => {
+                let (catalog, mut key) = (self.catalog(), Vec::new());
+                let link = table.scope_key.as_ref().and_then(|key| catalog.link(key));
+                let Some(link) = link.filter(|link| {
+                    link.child.extends(table) && link.parent_key(values, &mut key) == Reference::Key
+                }) else {
+                    return Ok(None);
+                };
+                let parents = latest.parents(&link, &key)?;
+                if parents.is_empty() {
+                    return Ok(None);
+                }
+                let mut locator = Locator::new(&catalog, &latest, KnownParents::default());
+                Ok(locator.under_any(&link, &parents).ok().map(|it| it.scope))
             }
         }
     }
