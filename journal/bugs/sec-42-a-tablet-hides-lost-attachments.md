@@ -7,9 +7,9 @@
 **Fix.** It is one of the signed tables now, and takes the right to change the membership. An entry still counts when its depot's rights have lapsed, or a tablet
 that had heard of it would be refused.
 
-**Test.** `it_cannot_hide_a_lost_attachment_of_another_scope`.
+**Tests.** `it_cannot_hide_a_lost_attachment_of_another_scope` and `it_can_neither_list_a_lost_attachment_nor_say_that_one_was_found`.
 
 **Cost.** The disk format and the protocol change: the list is table 12, not 24, and each cell has a signature.
 
 **What is left.** Every node has the list, so altered software can read the row id, hash and length of a lost attachment in any scope, though nothing of its row.
-An entry would have to follow its row between scopes. That has not been tried, and has no test.
+An entry would have to follow its row between scopes. That has not been tried. `it_cannot_read_a_lost_attachments_entry_of_another_scope` shows it, and is expected to fail.

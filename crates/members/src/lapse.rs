@@ -137,11 +137,11 @@ impl Roster {
         member: impl Fn(NodeId) -> Option<M>,
         now: u64,
     ) -> Result<Option<M>> {
-        // A depot lists lost attachments by itself, and an honest tablet may be the only one to have heard.
-        if item.key.table == TableId::LOST_BLOBS {
-            return Ok(None);
-        }
         for (cell, signer) in self.late_cells(item, (receiver, sender), member, now)? {
+            // A depot lists lost attachments by itself, and an honest tablet may be the only one to have heard.
+            if item.key.table == TableId::LOST_BLOBS && signer.as_ref().seat != sender.seat {
+                continue;
+            }
             if !matches!(self.judge_late(item.key, cell, now)?, Verdict::Harmless) {
                 return Ok(Some(signer));
             }

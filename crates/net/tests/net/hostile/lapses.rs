@@ -5,7 +5,7 @@ use std::time::Duration;
 use siding_members::{Caller, Refusal, Scopes};
 use siding_store::{ColumnId, Location, RowId, RowKey, ScopeSet, Store, TableId};
 
-use super::Scene;
+use super::{Scene, lost_entries, photo};
 use crate::node::{Node, eventually, open_store, scope, write};
 
 const SCHEMA_ROW: RowKey = RowKey {
@@ -101,6 +101,39 @@ fn a_former_depot_cannot_change_the_schema() {
         assert_eq!(schema(&scene.depot).unwrap(), "honest");
         scene.assert_unharmed();
     }
+}
+
+#[test]
+fn a_former_depot_cannot_list_a_lost_attachment() {
+    for scene in [true, false].map(demoted) {
+        scene.sync_own_scope().unwrap();
+        scene.stolen.note_lost_blobs(&[(photo(), true)]).unwrap();
+        assert!(scene.sync_own_scope().unwrap_err().contains("lapsed"));
+        assert_eq!(lost_entries(&scene.depot), 0);
+        scene.assert_unharmed();
+    }
+}
+
+/// A depot lists lost attachments by itself, so the tablet that has heard of one has done nothing odd.
+#[test]
+fn a_tablet_delivers_its_work_along_with_a_distrusted_depots_lost_attachment() {
+    let depot = Node::founder();
+    let other = depot.depot("other").ready();
+    let tablet = depot.tablet("tablet", &["3"]).ready().stop();
+    other.sync();
+    let other = other.stop().peers(&[]).listening().ready();
+    other.store.note_lost_blobs(&[(photo(), true)]).unwrap();
+    let tablet = tablet.peers(&[other.address()]).ready();
+    eventually("the tablet has the entry", || lost_entries(&tablet) == 1);
+    drop(other);
+    tablet.put(3, "3", "honest work");
+    let membership = depot.network.membership();
+    membership.revoke("other").unwrap();
+    membership.distrust("other").unwrap();
+    let _tablet = tablet.stop().peers(&[depot.address()]).ready();
+    eventually("the depot has both", || {
+        depot.has(3) && lost_entries(&depot) == 1
+    });
 }
 
 #[test]
