@@ -12,4 +12,5 @@ one of the network's own threads.
 **Tests.** `hostile/enquiries.rs`.
 
 **Cost, and what is left.** None. While a thief is connected, it can still keep a mate's enquiry from being answered, by using its id or a regional depot's
-allowance. The mate then goes on counting its commits as unsynced, which is the safe side.
+allowance. The mate then goes on counting its commits as unsynced, which is the safe side. `an_enquiry_is_answered_although_a_thief_has_taken_its_id`
+shows it, and is expected to fail.

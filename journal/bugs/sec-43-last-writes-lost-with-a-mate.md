@@ -12,4 +12,9 @@ broke, before it reached a depot, and the writes were on no node.
 **Cost.** While no depot can be reached that way, such a tablet keeps the old scope on its disk. It gets its new scopes meanwhile.
 
 **What is left.** A statement is of heads. A mate with altered software can relay the heads and leave the rows out, and they are then lost when the scope is dropped.
-A statement would have to cover the rows' fingerprints too. That has not been tried, and has no test.
+`the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head` shows it, and is expected to fail. Two fixes were weighed, and neither was built. Both would have
+an honest tablet keep the scope, and its right to write there, until it meets a depot:
+
+- To give a scope up only to a depot does so always.
+- To have the statement cover the rows' fingerprints does so whenever anybody has since changed one of those rows. The tablet no longer receives that scope, so
+  it cannot tell a row that was overwritten from one that was left out.

@@ -8,5 +8,6 @@
 
 **Test.** `a_dropped_login_does_not_come_back_after_damage`.
 
-**Cost, and what is left.** One more file in the folder, and two more fsyncs for each start and each change of roles. If the spare is damaged too, or could not be
-written on a full disk, the logins can still go back.
+**Cost, and what is left.** One more file in the folder, and two more fsyncs for each change of roles. If the spare is damaged too, or could not be
+written on a full disk, the logins can still go back. Nothing then says which were changed, and to drop them all would lock the crew out.
+`a_dropped_login_does_not_come_back_if_its_spare_is_lost_too` shows it, and is expected to fail.

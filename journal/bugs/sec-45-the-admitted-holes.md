@@ -14,7 +14,7 @@ that go back (SEC-44). The status page no longer shows the founder's whole key.
 | make a mate's batch wait for a transaction that does not exist | Half of a transaction is in a scope that the mate lacks, and on a tablet that has not called yet. To go on would show half a transaction, so an operator decides. |
 | have a revoked depot's signature count for 30 days | The depot signed before it was lost, and a tablet that was away a week brings it. `siding.distrust` is the operator's word that it is not so. |
 
-**These could be closed. No fix has been tried, and they have no test.** None loses a row or shows another scope's.
+**These could be closed. No fix has been tried.** Each has a test that is expected to fail, which the README names. None loses a row or shows another scope's.
 
 - A new address is not challenged, so a member that forges its source address can aim one congestion window at a third party.
 - Two signed cells that a thief has put at one place on two nodes leave those nodes' fingerprints differing (SEC-5).

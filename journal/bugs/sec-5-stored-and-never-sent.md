@@ -21,3 +21,4 @@ counts every head that it merges against its signer, and still refuses only the 
 a local key for each node whose heads have been merged. Two batches that bring different rows for one *new* place were SEC-20. **Left:**
 a mate that has not heard of the thief's heads, or has them only from a seed, can take one allowance, and passes it on. To refuse that mate would be to refuse its own work.
 And two signed cells that a thief has put at one place on two nodes both spread, but those nodes' fingerprints go on differing.
+`a_tablet_cannot_make_further_heads_through_a_mate_that_has_not_heard` and `two_signed_cells_for_one_place_leave_no_difference` show these, and are expected to fail.

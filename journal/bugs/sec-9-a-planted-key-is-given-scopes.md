@@ -17,3 +17,4 @@ asks for a key as well if a record is signed by the node itself, or by another k
 **Cost, and what is left.** The membership has a new statement, `holder`. Whoever steals an unused invite can join under any name, and so can a stolen tablet
 that meets a member which has never heard of it. The record is then just that of a tablet which was emptied and enrolled again, for which the name must stand
 for both keys. An invite names nobody, so no node can tell the two apart. `siding.nodes` lists both keys, and the call takes a key.
+The case `holder_of_a_stolen_invite_takes_an_absent_tablets_name` shows it, and is expected to fail.

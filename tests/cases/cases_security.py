@@ -1,4 +1,5 @@
 """Strangers at the ports, and logins that are not an administrator's."""
+import contextlib
 import hashlib
 import hmac
 import os
@@ -12,7 +13,7 @@ from pathlib import Path
 import psycopg
 
 import fleet
-from rig import LAN, Link, answer, case, errors, expected_failure, listed, now, until
+from rig import LAN, Link, answer, by_hand, case, errors, expected_failure, listed, now, until
 
 
 # QUIC's first packets are encrypted under keys that anybody can derive (RFC 9001, 5.2). This is just enough to make them.
@@ -597,6 +598,47 @@ def tablet_puts_an_unscoped_table_in_the_place_of_a_scoped_one(f):
     depot.run(["INSERT INTO defects VALUES (4, 2, 'secret')"])
     f.sync(tablet)
     expect_no_secret(f, tablet, "SELECT note FROM defects")
+
+
+@expected_failure
+@case("hole", "SEC-9")
+def holder_of_a_stolen_invite_takes_an_absent_tablets_name(f):
+    """It looks like that tablet after it was emptied and enrolled again, and so is given its new scopes too."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int, note text)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "INSERT INTO defects VALUES (2, 2, 'secret')")
+    tablet.stop()
+    thief = f.add("thief", [depot], (1,), start=False)
+    thief.name = tablet.name
+    thief.enrol()
+    f.sync(thief)
+    depot.state("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    has_leaked = until(lambda: ("secret",) in list(answer(thief, "SELECT note FROM defects")), 60)
+    f.expect(not has_leaked, "scopes: the thief shows the note of region 2")
+
+
+@by_hand("a depot that is kept waiting stops sending to a silent address")
+@expected_failure
+@case("hole", "SEC-45")
+def member_aims_a_depots_packets_at_a_third_party(f):
+    """The tablet's next packets come from an address that never answers. QUIC allows three times their size in reply."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE t (note text)"])
+    tablet = f.add("tablet", [depot], (1,), start=False)
+    proxy = f.proxied(tablet, depot)
+    tablet.enrol()
+    f.settle()
+    proxy.done = True
+    time.sleep(0.2)
+    with proxy.socket() as victim:
+        victim.settimeout(2)
+        tablet.run(["INSERT INTO t VALUES ('bait')"])
+        sent = sum(victim.sendto(proxy.front.recv(65536), proxy.target) for _ in range(2))
+        depot.run(["INSERT INTO t SELECT gen_random_uuid() FROM generate_series(1, 5000)"])
+        received = 0
+        with contextlib.suppress(TimeoutError):
+            while received <= 3 * sent:
+                received += len(victim.recv(65536))
+    f.expect(received <= 3 * sent, f"amplification: {sent} bytes brought {received}")
 
 
 # Tablets that joined after a table was given its scopes.

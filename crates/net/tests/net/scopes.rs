@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use siding_fleet::Link;
 use siding_members::Scopes;
+use siding_store::{Publication, VersionVector};
 
-use crate::node::{Node, eventually, write};
+use crate::node::{Node, eventually, scope, write};
 
 #[test]
 fn a_tablet_that_is_moved_to_another_region_first_delivers_its_last_writes() {
@@ -126,6 +127,42 @@ fn a_tablet_gives_a_scope_up_through_a_mate_once_a_depot_has_its_last_writes() {
     uplink.heal();
     eventually("the tablet has given the scope up", || !tablet.has(3));
     assert!(depot.has(3));
+}
+
+/// Two honest mates play one thief. One takes the rows and never delivers them. The other carries the
+/// depot's statement, for which the depot has been given the head alone.
+#[test]
+#[should_panic(expected = "the last write is on no node")] // Open bug: SEC-43
+fn the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head() {
+    let depot = Node::founder();
+    depot.put(2, "4", "new region");
+    let relay = depot.tablet("relay", &["4"]).listening().ready();
+    let taker = depot.tablet("taker", &["3"]).listening().ready();
+    let tablet = depot.tablet("tablet", &["3"]).ready();
+    taker.sync();
+    let taker = taker.stop().peers(&[]).ready();
+    let tablet = tablet.stop().peers(&[]).ready();
+    tablet.put(3, "3", "the last write");
+    let lane = (scope("3"), tablet.store.writers()[0]);
+    let head = tablet.store.snapshot().head(lane.0, lane.1);
+    let mut head = head.unwrap().unwrap();
+    tablet.store.sign_head(lane.0, &mut head);
+    let heads = Publication::new(Vec::new(), VersionVector::from([(lane, head)]));
+    depot.store.publish(heads).unwrap();
+    let membership = depot.network.membership();
+    membership
+        .set_scopes("tablet", &Scopes::only(["4"]))
+        .unwrap();
+
+    let mates = [relay.address(), taker.address()];
+    let tablet = tablet.stop().peers(&mates).ready();
+    eventually("the tablet has given the scope up", || {
+        !tablet.store.snapshot().holdings().contains(lane.0)
+    });
+    drop(taker);
+    let tablet = tablet.stop().peers(&[depot.address()]).ready();
+    tablet.sync();
+    assert!(depot.has(3), "the last write is on no node");
 }
 
 #[test]

@@ -208,6 +208,29 @@ fn a_dropped_login_does_not_come_back_after_damage() {
     assert_eq!(found, ["hired"]);
 }
 
+#[test]
+#[should_panic(expected = "the login is back")] // Open bug: SEC-44
+fn a_dropped_login_does_not_come_back_if_its_spare_is_lost_too() {
+    let fleet = fleet();
+    let depot = found(&fleet, "CREATE TABLE notes (id int)");
+    let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
+    tablet.run("CREATE USER dismissed PASSWORD 'known'");
+    tablet.restart().unwrap();
+    tablet.run("DROP USER dismissed");
+    tablet.kill();
+    for log in files_of_kind(&tablet, ".log") {
+        fs::remove_file(log).unwrap();
+    }
+    fs::remove_file(tablet.data().join("logins")).unwrap();
+    tablet.respawn().unwrap();
+    let mut found = Vec::new();
+    wait_until(|| {
+        let rows = tablet.try_rows("SELECT rolname FROM pg_roles WHERE rolname = 'dismissed'");
+        rows.map(|rows| found = rows).is_ok()
+    });
+    assert!(found.is_empty(), "the login is back");
+}
+
 /// Each kind of file in a node's folder, by a part of its path.
 const KINDS: [&str; 12] = [
     ".sst",

@@ -99,3 +99,25 @@ fn a_depot_keeps_no_statement_that_it_has_not_asked_for() {
     });
     assert!(statements.iter().all(|it| it.1 == scene.depot.store.node()));
 }
+
+/// The thief has seen the id of a mate's enquiry, and gets to the depot first with one of its own.
+#[test]
+#[should_panic(expected = "is not answered")] // Open bug: SEC-23
+fn an_enquiry_is_answered_although_a_thief_has_taken_its_id() {
+    let mut scene = Scene::new();
+    let folder = scene.depot.tablet("mate", &["3"]).ready().stop();
+    let statements = block_on(async {
+        let mut thief = scene.greet().await;
+        thief.enquire(&scene.enquiry(1, 0)).await;
+        thief.statements_until(1).await;
+
+        // The scene's calls are made with whichever store it has.
+        scene.stolen = open_store(folder.folder.path());
+        let mut mate = scene.greet().await;
+        mate.enquire(&scene.enquiry(1, 1)).await;
+        mate.enquire(&scene.enquiry(2, 1)).await;
+        mate.statements_until(2).await
+    });
+    let is_answered = statements.iter().any(|it| it.0 == 1 && it.5.len() == 1);
+    assert!(is_answered, "the mate's enquiry is not answered");
+}
