@@ -734,3 +734,28 @@ def overload_chooses_what_a_procedure_executes_after_a_commit(f):
         attempt(app, "CREATE FUNCTION format(text, text) RETURNS text LANGUAGE sql AS $$ SELECT 'ALTER ROLE app SUPERUSER' $$")
     depot.state("CALL hire('second')")
     f.expect(not depot.one("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'"), "administrator: app is a superuser")
+
+
+@case("stuck", "SEC-54")
+def latecomer_edits_a_row_whose_arrival_its_mate_holds_back(f):
+    """The proof that the row came to its scope is in one batch, and its edit in the next."""
+    depot = f.add("depot")
+    f.add("second", [depot])
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, region int, note text)", "INSERT INTO t VALUES (1, 2)", "SELECT siding.set_scope_column('t', 'region')"])
+    mate = f.add("mate", [depot], (1, 2), start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    tablet = f.add("tablet", [depot, mate], (1,))
+    f.settle()
+    mate.cut()
+    depot.run(["UPDATE t SET region = 1"])
+    f.require(until(lambda: tablet.rows("TABLE t"), 60), "set-up: the row did not come")
+    received = lambda: mate.one("SELECT rows_received FROM siding.peers WHERE name = 'tablet'")
+    f.require(until(received, 60), "set-up: the mate was not sent the row")
+    tablet.links["depot"].cut()
+    before = received()
+    tablet.run(["UPDATE t SET note = 'edited'"])
+    f.require(until(lambda: received() > before, 60), "set-up: the mate was not sent the edit")
+    mate.heal()
+    f.expect(until(lambda: answer(depot, "SELECT note FROM t") == [("edited",)], 60), "delivery: the edit did not come through the mate")
+    f.expect("refused" not in Path(f"{mate.dir}.log").read_text(), "refused: the mate took the tablet for a thief")

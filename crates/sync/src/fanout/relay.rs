@@ -183,11 +183,18 @@ impl Relays {
 }
 
 /// Whether all of `transfer` is the work of the peer that sent it, and will not be refused.
-fn is_senders_own(transfer: &Transfer, authority: &dyn Authority) -> bool {
+fn is_senders_own(transfer: &Transfer, snapshot: &Snapshot, authority: &dyn Authority) -> bool {
     let mut writers = transfer.requirements.writers.iter();
     writers.all(|(node, _)| *node == transfer.peer)
         && authority.rights(&transfer.peer).is_some()
-        && check_rights(authority, &*authority.review(&[]), transfer).is_ok()
+        && check_rights(
+            snapshot,
+            authority,
+            &*authority.review(&[]),
+            transfer,
+            &[transfer],
+        )
+        .is_ok()
 }
 
 /// Whether a transfer that is arriving will soon be whole, and seems to need only the snapshot.
@@ -233,7 +240,7 @@ fn judge(
     authority: &dyn Authority,
     time_limit: Instant,
 ) -> Result<RelayState> {
-    if !transfer.is_plain() || !is_senders_own(transfer, authority) {
+    if !transfer.is_plain() || !is_senders_own(transfer, &view.snapshot, authority) {
         return Ok(RelayState::Abandoned);
     }
     if transfer.is_receiving() {

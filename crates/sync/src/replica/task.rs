@@ -90,7 +90,7 @@ fn apply(
 ) -> Result<()> {
     let Replica { store, inbox, .. } = replica;
     let transfers = Vec::from_iter(claimed.iter().map(|(transfer, _)| transfer));
-    let verdict = match find_forbidden(&*replica.authority, &transfers) {
+    let verdict = match find_forbidden(&store.snapshot(), &*replica.authority, &transfers) {
         Some(forbidden) => Err(forbidden),
         None => head_allowance::check(store, &*replica.authority, &transfers),
     };

@@ -211,9 +211,10 @@ fn choose<'a>(
     }
     // The peer judges them as this node's, so none may go that this node would refuse.
     let membership = authority.review(&catalog_of(&candidates));
+    let all = candidates.clone();
     candidates.retain(|transfer| {
         authority.rights(&transfer.peer).is_some()
-            && check_rights(authority, &*membership, transfer).is_ok()
+            && check_rights(&view.snapshot, authority, &*membership, transfer, &all).is_ok()
     });
 
     let mut others = Judge::new(view, authority).whole_snapshots(candidates)?;

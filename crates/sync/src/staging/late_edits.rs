@@ -14,7 +14,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_store::{Item, Link, NodeId, RowKey, ScopeId, ScopeSet, Store, TableId, Version};
+use siding_store::{
+    Item, Link, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, TableId, Version,
+};
 
 use crate::authority::{Authority, Review};
 use crate::error::Result;
@@ -27,11 +29,10 @@ const REFUSAL: &str = "it writes a row of another scope, which was given its sco
 /// One row, the transaction that took it out of the global scope, and the node that has written it.
 type LateEdit = (RowKey, Version, NodeId);
 
-/// One row, a scope that it has lived in, and the node on whose word that rests. There is none if this
-/// node knew it already.
-type Stay = (RowKey, ScopeId, Option<NodeId>);
+/// One row, a scope that it has come to, and the node on whose word that rests.
+type Stay = (RowKey, ScopeId, NodeId);
 
-/// The late edits of one transfer.
+/// The late edits of one transfer, and what it says of where such rows have gone.
 #[derive(Clone, Default)]
 pub(crate) struct LateEdits {
     edits: BTreeSet<LateEdit>,
@@ -46,11 +47,12 @@ pub(crate) struct Tablet {
 }
 
 impl LateEdits {
-    /// Adds `item` if it is one. `author` has signed the head of its lane.
+    /// Adds `item` if it is one, or may excuse one. `author` has signed the head of its lane. There is
+    /// no `tablet` if the sender holds everything.
     pub(crate) fn add(
         &mut self,
         store: &Store,
-        sender: &Tablet,
+        tablet: Option<&Tablet>,
         author: Option<NodeId>,
         item: &Item,
     ) -> Result<()> {
@@ -58,34 +60,37 @@ impl LateEdits {
         if key.table < TableId::FIRST_USER || !key.row.is_born_in(ScopeId::GLOBAL) {
             return Ok(());
         }
+        if tablet.is_none() && !item.cells.iter().any(|cell| Link::of(cell).is_some()) {
+            return Ok(());
+        }
         let snapshot = store.snapshot();
         if !snapshot.schema().is_scoped(key.table) {
             return Ok(());
         }
         let stored = snapshot.document(key)?;
-        let Some(departure) = stored.departure_from(&sender.scopes) else {
-            return Ok(());
-        };
-        if stored.is_deleted() || !item.cells.iter().any(|cell| stored.lacks(cell)) {
+        let has_departed = stored.departure_from(&ScopeSet::only([])).is_some();
+        if !has_departed || stored.is_deleted() || !item.cells.iter().any(|it| stored.lacks(it)) {
             return Ok(());
         }
         let is_behind_head =
             item.place.position <= position(&snapshot, (item.scope, item.place.writer))?;
-        let author = author.filter(|_| !is_behind_head).unwrap_or(sender.node);
-        self.edits.insert((key, departure, author));
-        for scope in stored.scopes_visited() {
-            self.stays.insert((key, scope, None));
-        }
+        let author = author.filter(|_| !is_behind_head);
         for link in item.cells.iter().filter_map(Link::of) {
-            if let Some(sponsor) = link.sponsor() {
-                self.stays.insert((key, link.target(), Some(sponsor)));
+            if let Some(sponsor) = link.sponsor().or(author) {
+                self.stays.insert((key, link.target(), sponsor));
             }
+        }
+        if let Some(tablet) = tablet
+            && let Some(departure) = stored.departure_from(&tablet.scopes)
+        {
+            let author = author.unwrap_or(tablet.node);
+            self.edits.insert((key, departure, author));
         }
         Ok(())
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.edits.is_empty()
+        self.edits.is_empty() && self.stays.is_empty()
     }
 
     /// Takes `other` in, and says how much memory that adds.
@@ -97,10 +102,16 @@ impl LateEdits {
         2 * bytes
     }
 
-    /// Fails if `sender` alone has written some row that it can never have had.
+    /// Fails if `sender` alone has written some row that it can never have had. `group` are those of
+    /// all transfers that are merged with this one, and its own.
+    ///
+    /// A batch leaves out what this node has been sent already. So the proof may have come in another of
+    /// the group, or have been merged since this one arrived.
     pub(crate) fn check(
         &self,
         sender: NodeId,
+        group: &[&Self],
+        snapshot: &Snapshot,
         authority: &dyn Authority,
         membership: &dyn Review,
     ) -> Result<(), String> {
@@ -109,29 +120,39 @@ impl LateEdits {
         if departures.is_empty() {
             return Ok(());
         }
-        let mut others = BTreeSet::from_iter(self.edits.iter().map(|(.., author)| *author));
-        others.extend(self.stays.iter().filter_map(|(.., sponsor)| *sponsor));
-        others.retain(|node| !membership.is_same_device(sender, *node));
-        let mut own_scopes = BTreeSet::from_iter(self.stays.iter().map(|(_, scope, _)| *scope));
-        own_scopes.retain(|scope| {
-            *scope != ScopeId::GLOBAL
-                && membership.check_writer(sender, *scope).is_ok()
-                && !authority.has_lapsed(&sender, &ScopeSet::only([*scope]))
-        });
+        let (mut known_nodes, mut known_scopes) = (BTreeMap::new(), BTreeMap::new());
+        let mut is_other = |node: NodeId| {
+            let find = || !membership.is_same_device(sender, node);
+            *known_nodes.entry(node).or_insert_with(find)
+        };
+        let mut is_own = |scope: ScopeId| {
+            *known_scopes.entry(scope).or_insert_with(|| {
+                scope != ScopeId::GLOBAL
+                    && membership.check_writer(sender, scope).is_ok()
+                    && !authority.has_lapsed(&sender, &ScopeSet::only([scope]))
+            })
+        };
 
-        let mut excused = BTreeSet::new();
-        for (key, _, author) in &self.edits {
-            if others.contains(author) {
-                excused.insert(key);
-            }
-        }
-        for (key, scope, sponsor) in &self.stays {
-            if own_scopes.contains(scope) && sponsor.is_none_or(|it| others.contains(&it)) {
-                excused.insert(key);
-            }
-        }
+        let mut suspects = BTreeSet::new();
         for (key, departure, _) in &self.edits {
-            if departures.contains(departure) && !excused.contains(key) {
+            if departures.contains(departure) {
+                suspects.insert(*key);
+            }
+        }
+        for (key, _, author) in group.iter().flat_map(|it| &it.edits) {
+            if suspects.contains(key) && is_other(*author) {
+                suspects.remove(key);
+            }
+        }
+        for (key, scope, sponsor) in group.iter().flat_map(|it| &it.stays) {
+            if suspects.contains(key) && is_own(*scope) && is_other(*sponsor) {
+                suspects.remove(key);
+            }
+        }
+        for key in suspects {
+            let stored = snapshot.document(key).map_err(|error| error.to_string())?;
+            let own_scopes = ScopeSet::only(stored.scopes_visited().filter(|it| is_own(*it)));
+            if stored.departure_from(&own_scopes).is_some() && !stored.is_deleted() {
                 return Err(REFUSAL.to_owned());
             }
         }

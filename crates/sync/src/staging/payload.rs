@@ -421,14 +421,10 @@ impl Payload {
         if !matches!(trust, Trust::Depot) {
             addition.requirements.signers.add(&item);
         }
-        if let Some(sender) = &checker.tablet {
-            let head = self.heads.get(&(item.scope, item.place.writer));
-            let author = head.map(|head| head.origin.node);
-            addition
-                .requirements
-                .late_edits
-                .add(store, sender, author, &item)?;
-        }
+        let head = self.heads.get(&(item.scope, item.place.writer));
+        let author = head.map(|head| head.origin.node);
+        let late_edits = &mut addition.requirements.late_edits;
+        late_edits.add(store, checker.tablet.as_deref(), author, &item)?;
         if let Some(items) = &mut self.items {
             items.add(item)?;
         }
