@@ -26,6 +26,8 @@ pub struct Grouping<'p> {
     position: (usize, usize),
     keys: Vec<Value>,
     scratch: Vec<Value>,
+    /// For each set, where the states of the current row's group begin.
+    first_states: Vec<usize>,
     reservation: Reservation,
 }
 
@@ -161,6 +163,7 @@ impl<'p> Grouping<'p> {
             position: (0, 0),
             keys: Vec::new(),
             scratch: Vec::new(),
+            first_states: Vec::new(),
             reservation: memory.reserve(),
         }
     }
@@ -199,22 +202,27 @@ impl<'p> Grouping<'p> {
 
     fn add_row(&mut self, run: &Run, frame: &[Value]) -> Result<()> {
         let calls = &self.aggregate.calls;
+        self.first_states.clear();
         for set in 0..self.sets.len() {
-            let first = self.group(set, frame)? * calls.len();
-            for (call, state) in calls.iter().zip(&mut self.sets[set].states[first..]) {
-                if call
-                    .filter
-                    .as_ref()
-                    .map_or(Ok(true), |filter| filter.test(frame, run))?
-                {
-                    evaluate_inputs(call, &mut self.scratch, frame, run)?;
-                    if self.scratch.iter().any(Value::is_lazy)
-                        && (!only_counts(call) || self.scratch.iter().any(Value::hides_null))
-                    {
-                        load_row(&mut self.scratch, run)?;
-                    }
-                    state.add(call, &self.scratch, &mut self.reservation, run)?;
-                }
+            let group = self.group(set, frame)?;
+            self.first_states.push(group * calls.len());
+        }
+        // Each call's inputs are evaluated once for all sets, so that totals agree even if they are volatile.
+        for (position, call) in calls.iter().enumerate() {
+            if let Some(filter) = &call.filter
+                && !filter.test(frame, run)?
+            {
+                continue;
+            }
+            evaluate_inputs(call, &mut self.scratch, frame, run)?;
+            if self.scratch.iter().any(Value::is_lazy)
+                && (!only_counts(call) || self.scratch.iter().any(Value::hides_null))
+            {
+                load_row(&mut self.scratch, run)?;
+            }
+            for (groups, first) in self.sets.iter_mut().zip(&self.first_states) {
+                let state = &mut groups.states[first + position];
+                state.add(call, &self.scratch, &mut self.reservation, run)?;
             }
         }
         Ok(())
