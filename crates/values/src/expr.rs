@@ -135,6 +135,12 @@ pub enum ExprKind {
         /// Whether it may call a function of the user's, whose effects a failure must undo.
         runs_statements: bool,
     },
+    /// `(a, b) < (c, d)` and the like, with each field evaluated at most once. Pairs are as in `Compare`.
+    RowOrder {
+        comparison: Comparison,
+        left: Vec<Expr>,
+        right: Vec<Expr>,
+    },
 }
 
 /// A value within an expression, where `1.0` is not the same as `1.00`.

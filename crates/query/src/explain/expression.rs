@@ -140,6 +140,14 @@ impl<'a> Printer<'a> {
             ExprKind::Distinct { left, right } => {
                 format!("({} IS DISTINCT FROM {})", print(left), print(right))
             }
+            ExprKind::RowOrder {
+                comparison,
+                left,
+                right,
+            } => {
+                let (left, right) = (self.list(left), self.list(right));
+                format!("(ROW({left}) {} ROW({right}))", comparison.symbol())
+            }
             ExprKind::InList { operand, list } => {
                 format!("({} IN ({}))", print(operand), self.list(list))
             }

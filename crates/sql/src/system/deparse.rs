@@ -225,6 +225,14 @@ impl Deparser<'_> {
                 position,
             },
             ExprKind::InList { operand, list } => self.in_list(operand, list, false),
+            ExprKind::RowOrder {
+                comparison,
+                left,
+                right,
+            } => {
+                let (left, right) = (Expr::row(left.clone()), Expr::row(right.clone()));
+                self.operator(comparison.symbol(), &left, &right)
+            }
             ExprKind::Quantified {
                 all,
                 operand,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::{Comparison, Constant, Expr, ExprKind, LONG_LIST, Test};
-use crate::{Coercion, Context, Result, Type, Value, bail, builtins, common_type, error, resolve};
+use crate::{
+    Coercion, Context, Result, Type, Value, Volatility, bail, builtins, common_type, error, resolve,
+};
 
 /// A row IN a list is spelled out as comparisons, which indexes can serve, unless the row has over this many parts and
 /// its copies would have over [`LARGE_ROW_COPIES`].
@@ -226,39 +228,43 @@ impl Expr {
         ))
     }
 
-    /// `ROW(...) IN (ROW(...), ...)` with one copy of the operand, if each field has a type that suits all the rows.
+    /// `ROW(...) IN (ROW(...), ...)` without a copy of the operand for each row.
+    ///
+    /// Each row is compared by its own operators: a `real` meets `'0.1'` as a `real`, but `0.1` as a `float8`. So there
+    /// is one list, with one copy of the operand, for each set of types in which rows are compared.
     fn row_in_list(operand: &Expr, list: &[Expr], context: &dyn Context) -> Option<Self> {
-        let mut rows = Vec::with_capacity(1 + list.len());
-        for row in [operand].into_iter().chain(list) {
-            match &row.kind {
-                ExprKind::Row(fields) if row.is_row() => rows.push(fields.clone()),
-                _ => return None,
-            }
-        }
-        let width = rows[0].len();
-        if list.len() < 2 || rows.iter().any(|row| row.len() != width) {
-            return None;
-        }
-        for position in 0..width {
-            let common = common_type(rows.iter().map(|row| &row[position].ty), "IN").ok()?;
-            let common = common.without_typmod();
-            let null = Self::null(common.clone());
-            let [sample, _] = operands("=", null.clone(), null, context).ok()?;
-            if common.is_record() {
-                return None;
-            }
-            for row in &mut rows {
-                let field = std::mem::replace(&mut row[position], Self::boolean(false));
-                let field = field.coerce(&common, Coercion::Implicit, context).ok()?;
-                row[position] = field.coerce(&sample.ty, Coercion::Implicit, context).ok()?;
-            }
-        }
-        let mut rows = rows.into_iter().map(Self::row);
-        let kind = ExprKind::InList {
-            operand: Box::new(rows.next()?),
-            list: rows.collect(),
+        let fields = operand.row_fields()?;
+        let stand_in = |field: &Expr| match field.ty.is_unknown() {
+            true => field.clone(),
+            false => Self::column(0, field.ty.clone()),
         };
-        Some(Self::new(kind, Type::BOOL))
+        let stand_ins: Vec<Expr> = fields.iter().map(stand_in).collect();
+        let mut groups: Vec<(Vec<u32>, Vec<Expr>, Vec<Expr>)> = Vec::new();
+        for row in list {
+            let items = row.row_fields().filter(|it| it.len() == fields.len())?;
+            let (left, right) = sides_of_equalities(&stand_ins, items, context)?;
+            let types: Vec<u32> = left.iter().chain(&right).map(|it| it.ty.oid()).collect();
+            match groups.iter_mut().find(|(known, ..)| *known == types) {
+                Some((.., rows)) => rows.push(Self::row(right)),
+                None => {
+                    context.note_copy(operand).ok()?;
+                    let (own, _) = sides_of_equalities(fields, items, context)?;
+                    groups.push((types, own, vec![Self::row(right)]));
+                }
+            }
+        }
+        let tests = groups.into_iter().map(|(_, own, list)| {
+            let operand = Box::new(Self::row(own));
+            Self::new(ExprKind::InList { operand, list }, Type::BOOL)
+        });
+        Some(Self::or(tests.collect()))
+    }
+
+    fn row_fields(&self) -> Option<&[Expr]> {
+        match &self.kind {
+            ExprKind::Row(fields) if self.is_row() => Some(fields),
+            _ => None,
+        }
     }
 
     /// `operand symbol ANY (array)`, or `ALL`.
@@ -528,6 +534,18 @@ fn compare_rows(
             });
         }
     };
+    let is_volatile = |field: &Expr| field.volatility() == Volatility::Volatile;
+    if pairs
+        .iter()
+        .any(|(left, right)| is_volatile(left) || is_volatile(right))
+    {
+        // Two copies of such a field could have different values.
+        let fields = pairs.iter().chain([&last]).cloned();
+        let tests = fields.map(|pair| compare(comparison, pair));
+        if let Some(whole) = row_order(comparison, tests.collect::<Result<_>>()?) {
+            return Ok(whole);
+        }
+    }
     // (a, b) < (c, d) is a <= c AND (a < c OR b < d). A NULL in a or c makes both NULL.
     pairs
         .into_iter()
@@ -537,4 +555,42 @@ fn compare_rows(
             let decided = Expr::or(vec![compare(strict, pair.clone())?, rest]);
             Ok(Expr::and(vec![compare(loose, pair)?, decided]))
         })
+}
+
+/// The fields of two rows as `=` would cast them, if it compares each pair plainly and none is a row itself.
+fn sides_of_equalities(
+    left: &[Expr],
+    right: &[Expr],
+    context: &dyn Context,
+) -> Option<(Vec<Expr>, Vec<Expr>)> {
+    let sides = |(left, right): (&Expr, &Expr)| match Expr::binary(
+        "=",
+        left.clone(),
+        right.clone(),
+        context,
+    )
+    .ok()?
+    .kind
+    {
+        ExprKind::Compare {
+            left: cast, right, ..
+        } if !left.ty.is_record() => Some((*cast, *right)),
+        _ => None,
+    };
+    left.iter().zip(right).map(sides).collect()
+}
+
+/// One comparison of two rows, made from those of their fields, if these are all plain.
+fn row_order(comparison: Comparison, tests: Vec<Expr>) -> Option<Expr> {
+    let pairs = tests.into_iter().map(|test| match test.kind {
+        ExprKind::Compare { left, right, .. } => Some((*left, *right)),
+        _ => None,
+    });
+    let (left, right) = pairs.collect::<Option<_>>()?;
+    let kind = ExprKind::RowOrder {
+        comparison,
+        left,
+        right,
+    };
+    Some(Expr::new(kind, Type::BOOL))
 }

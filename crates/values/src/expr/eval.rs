@@ -60,6 +60,7 @@ impl Expr {
             | Is { .. }
             | Distinct { .. }
             | InList { .. }
+            | RowOrder { .. }
             | Quantified { .. } => self.truth(row, context).map(Value::from),
             _ => self.eval_uncommon(row, context),
         }
@@ -343,6 +344,11 @@ impl Expr {
                 }
                 Some(left.try_cmp(&right)?.is_ne())
             }
+            ExprKind::RowOrder {
+                comparison,
+                left,
+                right,
+            } => row_order(left, right, row, context)?.map(|ordering| comparison.holds(ordering)),
             ExprKind::InList { operand, list } if operand.ty.is_record() => {
                 row_in_list(operand, list, row, context)?
             }
@@ -549,6 +555,23 @@ fn check_field(record: &Record, index: usize, expected: &Type) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// The order of the first pair of fields that are not equal, which is unknown if either is NULL.
+#[inline(never)]
+fn row_order(
+    left: &[Expr],
+    right: &[Expr],
+    row: &[Value],
+    context: &dyn Context,
+) -> Result<Option<Ordering>> {
+    for (left, right) in left.iter().zip(right) {
+        let ordering = compare(&left.eval(row, context)?, &right.eval(row, context)?)?;
+        if ordering != Some(Ordering::Equal) {
+            return Ok(ordering);
+        }
+    }
+    Ok(Some(Ordering::Equal))
 }
 
 /// `(a, b) IN ((c, d), ...)`, as `a = c AND b = d OR ...`. Each of `a` and `b` is evaluated when it is first needed.

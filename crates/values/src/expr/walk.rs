@@ -25,6 +25,10 @@ macro_rules! children {
                 children.extend([& $($mutable)? **left, right])
             }
             Quantified { operand, array, .. } => children.extend([& $($mutable)? **operand, array]),
+            RowOrder { left, right, .. } => {
+                children.extend(left);
+                children.extend(right);
+            }
             InList { operand, list } => {
                 children.push(operand);
                 children.extend(list);
