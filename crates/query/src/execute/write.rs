@@ -321,6 +321,8 @@ fn may_write_meanwhile(clause: &Clause) -> bool {
     let mut may_write = |part: &Expr| match &part.kind {
         ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
         ExprKind::Subquery { .. } => true,
+        // A domain's check may call one.
+        ExprKind::Cast { .. } => part.ty.as_domain().is_some(),
         _ => false,
     };
     let values = shared.iter().chain(columns).map(|(_, value)| value);

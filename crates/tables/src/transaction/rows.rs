@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use siding_store::{ColumnId, DotSet, Location, RowId, TableId};
-use siding_values::{Context, NoSession, Result, Value, Volatility};
+use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
 use super::{LockedRow, Transaction};
@@ -216,6 +216,15 @@ impl Transaction {
 
         let restored = reuse_large_values(&row.values, values, context)?;
         self.complete(table, Some(row), values, context)?;
+        if let Some(write) = self.own_write(table, row.id)
+            && Some(write.tick) != row.tick
+        {
+            // A function in a CHECK has written the row, and this write would replace that one.
+            bail!(
+                TRIGGERED_DATA_CHANGE_VIOLATION,
+                "tuple to be updated was already modified by an operation triggered by the current command"
+            );
+        }
         let change = Change {
             table,
             row: row.id,
