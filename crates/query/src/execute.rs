@@ -14,6 +14,7 @@ mod expand;
 mod gather;
 mod join;
 mod lock;
+mod look_up;
 mod measure;
 mod memo;
 mod scan;
@@ -237,6 +238,9 @@ impl<'p> Shared<'p> {
                     &pairs[0],
                     memory,
                 )),
+                Some(hash) if look_up::is_look_up(join, &node.inputs) => {
+                    Box::new(look_up::LookUp::new(input(1), join, hash, memory))
+                }
                 Some(hash) => Box::new(join::HashJoin::new(
                     [input(0), input(1)],
                     join,
