@@ -24,7 +24,9 @@ impl Sql {
         let plain = select.from.is_empty()
             && select.filter.is_none()
             && select.having.is_none()
-            && query.limit.is_none();
+            && select.group_by.is_empty()
+            && query.limit.is_none()
+            && query.offset.is_none();
         select
             .targets
             .first()
