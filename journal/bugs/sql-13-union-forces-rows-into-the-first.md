@@ -21,3 +21,5 @@ fields, and reading a field fails if it has not the first row's type. A hash tab
 never compare. A recursive term with other rows than its seed is bound again. Fields that differ only as `integer` and `bigint`, or `text` and `varchar`, compare
 by value, where PostgreSQL fails. See the cases `unlike_anonymous_rows_are_told_apart` and `unlike_anonymous_rows_are_refused`, and the script
 `queries/unlike_anonymous_rows`. The ordered keys cost time and memory, but only for columns of plain `record`.
+
+The ordered copy of a hash table's keys, by which unlike rows are found, was at first not charged to the statement's memory. It is now.

@@ -147,11 +147,14 @@ impl OrderedKeys {
         Ok(())
     }
 
+    /// The same, and then keeps the key, at the charge of `reservation`.
     #[inline]
-    pub fn add(&mut self, key: &[Value]) -> Result<()> {
+    pub fn add(&mut self, key: &[Value], reservation: &mut Reservation) -> Result<()> {
         self.check(key)?;
-        if let Some(keys) = &mut self.0 {
-            keys.insert(key.to_vec());
+        if let Some(keys) = &mut self.0
+            && keys.insert(key.to_vec())
+        {
+            reservation.grow(2 * size_of::<Vec<Value>>() + size_of_row(key))?;
         }
         Ok(())
     }
@@ -213,7 +216,7 @@ impl KeyTable {
         ) {
             Entry::Occupied(known) => Ok((*known.get(), false)),
             Entry::Vacant(place) => {
-                ordered.add(key)?;
+                ordered.add(key, &mut keys.reservation)?;
                 place.insert(keys.len());
                 keys.push(key.iter().cloned())?;
                 Ok((keys.len() - 1, true))

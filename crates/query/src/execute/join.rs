@@ -338,7 +338,7 @@ impl<'p> HashJoin<'p> {
                 .filter(|row| *row != NONE);
             let row =
                 row.ok_or_else(|| error!(PROGRAM_LIMIT_EXCEEDED, "too many rows for a hash join"))?;
-            table.ordered.add(&self.key)?;
+            table.ordered.add(&self.key, &mut self.reservation)?;
             let hash = table.hasher.hash_one(&self.key[..]) as u32;
             let is_same = |chain: &Chain| {
                 chain.hash == hash
