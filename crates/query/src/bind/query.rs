@@ -8,7 +8,7 @@ use siding_values::{Expr, Result, Type, bail, common_type, error};
 use super::call::{check_equality, sort_key};
 use super::scope::{Column, Item, Place};
 use super::{Binder, Output, at};
-use crate::plan::{Limit, Node, Slot, SortKey, Step, Values};
+use crate::plan::{Limit, Node, Slot, SortKey, Step, Values, reads_any};
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Output> {
@@ -47,6 +47,14 @@ impl Binder<'_> {
                 row[position] = value.coerce_to_common(&ty, self)?;
             }
             columns.push(self.new_column("*VALUES*", &format!("column{}", position + 1), ty));
+        }
+        // `LATERAL (VALUES (note::int))` is a select list, whose columns are computed where they are used.
+        if let [row] = &mut rows[..]
+            && row.iter().any(|value| reads_any(value, |_| true))
+        {
+            let assignments = slots_of(&columns).into_iter().zip(row.drain(..)).collect();
+            let node = Node::leaf(Step::Unit).project(assignments);
+            return Ok(Output { node, columns });
         }
         Ok(Output {
             node: Node::leaf(Step::Values(Values {

@@ -1,6 +1,7 @@
 //! Binding WITH clauses, and references to their queries.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use siding_syntax::ast::{self, DataStatement, QueryBody, SetOperator};
 use siding_syntax::visit::{Visitor, walk_source};
@@ -8,8 +9,8 @@ use siding_values::{Field, Result, Text, Type, bail};
 
 use super::call::check_equality;
 use super::query::{shared_type, slots_of};
-use super::scope::{Column, Item};
-use super::{Binder, Output, at};
+use super::scope::{Column, Item, Level};
+use super::{Binder, COPY_ALLOWANCE, Output, at};
 use crate::plan::{CommonScan, CommonTable, JoinKind, Node, Slot, Step};
 
 /// A query that a WITH clause has named.
@@ -23,6 +24,8 @@ pub struct NamedQuery {
     added: usize,
     /// Those columns, as that term reads them.
     trail: Vec<Column>,
+    /// Its text, if it is NOT MATERIALIZED and can be. Each reference but the first then binds that again.
+    repeatable: Option<Rc<ast::CommonTable>>,
 }
 
 impl NamedQuery {
@@ -34,6 +37,7 @@ impl NamedQuery {
             references: 0,
             added: 0,
             trail: Vec::new(),
+            repeatable: None,
         }
     }
 }
@@ -112,16 +116,49 @@ impl Binder<'_> {
             },
             false => Meaning::NoRows,
         };
+        let is_repeatable = inline && !recursive && table.materialized == Some(false);
         self.common_tables.push(Some(CommonTable {
             name: name.clone(),
             node,
             slots: slots_of(&columns),
             inline,
         }));
-        self.level()
-            .named_queries
-            .push(NamedQuery::new(name, meaning, columns));
+        self.level().named_queries.push(NamedQuery {
+            repeatable: is_repeatable.then(|| Rc::new(table.clone())),
+            ..NamedQuery::new(name, meaning, columns)
+        });
         Ok(())
+    }
+
+    /// Binds a query that is NOT MATERIALIZED once more, with only that in sight which was where it is defined.
+    fn bind_again(&mut self, table: &ast::CommonTable, alias: &str) -> Result<(Node, Item)> {
+        let DataStatement::Query(query) = &table.statement else {
+            unreachable!("a write is never inlined");
+        };
+        let place_in = |level: &Level| {
+            level
+                .named_queries
+                .iter()
+                .position(|it| it.name == table.name.as_str())
+        };
+        let mut levels = self.levels.iter().enumerate().rev();
+        let (depth, place) = levels
+            .find_map(|(depth, level)| Some((depth, place_in(level)?)))
+            .expect("the query is in sight");
+        let inner_levels = self.levels.split_off(depth + 1);
+        let later_queries = self.level().named_queries.split_off(place);
+        let item_count = self.level().items.len();
+        let first_visible = std::mem::replace(&mut self.level().first_visible, item_count);
+        let was_repeated = std::mem::replace(&mut self.in_repeated_view, true);
+        let output = self.query(query)?;
+        self.in_repeated_view = was_repeated;
+        self.level().first_visible = first_visible;
+        self.level().named_queries.extend(later_queries);
+        self.levels.extend(inner_levels);
+
+        let Output { node, mut columns } = self.put_in_slots(output, alias)?;
+        rename(&mut columns, &table.columns, "WITH query", &table.name)?;
+        Ok((node, Item::new(alias, columns)))
     }
 
     fn restart_slot(&mut self) -> Slot {
@@ -268,6 +305,14 @@ impl Binder<'_> {
             return Ok(None);
         };
         named.references += 1;
+        // Such queries may double at each level. Rather than be refused for that, the statement shares their rows.
+        let has_room = self.copies_left.get() > COPY_ALLOWANCE / 10 * 9;
+        if let Some(table) = named.repeatable.clone()
+            && named.references > 1
+            && has_room
+        {
+            return self.bind_again(&table, alias).map(Some);
+        }
         let NamedQuery {
             name,
             meaning,

@@ -15,7 +15,7 @@ use siding_values::{Body, Expr, ExprKind, Test, Text, Type};
 use super::conditions::is_null_then;
 use super::{Planner, SUBSTITUTION_LIMIT};
 use crate::plan::{
-    Join, JoinKind, Node, Recheck, Slot, SlotInfo, Slots, Step, reads_any, substitute,
+    Join, JoinKind, Node, Recheck, Slot, SlotInfo, Slots, Step, Subquery, reads_any, substitute,
 };
 
 /// How many parts a plan may gain by copies of columns that are larger than [`SUBSTITUTION_LIMIT`].
@@ -23,6 +23,9 @@ const COPY_LIMIT: usize = 20_000;
 
 /// How deep such a column may be. Every pass over it is recursive.
 const DEPTH_LIMIT: usize = 1000;
+
+/// What a copy of a subquery counts as, besides its parts. Each has a frame of all slots.
+const SUBQUERY_WEIGHT: usize = 50;
 
 /// Slots that a node no longer writes, each with the expression that its readers must use instead.
 type Deferred = Vec<(Slot, Expr)>;
@@ -56,6 +59,58 @@ impl Planner<'_> {
     pub(super) fn defer_in_common_table(&self, node: &mut Node, slots: &mut AllSlots) {
         self.count_uses(node, &[]);
         self.defer_within(node, slots);
+    }
+
+    /// Defers a subquery's arguments, which are evaluated before it starts, as far as their uses within it.
+    ///
+    /// `(SELECT v.number WHERE v.kind = 'num')` has the argument `value::int`. This gives a copy of the subquery that
+    /// has the cast in it, and makes `value` the argument.
+    pub(super) fn defer_into_subquery(
+        &self,
+        id: usize,
+        arguments: &mut Vec<Expr>,
+        slots: &mut AllSlots,
+    ) -> Option<Subquery> {
+        let original = self.subquery(id);
+        let passed_on = outer_slots_of_common_tables(&original.node);
+        let is_movable = |slot: Slot, argument: &Expr| {
+            argument.as_column().is_none()
+                && reads_any(argument, |_| true)
+                && !passed_on.contains(&slot)
+                && !self.is_volatile(argument)
+                && !self.needs_an_attachment(argument)
+        };
+        let (mut moved, mut kept): (Deferred, Deferred) = (original.outer.iter().copied())
+            .zip(arguments.iter().cloned())
+            .partition(|(slot, argument)| is_movable(*slot, argument));
+        if moved.is_empty() {
+            return None;
+        }
+        let copied = self.copied.get() + SUBQUERY_WEIGHT + size_with(original, &moved);
+        if copied > COPY_LIMIT {
+            return None;
+        }
+        self.copied.set(copied);
+
+        // What the moved arguments read is passed in new slots, since the subquery may use the old ones itself.
+        let mut renamed = BTreeMap::new();
+        for (_, argument) in &mut moved {
+            argument.map_columns(|read| {
+                *renamed.entry(read).or_insert_with(|| {
+                    let ty = slots[read].ty.clone();
+                    let (slot, _) = add_slot(slots, read, "", &ty);
+                    kept.push((slot, Expr::column(read, ty)));
+                    slot
+                })
+            });
+        }
+        let mut copy = original.clone();
+        substitute_throughout(&mut copy.node, &moved);
+        substitute(&mut copy.result, &moved);
+        let operands = arguments.split_off(original.outer.len());
+        (copy.outer, *arguments) = kept.into_iter().unzip();
+        arguments.extend(operands);
+        Some(copy)
     }
 
     /// Defers columns within a node whose slots are read directly.
@@ -125,13 +180,7 @@ impl Planner<'_> {
             compute_unless_strict(left, &mut deferred);
         }
         if !deferred.is_empty() {
-            // A query of WITH is given its outer values by their slots.
-            let mut passed_on = Slots::new();
-            right.walk(&mut |node| {
-                if let Step::Common(scan) = &node.step {
-                    passed_on.extend(&scan.outer);
-                }
-            });
+            let passed_on = outer_slots_of_common_tables(right);
             compute_some(left, &mut deferred, |slot, _| passed_on.contains(&slot));
             substitute_throughout(right, &deferred);
         }
@@ -192,7 +241,8 @@ impl Planner<'_> {
 
     /// Whether an expression can be given up halfway, and needs nothing from a peer.
     ///
-    /// Giving up undoes writes and locks, and those of a query of WITH may have been made for its other readers.
+    /// Giving up undoes writes and locks, and those of a query of WITH may have been made for its other readers. Nor
+    /// could those go on with a query in which a function was stopped before an effect.
     fn may_attempt(&self, expr: &Expr) -> bool {
         let (mut exprs, mut nodes) = (vec![expr], Vec::<&Node>::new());
         let (mut subqueries, mut common_tables) = (BTreeSet::new(), BTreeSet::new());
@@ -213,7 +263,11 @@ impl Planner<'_> {
                 match &node.step {
                     Step::Lock(_) | Step::Write(_) => return false,
                     Step::Common(scan) if common_tables.insert(scan.id) => {
-                        nodes.push(&self.common_table(scan.id).node)
+                        let table = &self.common_table(scan.id).node;
+                        if self.calls_users_function(table) {
+                            return false;
+                        }
+                        nodes.push(table)
                     }
                     _ => {}
                 }
@@ -223,6 +277,27 @@ impl Planner<'_> {
                 return true;
             }
         }
+    }
+
+    /// Whether a tree or one of its subqueries may call a function of the user's.
+    fn calls_users_function(&self, root: &Node) -> bool {
+        let mut calls = false;
+        root.walk(&mut |node| {
+            node.step
+                .for_each_expression(&mut |expr| calls = calls || self.reaches_users_function(expr))
+        });
+        calls
+    }
+
+    fn reaches_users_function(&self, expr: &Expr) -> bool {
+        expr.any(&mut |part| match part.kind {
+            ExprKind::Subquery { id, .. } => {
+                let subquery = self.subquery(id);
+                self.calls_users_function(&subquery.node)
+                    || self.reaches_users_function(&subquery.result)
+            }
+            _ => is_users_call(part),
+        })
     }
 
     /// Whether a column reads a row that may turn out to have changed when it is locked, which is after the attempt.
@@ -300,6 +375,37 @@ fn add_changing(recheck: &[Recheck], column: Slot, changing: &mut Slots) {
     }
 }
 
+/// A query of WITH is given its outer values by their slots, so those must be written.
+fn outer_slots_of_common_tables(node: &Node) -> Slots {
+    let mut slots = Slots::new();
+    node.walk(&mut |node| {
+        if let Step::Common(scan) = &node.step {
+            slots.extend(&scan.outer);
+        }
+    });
+    slots
+}
+
+/// How many parts a subquery has once some slots are replaced with their expressions.
+fn size_with(subquery: &Subquery, deferred: &Deferred) -> usize {
+    let sizes: BTreeMap<Slot, usize> = deferred
+        .iter()
+        .map(|(slot, expr)| (*slot, expr.size()))
+        .collect();
+    let mut size = 0;
+    let mut count = |expr: &Expr| {
+        expr.walk(&mut |part| match part.kind {
+            ExprKind::Column(slot) => size += sizes.get(&slot).unwrap_or(&1),
+            _ => size += 1,
+        })
+    };
+    count(&subquery.result);
+    subquery
+        .node
+        .walk(&mut |node| node.step.for_each_expression(&mut count));
+    size
+}
+
 fn depth(expr: &Expr) -> usize {
     1 + expr.children().into_iter().map(depth).max().unwrap_or(0)
 }
@@ -321,13 +427,19 @@ fn add_slot(slots: &mut AllSlots, named_as: Slot, suffix: &str, ty: &Type) -> (S
     (slot, Expr::column(slot, ty.clone()))
 }
 
+/// Whether one part of an expression may itself call a function of the user's, as a domain's check may.
+fn is_users_call(part: &Expr) -> bool {
+    match &part.kind {
+        ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
+        ExprKind::Cast { .. } => part.ty.as_domain().is_some(),
+        _ => false,
+    }
+}
+
 fn attempted(expr: Expr) -> Expr {
     let ty = expr.ty.clone();
-    let runs_statements = expr.any(&mut |part| match &part.kind {
-        ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
-        ExprKind::Subquery { .. } => true,
-        _ => false,
-    });
+    let runs_statements =
+        expr.any(&mut |part| is_users_call(part) || matches!(part.kind, ExprKind::Subquery { .. }));
     let kind = ExprKind::Attempt {
         operand: Box::new(expr),
         runs_statements,

@@ -9,23 +9,15 @@ use siding_values::{Expr, ExprKind};
 
 use super::parallel::WORK_MIN;
 use super::{Planner, fetch};
-use crate::plan::{Node, Plan, Slot, Slots, Step, SubqueryKind, add_reads};
+use crate::plan::{Node, Plan, Slot, SlotInfo, Slots, Step, Subquery, SubqueryKind, add_reads};
 
 /// The queries that have frames of their own, and that are yet to be pruned.
 #[derive(Default)]
 struct Pending {
     subqueries: Vec<usize>,
+    /// The copies that [`Planner::defer_into_subquery`] has made. Their ids follow the binder's.
+    copies: Vec<Subquery>,
     common_tables: Vec<usize>,
-}
-
-impl Pending {
-    fn note(&mut self, expr: &Expr) {
-        expr.walk(&mut |part| {
-            if let ExprKind::Subquery { id, .. } = part.kind {
-                self.subqueries.push(id);
-            }
-        });
-    }
 }
 
 impl Planner<'_> {
@@ -49,10 +41,23 @@ impl Planner<'_> {
         self.defer_into(&mut plan.root, &mut plan.outputs, false, &mut plan.slots);
         share_out(&mut plan.root, &mut plan.slots);
         self.prune_under(&mut plan.root, &plan.outputs, &mut pending);
+        self.note_subqueries(
+            &mut plan.root,
+            &mut plan.outputs,
+            &mut plan.slots,
+            &mut pending,
+        );
         loop {
             if let Some(id) = pending.subqueries.pop() {
+                let first_copy = self.bound.subqueries.len();
+                plan.subqueries
+                    .resize(first_copy + pending.copies.len(), None);
                 if plan.subqueries[id].is_none() {
-                    let subquery = plan.subqueries[id].insert(self.subquery(id).clone());
+                    let subquery = match id.checked_sub(first_copy) {
+                        Some(place) => &pending.copies[place],
+                        None => self.subquery(id),
+                    };
+                    let subquery = plan.subqueries[id].insert(subquery.clone());
                     self.defer_into(
                         &mut subquery.node,
                         std::slice::from_mut(&mut subquery.result),
@@ -68,6 +73,8 @@ impl Planner<'_> {
                         std::slice::from_ref(&subquery.result),
                         &mut pending,
                     );
+                    let result = std::slice::from_mut(&mut subquery.result);
+                    self.note_subqueries(&mut subquery.node, result, &mut plan.slots, &mut pending);
                 }
             } else if let Some(id) = pending.common_tables.pop() {
                 if plan.common_tables[id].is_none() {
@@ -79,6 +86,7 @@ impl Planner<'_> {
                         table.slots.iter().copied().collect(),
                         &mut pending,
                     );
+                    self.note_subqueries(&mut table.node, &mut [], &mut plan.slots, &mut pending);
                 }
             } else {
                 return;
@@ -86,13 +94,49 @@ impl Planner<'_> {
         }
     }
 
+    /// Lists the subqueries of a tree. This comes last, since no other pass knows the ids of copies.
+    fn note_subqueries(
+        &self,
+        node: &mut Node,
+        outputs: &mut [Expr],
+        slots: &mut Arc<Vec<SlotInfo>>,
+        pending: &mut Pending,
+    ) {
+        if self.bound.subqueries.is_empty() {
+            return;
+        }
+        for output in outputs {
+            self.note_subqueries_in(output, slots, pending);
+        }
+        node.step
+            .for_each_expression_mut(&mut |expr| self.note_subqueries_in(expr, slots, pending));
+        for input in &mut node.inputs {
+            self.note_subqueries(input, &mut [], slots, pending);
+        }
+    }
+
+    fn note_subqueries_in(
+        &self,
+        expr: &mut Expr,
+        slots: &mut Arc<Vec<SlotInfo>>,
+        pending: &mut Pending,
+    ) {
+        if let ExprKind::Subquery { id, arguments } = &mut expr.kind {
+            if let Some(copy) = self.defer_into_subquery(*id, arguments, slots) {
+                *id = self.bound.subqueries.len() + pending.copies.len();
+                pending.copies.push(copy);
+            }
+            pending.subqueries.push(*id);
+        }
+        for child in expr.children_mut() {
+            self.note_subqueries_in(child, slots, pending);
+        }
+    }
+
     fn prune_under(&self, node: &mut Node, outputs: &[Expr], pending: &mut Pending) {
         let mut needed = Slots::new();
         for output in outputs {
             add_reads(output, &mut needed);
-            if !self.bound.subqueries.is_empty() {
-                pending.note(output);
-            }
         }
         self.prune(node, needed, pending);
     }
@@ -144,6 +188,14 @@ impl Planner<'_> {
                 aggregate.dependents.retain(|slot| needed.contains(slot));
             }
             Step::Window(window) => {
+                window.calls.retain(|call| {
+                    let mut inputs = call.function.arguments.iter().chain(&call.filter);
+                    needed.contains(&call.slot) || inputs.any(|it| self.is_volatile(it))
+                });
+                if window.calls.is_empty() {
+                    *node = node.inputs[0].take();
+                    return self.prune(node, needed, pending);
+                }
                 window
                     .expressions()
                     .into_iter()
@@ -165,10 +217,6 @@ impl Planner<'_> {
             _ => {}
         }
         node.step.add_reads(&mut needed);
-        if !self.bound.subqueries.is_empty() {
-            node.step
-                .for_each_expression(&mut |expr| pending.note(expr));
-        }
         match (&mut node.step, node.inputs.as_mut_slice()) {
             (Step::Join(join), [left, right]) => {
                 self.prune(right, needed.clone(), pending);

@@ -87,9 +87,23 @@ fn inline(node: &mut Node, tables: &mut [Option<CommonTable>]) {
 fn fold(expr: &mut Expr, context: &dyn Context) {
     if !matches!(expr.kind, ExprKind::Column(_) | ExprKind::Constant(_)) {
         expr.fold_constants(context);
+        expr.walk_mut(&mut pick_field);
         if has_subquery(expr) {
             expr.walk_mut(&mut drop_dead_subqueries);
         }
+    }
+}
+
+/// Reads a field of a subquery's whole row from its own slot, so that the other columns need not be computed.
+fn pick_field(expr: &mut Expr) {
+    if let ExprKind::Field { record, index } = &expr.kind
+        && let ExprKind::Row(fields) = &record.kind
+        && fields
+            .iter()
+            .all(|field| matches!(field.kind, ExprKind::Column(_)))
+        && let Some(field) = fields.get(*index).filter(|field| field.ty == expr.ty)
+    {
+        *expr = field.clone();
     }
 }
 
@@ -202,7 +216,17 @@ fn rewrite(
                     left.join(kind, right, conditions)
                 });
         }
-        Step::Join(join) => tidy(&mut join.conditions),
+        Step::Join(join) => {
+            tidy(&mut join.conditions);
+            // `LEFT JOIN LATERAL (SELECT ...) ON true` makes no row up, so its columns can be computed above it.
+            let always_holds = |it: &Expr| it.as_constant().is_some_and(Value::is_true);
+            if join.kind == JoinKind::Left
+                && join.conditions.iter().all(always_holds)
+                && is_select_list(&node.inputs[1])
+            {
+                join.kind = JoinKind::Inner;
+            }
+        }
         Step::Project(assignments) => assignments.iter_mut().for_each(|(_, expr)| fold(expr)),
         Step::Sort(sort) => sort.keys.iter_mut().for_each(|key| fold(&mut key.expr)),
         Step::Limit(limit) => limit
@@ -236,6 +260,14 @@ fn rewrite(
         .map(|input| input.height)
         .max()
         .unwrap_or(0);
+}
+
+/// Whether a node only computes values, and so has exactly one row.
+fn is_select_list(node: &Node) -> bool {
+    match node.step {
+        Step::Project(_) => is_select_list(&node.inputs[0]),
+        _ => matches!(node.step, Step::Unit),
+    }
 }
 
 /// The join that does what a condition does, if the condition is a subquery of the right kind.
