@@ -27,6 +27,9 @@ pub fn library() -> &'static Library {
 
 pub fn runner<'a>(call: &Call<'a>) -> Result<&'a Runner> {
     let runner: &Runner = call.host()?;
+    if call.function.volatility == siding_values::Volatility::Volatile {
+        runner.check_not_attempting()?;
+    }
     if runner.is_guarded && call.function.schema == "siding" {
         runner.check_unguarded(format_args!("call siding.{}()", call.function.name))?;
     }

@@ -80,6 +80,12 @@ pub struct Runner {
     pub is_guarded: bool,
     /// Set if it has no client, and then in the place of its connection's interrupt.
     pub step_limit: Option<StepLimit>,
+    /// The `depth` at which the outermost call of [`Context::undoing_on_error`] was made, if one is under way.
+    depth_of_attempt: Cell<Option<usize>>,
+    /// Whether the innermost of those calls has been stopped by [`Self::check_not_attempting`]. No handler catches that.
+    pub attempt_was_stopped: Cell<bool>,
+    /// Whether one was stopped or failed slowly in the client's current statement. Then no more are made.
+    pub has_given_up_attempts: Cell<bool>,
     started_at: Cell<i64>,
     stack_base: usize,
     id: Cell<Option<i64>>,
@@ -130,6 +136,9 @@ impl Runner {
             confinement: None,
             is_guarded: false,
             step_limit: None,
+            depth_of_attempt: Cell::new(None),
+            attempt_was_stopped: Cell::new(false),
+            has_given_up_attempts: Cell::new(false),
             started_at: Cell::new(now),
             stack_base: stack_position(),
             id: Cell::new(None),
@@ -288,8 +297,19 @@ impl Runner {
         Ok(())
     }
 
+    /// Comes before anything that has an effect. An attempt must have none: it may be repeated, and is also made for
+    /// rows that the query then leaves out.
+    pub fn check_not_attempting(&self) -> Result<()> {
+        if self.depth_of_attempt.get().is_some() {
+            self.attempt_was_stopped.set(true);
+            bail!(QUERY_CANCELED, "an attempt cannot have effects");
+        }
+        Ok(())
+    }
+
     /// Fails unless this transaction, this function and this role may all write.
     pub fn check_may_write(&self, command: &str) -> Result<()> {
+        self.check_not_attempting()?;
         if self.in_stable_function.get() {
             bail!(
                 FEATURE_NOT_SUPPORTED,

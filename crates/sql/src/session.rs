@@ -252,6 +252,7 @@ impl Session {
             .runner
             .get_or_insert_with(|| Runner::begin(&self.state, now));
         runner.statement_started_at.set(now);
+        runner.has_given_up_attempts.set(false);
         runner.forget_snapshot();
         let deadline = runner
             .values()

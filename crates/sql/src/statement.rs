@@ -411,6 +411,9 @@ impl Runner {
                 self.transaction.note_write_attempt(table);
             }
         }
+        if plan.writes_or_locks() {
+            self.check_not_attempting()?;
+        }
         // A read-only transaction may write to a temporary table, but a stable function may not.
         let is_restricted =
             plan.writes() || (self.in_stable_function.get() && plan.writes_or_locks());

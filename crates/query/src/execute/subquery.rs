@@ -3,7 +3,7 @@
 //! A subquery remembers its last result and the outer values that gave it, so one that is not correlated runs once.
 //! `IN` remembers the rows instead, in a hash table if it can.
 
-use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, Value, bail};
+use siding_values::{Comparison, Context, Error, Expr, ExprKind, Result, SqlState, Value, bail};
 
 use super::buffer::{
     Buffer, KeyTable, Reservation, is_unchanged, looser, restore, saved, size_of_row,
@@ -20,15 +20,19 @@ pub struct Runner<'p> {
     has_run: bool,
     result: Option<Value>,
     kept: Option<Kept<'p>>,
+    /// The error that these outer values gave, whatever the operands. It may have been put off, and is not sought again.
+    failure: Option<Error>,
 }
 
 pub fn evaluate<'p>(run: &Run<'_, 'p>, id: usize, arguments: &[Value]) -> Result<Value> {
     crate::check_stack()?;
     let mut runner = run.shared.subqueries[id].borrow_mut();
     let outcome = evaluate_with(&mut runner, run, id, arguments);
-    if outcome.is_err() {
+    if outcome.is_err()
+        && let Some(runner) = &mut *runner
+    {
         // The error may be put off, and then operators that stopped halfway must not be used for the next row.
-        *runner = None;
+        runner.operator = run.shared.operator(&runner.subquery.node);
     }
     outcome
 }
@@ -50,7 +54,11 @@ fn evaluate_with<'p>(
         && (outer.is_empty() || !subquery.volatile);
     if !is_repeat {
         (runner.result, runner.kept, runner.has_run) = (None, None, true);
+        runner.failure = None;
         restore(&mut runner.frame, &subquery.outer, outer);
+    }
+    if let Some(failure) = &runner.failure {
+        return Err(failure.clone());
     }
     restore(&mut runner.frame, &subquery.operands, operands);
     match &runner.result {
@@ -59,10 +67,19 @@ fn evaluate_with<'p>(
             runner.search_kept(run)
         }
         _ => {
-            let result = runner.compute(run)?;
-            Ok(runner.result.insert(result).clone())
+            let result = runner.compute(run);
+            if operands.is_empty() {
+                runner.failure = lasting_error(&result);
+            }
+            Ok(runner.result.insert(result?).clone())
         }
     }
+}
+
+/// The error that another run would give too. An attempt that was stopped before an effect looks like a cancel.
+fn lasting_error<T>(outcome: &Result<T>) -> Option<Error> {
+    let error = outcome.as_ref().err()?;
+    (error.state != SqlState::QUERY_CANCELED).then(|| error.clone())
 }
 
 impl<'p> Runner<'p> {
@@ -81,6 +98,7 @@ impl<'p> Runner<'p> {
             has_run: false,
             result: None,
             kept: None,
+            failure: None,
         })
     }
 
@@ -133,12 +151,11 @@ impl<'p> Runner<'p> {
     fn search_kept(&mut self, run: &Run<'_, 'p>) -> Result<Value> {
         let kept = match &mut self.kept {
             Some(kept) => kept,
-            None => self.kept.insert(Kept::collect(
-                self.subquery,
-                &mut self.operator,
-                &mut self.frame,
-                run,
-            )?),
+            None => {
+                let kept = Kept::collect(self.subquery, &mut self.operator, &mut self.frame, run);
+                self.failure = lasting_error(&kept);
+                self.kept.insert(kept?)
+            }
         };
         let mut candidates = 0..kept.rows.len();
         let mut unhashed = None;

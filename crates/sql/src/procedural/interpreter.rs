@@ -232,6 +232,7 @@ impl<'a> Frame<'a> {
         self.runner.is_atomic.set(was_atomic);
         let error = match outcome {
             Ok(flow) => return Ok(flow),
+            Err(error) if self.runner.attempt_was_stopped.get() => return Err(error),
             Err(error) => error,
         };
         let covers = |conditions: &Vec<Option<SqlState>>| {

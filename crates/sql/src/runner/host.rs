@@ -7,7 +7,9 @@ use siding_query::{Firing, Host, Relation};
 use siding_syntax::ast;
 use siding_tables::catalog::ScopeRule;
 use siding_tables::{Oid, Snapshot, Transaction};
-use siding_values::{Call, Context, EnumLabel, Function, Result, Settings, Type, Value, error};
+use siding_values::{
+    Call, Context, EnumLabel, Function, Result, Settings, SqlState, Type, Value, error,
+};
 
 use super::Runner;
 use crate::memory::LARGE_RESULT_BYTES;
@@ -68,8 +70,34 @@ impl Context for Runner {
     }
 
     fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {
+        let put_off = || error!(PROGRAM_LIMIT_EXCEEDED, "this cannot be attempted");
+        // An attempt may run its function twice before the real call. If a recursive function made attempts at each
+        // level, its time would grow exponentially. So deep ones fail at once, and are left until they are needed.
+        let (depth, outermost) = (self.depth.get(), self.depth_of_attempt.get());
+        let is_too_deep = outermost.is_some_and(|outermost| depth > outermost + 1);
+        if is_too_deep || self.has_given_up_attempts.get() {
+            return Err(put_off());
+        }
         let mark = self.mark();
-        work().inspect_err(|_| self.roll_back_to(&mark))
+        self.depth_of_attempt.set(outermost.or(Some(depth)));
+        let outer_was_stopped = self.attempt_was_stopped.replace(false);
+        let mut outcome = work();
+        self.depth_of_attempt.set(outermost);
+        if self.attempt_was_stopped.replace(outer_was_stopped) {
+            self.has_given_up_attempts.set(true);
+            outcome = Err(put_off());
+        }
+        if let Err(error) = &outcome {
+            self.roll_back_to(&mark);
+            // A lock's time-out and the stack's end take long to reach, and would be reached again for each row.
+            if matches!(
+                error.state,
+                SqlState::LOCK_NOT_AVAILABLE | SqlState::STATEMENT_TOO_COMPLEX
+            ) {
+                self.has_given_up_attempts.set(true);
+            }
+        }
+        outcome
     }
 
     fn host(&self) -> Option<&dyn Any> {
