@@ -31,7 +31,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use siding_tables::{Oid, Snapshot};
-use siding_values::{Context, Expr, Result, Value, error, load_row};
+use siding_values::{
+    Body, Category, Context, Error, Expr, ExprKind, Result, Value, Volatility, error, load_row,
+};
 
 use buffer::{Buffer, KeyTable, Memory};
 pub use effects::Loader;
@@ -306,12 +308,48 @@ impl<'p> Shared<'p> {
 /// Whether all conditions are true of the frame.
 #[inline]
 fn all_hold(conditions: &[Expr], frame: &[Value], run: &Run) -> Result<bool> {
-    for condition in conditions {
-        if !condition.test(frame, run)? {
-            return Ok(false);
+    for (position, condition) in conditions.iter().enumerate() {
+        match condition.test(frame, run) {
+            Ok(true) => {}
+            Ok(false) => return Ok(false),
+            Err(error) if is_guarded(&conditions[position..], &error, frame, run) => {
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
         }
     }
     Ok(true)
+}
+
+/// Whether the first condition's error is for a row that a cheaper one leaves out, as in `10 / n > 1 AND n <> 0`.
+/// PostgreSQL tests the cheaper one first.
+#[cold]
+fn is_guarded(conditions: &[Expr], error: &Error, frame: &[Value], run: &Run) -> bool {
+    let is_data_exception = error.state.as_str().starts_with("22");
+    let Some(cost) = plain_cost(&conditions[0]).filter(|_| is_data_exception) else {
+        return false;
+    };
+    conditions[1..].iter().any(|later| {
+        plain_cost(later).is_some_and(|it| it < cost) && matches!(later.test(frame, run), Ok(false))
+    })
+}
+
+/// How many operations a condition takes, if it is sure to have no effect.
+fn plain_cost(condition: &Expr) -> Option<usize> {
+    let (mut cost, mut is_plain) = (0, condition.volatility() != Volatility::Volatile);
+    condition.walk(&mut |part| match &part.kind {
+        ExprKind::Call { function, .. } if matches!(function.body, Body::Host) => is_plain = false,
+        ExprKind::Subquery { .. } => is_plain = false,
+        // Text is printed and read again.
+        ExprKind::Cast { operand, .. } if operand.ty.category() == Category::String => cost += 2,
+        ExprKind::Call { .. }
+        | ExprKind::Cast { .. }
+        | ExprKind::Compare { .. }
+        | ExprKind::InList { .. }
+        | ExprKind::Quantified { .. } => cost += 1,
+        _ => {}
+    });
+    is_plain.then_some(cost)
 }
 
 /// Replaces `values` with those of the expressions.
