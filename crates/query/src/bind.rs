@@ -124,6 +124,10 @@ impl Context for Binder<'_> {
         self.count_copies(expr.size())
     }
 
+    fn may_vary(&self, expr: &Expr) -> bool {
+        is_volatile(expr, &self.subqueries)
+    }
+
     fn infer_parameter(&self, index: usize, ty: &Type) -> Result<()> {
         let mut types = self.parameter_types.borrow_mut();
         let Some(known) = types.get_mut(index) else {

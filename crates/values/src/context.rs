@@ -142,6 +142,11 @@ pub trait Context {
         Ok(())
     }
 
+    /// Asked while binding: whether two copies of an expression may have different values. A binder knows its subqueries.
+    fn may_vary(&self, expr: &crate::Expr) -> bool {
+        expr.volatility() == crate::Volatility::Volatile
+    }
+
     /// Fails for an enum's label that this transaction added.
     fn check_label(&self, _label: &EnumLabel, _ty: &Type) -> Result<()> {
         Ok(())

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use super::{Comparison, Constant, Expr, ExprKind, LONG_LIST, Test};
-use crate::{
-    Coercion, Context, Result, Type, Value, Volatility, bail, builtins, common_type, error, resolve,
-};
+use crate::{Coercion, Context, Result, Type, Value, bail, builtins, common_type, error, resolve};
 
 /// A row IN a list is spelled out as comparisons, which indexes can serve, unless the row has over this many parts and
 /// its copies would have over [`LARGE_ROW_COPIES`].
@@ -510,7 +508,18 @@ fn compare_rows(
     mut pairs: Vec<(Expr, Expr)>,
     context: &dyn Context,
 ) -> Result<Expr> {
-    let compare = |comparison: Comparison, (left, right)| {
+    let compare = |comparison: Comparison, (left, right): (Expr, Expr)| {
+        // A row within a row is one value, in which NULLs are equal. Only if its fields are unlike is it taken apart.
+        if left.is_row()
+            && right.is_row()
+            && let Ok(test) = Expr::call(
+                comparison.symbol(),
+                vec![left.clone(), right.clone()],
+                context,
+            )
+        {
+            return Ok(test);
+        }
         Expr::binary(comparison.symbol(), left, right, context)
     };
     let Some(last) = pairs.pop() else {
@@ -534,10 +543,9 @@ fn compare_rows(
             });
         }
     };
-    let is_volatile = |field: &Expr| field.volatility() == Volatility::Volatile;
     if pairs
         .iter()
-        .any(|(left, right)| is_volatile(left) || is_volatile(right))
+        .any(|(left, right)| context.may_vary(left) || context.may_vary(right))
     {
         // Two copies of such a field could have different values.
         let fields = pairs.iter().chain([&last]).cloned();
