@@ -219,8 +219,12 @@ impl Binder<'_> {
         call: &mut Expr,
         definitions: &[(String, ast::TypeName)],
     ) -> Result<()> {
+        // The rows of `unnest(ARRAY[ROW(1)])` have known fields, but to PostgreSQL they are bare too.
+        let passes_rows_on = call.ty.is(&Type::RECORD)
+            && matches!(&call.kind, ExprKind::Call { function, .. } if function.result.is_polymorphic());
+        let is_bare = call.ty.is_record() && call.ty.fields().is_none();
         match (
-            call.ty.is_record() && call.ty.fields().is_none(),
+            is_bare || (passes_rows_on && !definitions.is_empty()),
             definitions.is_empty(),
         ) {
             (true, true) => {

@@ -17,6 +17,9 @@ impl Expr {
                 Ok(self)
             }
             _ if !can_coerce(&self.ty, ty, coercion) => Err(cannot_cast(&self.ty, ty)),
+            _ if coercion == Coercion::Implicit && self.ty.needs_assignment_to_fit(ty) => {
+                Err(cannot_cast(&self.ty, ty))
+            }
             ExprKind::Constant(literal) if self.ty.is_unknown() => {
                 // The modifier is left to a cast, which knows whether it may cut. Only an interval needs it now.
                 let base = ty.base();
@@ -221,6 +224,20 @@ impl Type {
             fields.push(Field::new(&field.name, ty));
         }
         Some(Type::new_record(fields))
+    }
+
+    /// Whether this is an anonymous row that only an assignment, which may round, fits into a composite type.
+    fn needs_assignment_to_fit(&self, composite: &Type) -> bool {
+        let (Some(own), Some(wanted)) = (self.fields(), composite.fields()) else {
+            return false;
+        };
+        let is_unfit = |(own, wanted): (&Field, &Field)| {
+            !can_coerce(&own.ty, &wanted.ty, Coercion::Implicit)
+                || own.ty.needs_assignment_to_fit(&wanted.ty)
+        };
+        self.is(&Type::RECORD)
+            && !composite.is(&Type::RECORD)
+            && own.iter().zip(wanted).any(is_unfit)
     }
 
     fn has_field_types_of(&self, other: &Type) -> bool {
