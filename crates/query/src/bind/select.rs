@@ -105,10 +105,25 @@ impl Binder<'_> {
                 .collect::<Vec<_>>(),
         );
         node = self.lock(node, &query.locking)?;
+        if query.offset.is_some() {
+            node = self.compute_volatile_columns(node, &mut clauses.columns);
+        }
         Ok(Output {
             node: self.limit(node, query, &clauses.order)?,
             columns: clauses.columns,
         })
+    }
+
+    /// As in PostgreSQL, the rows that OFFSET skips have their effects too.
+    fn compute_volatile_columns(&mut self, node: Node, columns: &mut [Column]) -> Node {
+        let mut assignments = Vec::new();
+        for column in columns {
+            if is_volatile(&column.expr, &self.subqueries) {
+                let slot = self.new_slot("", "", column.expr.ty.clone());
+                assignments.push((slot, std::mem::replace(&mut column.expr, self.read(slot))));
+            }
+        }
+        node.project(assignments)
     }
 
     /// Two columns that both say `random()` are two values, but all later steps find a column by its expression.
@@ -169,8 +184,19 @@ impl Binder<'_> {
     pub(super) fn expand_sets(&mut self, mut node: Node, expressions: &mut [&mut Expr]) -> Node {
         loop {
             let mut calls: Vec<SetCall> = Vec::new();
+            // Volatile calls are shared only where a whole expression is repeated, as a column is by ORDER BY.
+            let mut volatile: Vec<(Expr, Expr)> = Vec::new();
             for expr in expressions.iter_mut() {
+                if !expr.any(&mut is_set_call) {
+                    continue;
+                }
+                if let Some((_, after)) = volatile.iter().find(|(before, _)| before == &**expr) {
+                    **expr = after.clone();
+                    continue;
+                }
+                let before = is_volatile(expr, &self.subqueries).then(|| expr.clone());
                 self.take_innermost_sets(expr, &mut calls);
+                volatile.extend(before.map(|before| (before, expr.clone())));
             }
             if calls.is_empty() {
                 return node;
@@ -193,7 +219,7 @@ impl Binder<'_> {
         }
         let slot = calls
             .iter()
-            .find(|known| known.call == *expr)
+            .find(|known| known.call == *expr && !is_volatile(expr, &self.subqueries))
             .map(|known| known.slots[0])
             .unwrap_or_else(|| {
                 let slot = self.new_slot("", "", expr.ty.clone());
