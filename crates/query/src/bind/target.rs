@@ -424,8 +424,17 @@ impl Binder<'_> {
         (fields, subscripts): Part,
         value: Expr,
     ) -> Result<Expr> {
+        let ty = before.ty.clone();
+        // Another part has just been assigned. A domain is checked only once they all are.
+        let before = match before.kind {
+            ExprKind::Cast { operand, .. }
+                if ty.as_domain().is_some() && operand.ty.is(ty.base()) =>
+            {
+                *operand
+            }
+            kind => Expr::new(kind, before.ty),
+        };
         if let [field, deeper @ ..] = fields {
-            let ty = before.ty.clone();
             if ty.fields().is_none() {
                 bail!(
                     DATATYPE_MISMATCH,
@@ -449,12 +458,11 @@ impl Binder<'_> {
             );
         }
         if subscripts.is_empty() {
-            return value.assign_to(name, &before.ty, self);
+            return value.assign_to(name, &ty, self);
         }
         let subscripts = self.placed(Place::plain("UPDATE"), |binder| {
             binder.subscripts(subscripts)
         })?;
-        let ty = before.ty.clone();
         before
             .assign_subscript(subscripts, value, self)?
             .coerce(&ty, Coercion::Assignment, self)
