@@ -16,3 +16,6 @@ error fails the statement. PostgreSQL has no such bound, and takes the memory.
 
 **Cost.** A column that is used several times is computed each time, and a sort or a hash table keeps its inputs in place of its value. Both are so in
 PostgreSQL. Sixty views that each use the column of the last twice took 2 ms a row with a bound of 50,000 parts, against 0.1 ms before.
+
+**Still open.** The bound above: the case `large_view_column_that_is_used_often_is_computed_early` is expected to fail. It gives an error, never a wrong row.
+Such a column could become a subquery that its uses share. That has not been tried. See also SQL-78 and SQL-79.

@@ -579,3 +579,71 @@ def stable_function_in_a_suspended_portal_and_at_bind(f):
             got += exchange((b"P", b"\0SELECT $1::current_count\0\0\0"), bind, (b"E", bytes(5)), one_row)
         f.expect(got == ["1", "2", "1", "3", "1"], f"snapshots: {got}")
         replies.close()
+
+
+@expected_failure
+@case("wrong", "ENGINE-6")
+def large_view_column_that_is_used_often_is_computed_early(f):
+    """A view's column of thousands of parts does not fail on a row for which nothing reads it, however often it is named."""
+    branches = " ".join(f"WHEN kind = {i} THEN value::int" for i in range(1000))
+    total = " + ".join(["number"] * 10)
+    session(f, "CREATE TABLE answers AS SELECT 1 AS kind, 'fine'::text AS value",
+            f"CREATE VIEW numbers AS SELECT kind, CASE {branches} END AS number FROM answers",
+            (f"SELECT CASE WHEN kind = 0 THEN {total} END FROM numbers", "NULL"))
+
+
+@expected_failure
+@case("wrong", "SQL-14")
+def wide_view_that_is_read_often_is_refused(f):
+    """A view of a thousand computed columns can be read two hundred times in one statement."""
+    columns = ", ".join(f"kind + {i} AS c{i}" for i in range(1000))
+    reads = " UNION ALL ".join(["SELECT c1 FROM wide"] * 200)
+    session(f, "CREATE TABLE answers AS SELECT 1 AS kind", f"CREATE VIEW wide AS SELECT {columns} FROM answers",
+            (f"SELECT count(*) FROM ({reads}) s", "200"))
+
+
+@expected_failure
+@case("wrong", "ENGINE-6")
+def view_column_in_a_correlated_with_query_is_computed_early(f):
+    """A view's column that a materialized query of WITH reads does not fail on a row for which that query has no rows."""
+    session(f, "CREATE TABLE answers AS SELECT 'text' AS kind, 'fine' AS value",
+            "CREATE VIEW numbers AS SELECT kind, value::int AS number FROM answers",
+            ("SELECT (WITH n AS MATERIALIZED (SELECT number WHERE kind = 'number') SELECT * FROM n) FROM numbers", "NULL"))
+
+
+@expected_failure
+@case("wrong", "SQL-34")
+def locking_the_documents_of_a_view_runs_out_of_memory(f):
+    """A join keeps the number that a view reads from a document, and not the document, also if its row is then locked."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        script(f, conn, "CREATE TABLE documents (id int, body text)",
+               *[f"INSERT INTO documents SELECT i, repeat(md5(i::text), 100) FROM generate_series({i}, {i + 9999}) i"
+                 for i in range(0, 70000, 10000)],
+               "CREATE VIEW sizes AS SELECT id, length(body) AS size FROM documents",
+               ("SELECT sum(size) FROM (SELECT a.size + b.size AS size FROM sizes a JOIN sizes b USING (id) FOR UPDATE) s", "448000000"))
+
+
+@case("crash", "SQL-83")
+def averages_of_long_numbers_escape_the_memory_limit(f):
+    """The sums that avg and the variances keep are counted."""
+    with connect(f.add("node", flags=SMALL).port) as conn:
+        query = "SELECT count(s) FROM (SELECT {}(1e20000 + i) s FROM generate_series(1, 40000) i GROUP BY i) q".format
+        script(f, conn, (query("avg"), "ERROR 53200"), (query("var_samp"), "ERROR 53200"))
+
+
+@case("stuck", "SQL-84")
+def hstore_operators_ignore_statement_timeout(f):
+    """Taking many keys from a large hstore takes no quadratic time."""
+    node = f.add("node")
+    node.run(["CREATE EXTENSION hstore"])
+    source = ("(SELECT hstore(array_agg(i::text), array_agg(''::text)) AS h, array_agg((-i)::text) AS keys "
+              "FROM generate_series(1, 300000) i) s")
+    with connect(node.port) as conn:
+        found, cpu = [], node.usage()[0]
+        sql = f"SELECT h - keys = h, h - hstore(keys, keys) = h, slice(h, keys) = '' FROM {source}"
+        thread = threading.Thread(target=lambda: found.append(outcome(conn, sql)))
+        thread.start()
+        until(lambda: found or node.usage()[0] > cpu + 30, 300)
+        f.expect(found == ["t|t|t"], f"answer: {found} after {node.usage()[0] - cpu:.0f} s of CPU time")
+        node.kill()
+        thread.join()

@@ -242,6 +242,10 @@ impl Accumulator for Average {
             sum => Ok(sum.as_float().map(|sum| sum / self.count as f64).into()),
         }
     }
+
+    fn memory_size(&self) -> usize {
+        32 + self.sum.memory_size()
+    }
 }
 
 struct Concatenation(Option<Vec<u8>>);

@@ -1,5 +1,7 @@
 //! The operators and functions of `hstore`.
 
+use std::collections::BTreeSet;
+
 use crate::hstore::{from_pairs, pairs};
 use crate::{Call, Json, Library, Result, Value, bail, error};
 
@@ -38,13 +40,16 @@ pub(super) fn declare(library: &mut Library) {
         keep(call, |(key, _)| key != call.text(1))
     });
     library.scalar("- delete(hstore, text[]) -> hstore", |call| {
-        keep(call, |pair| keys(call).all(|key| key != pair.0))
+        let unwanted: BTreeSet<_> = keys(call).collect();
+        keep(call, |(key, _)| !unwanted.contains(key))
     });
     library.scalar("- delete(hstore, hstore) -> hstore", |call| {
-        keep(call, |pair| pairs(call.jsonb(1)).all(|other| other != pair))
+        let unwanted: BTreeSet<_> = pairs(call.jsonb(1)).collect();
+        keep(call, |pair| !unwanted.contains(&pair))
     });
     library.scalar("slice(hstore, text[]) -> hstore", |call| {
-        keep(call, |pair| keys(call).any(|key| key == pair.0))
+        let wanted: BTreeSet<_> = keys(call).collect();
+        keep(call, |(key, _)| wanted.contains(key))
     });
     library.scalar("akeys(hstore) -> text[]", |call| {
         Ok(Value::array(pairs(call.jsonb(0)).map(|pair| pair.0)))
@@ -124,7 +129,10 @@ fn keys<'a>(call: &Call<'a>) -> impl Iterator<Item = &'a str> {
     call.array(1).elements().iter().filter_map(Value::as_str)
 }
 
-fn keep(call: &Call, is_kept: impl Fn((&str, Option<&str>)) -> bool) -> Result<Value> {
+fn keep<'a>(
+    call: &Call<'a>,
+    is_kept: impl Fn((&'a str, Option<&'a str>)) -> bool,
+) -> Result<Value> {
     Ok(from_pairs(
         pairs(call.jsonb(0)).filter(|pair| is_kept(*pair)),
     ))

@@ -143,6 +143,10 @@ impl<const SAMPLE: bool, const ROOT: bool> Accumulator for ExactSpread<SAMPLE, R
         }
         .into())
     }
+
+    fn memory_size(&self) -> usize {
+        size_of::<Self>() + self.sum.extra_size() + self.squares.extra_size()
+    }
 }
 
 /// The sums of the values, and of the products of their distances from the means. The first argument is `y`.
@@ -266,6 +270,10 @@ impl Accumulator for Hypothetical {
 
     fn finish(&self, _: &Call) -> Result<Value> {
         Ok((self.result)(self))
+    }
+
+    fn memory_size(&self) -> usize {
+        size_of::<Self>() + self.previous.iter().map(Value::memory_size).sum::<usize>()
     }
 }
 
