@@ -138,8 +138,8 @@ pub enum ExprKind {
     /// `(a, b) < (c, d)` and the like, with each field evaluated at most once. Pairs are as in `Compare`.
     RowOrder {
         comparison: Comparison,
-        left: Vec<Expr>,
-        right: Vec<Expr>,
+        left: Box<[Expr]>,
+        right: Box<[Expr]>,
     },
 }
 

@@ -230,7 +230,7 @@ impl Deparser<'_> {
                 left,
                 right,
             } => {
-                let (left, right) = (Expr::row(left.clone()), Expr::row(right.clone()));
+                let (left, right) = (Expr::row(left.to_vec()), Expr::row(right.to_vec()));
                 self.operator(comparison.symbol(), &left, &right)
             }
             ExprKind::Quantified {

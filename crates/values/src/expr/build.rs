@@ -594,11 +594,11 @@ fn row_order(comparison: Comparison, tests: Vec<Expr>) -> Option<Expr> {
         ExprKind::Compare { left, right, .. } => Some((*left, *right)),
         _ => None,
     });
-    let (left, right) = pairs.collect::<Option<_>>()?;
+    let (left, right): (Vec<_>, Vec<_>) = pairs.collect::<Option<_>>()?;
     let kind = ExprKind::RowOrder {
         comparison,
-        left,
-        right,
+        left: left.into(),
+        right: right.into(),
     };
     Some(Expr::new(kind, Type::BOOL))
 }
