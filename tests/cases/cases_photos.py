@@ -404,6 +404,22 @@ def late_attachments_of_a_moved_row_are_delivered_unless_overwritten(f):
     f.expect([read(depot, 1), read(depot, 2)] == [digest(5), digest(4)] and not listed(depot), f"kept: the depot lists {listed(depot)}")
 
 
+@case("stuck", "PHOTO-53")
+def author_never_evicts_what_was_replaced_in_another_scope(f):
+    """A tablet's rows leave it, and all photographs but one are removed where it cannot hear of that. It needs the room, and must let just those go."""
+    depot = f.add("depot", flags=PROMPT)
+    depot.run([TABLE, SCOPE, ATTACH])
+    tablet = f.add("tablet", [depot], (1,), ["--attachments-mb", "0", *PROMPT])
+    take(tablet, range(4))
+    f.require(until(lambda: delivered(tablet), 60), "set-up: the photographs were not delivered")
+    depot.run(["UPDATE photos SET region = 2", "UPDATE photos SET jpeg = NULL WHERE id > 0"])
+    f.sync()
+    tablet.stop()
+    tablet.start()
+    f.expect(until(lambda: len(files(tablet)) <= 1, 60), f"evicted: the tablet has {len(files(tablet))} files")
+    f.expect([jpeg(0)[:1000] in path.read_bytes() for path in files(tablet)] == [True], "kept: not the one that is still needed")
+
+
 @case("stuck", "PHOTO-14")
 def attachments_use_up_a_keepers_inodes(f):
     """A keeper goes on fetching small attachments until its file system has no inode left. It can then write nothing, nor take rows."""
