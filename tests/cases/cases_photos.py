@@ -420,6 +420,54 @@ def author_never_evicts_what_was_replaced_in_another_scope(f):
     f.expect([jpeg(0)[:1000] in path.read_bytes() for path in files(tablet)] == [True], "kept: not the one that is still needed")
 
 
+def cut_off_amid_values(f):
+    """A tablet is killed when a depot has its batch, which passes on a mate's row, and only some of its values."""
+    depot = f.add("depot", flags=PROMPT)
+    depot.run([TABLE, SCOPE])
+    mate = f.add("mate", [depot], (1,), PROMPT, start=False)
+    mate.sync_port, mate.invite = fleet.free_port(), depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    mate.start()
+    tablet = f.add("tablet", [depot, mate], (1,), PROMPT)
+    f.settle()
+    depot.stop()
+    take(mate, [0])
+    f.require(until(lambda: count(tablet), 60), f"converges: {errors(tablet)}")
+    mate.stop()
+    take(tablet, range(1, 41), MB)
+    tablet.rows("INSERT INTO photos SELECT n, 1, md5(n::text) FROM generate_series(100, 5000) n")
+    tablet.stop()
+    tablet.heal(Profile(4, 20, 0))
+    depot.start(), tablet.start()
+    f.require(until(lambda: len(files(depot)) >= 2, 60, 0.01), "set-up: no value came")
+    tablet.kill()
+    f.require(count(depot) == 0, "set-up: the batch was applied")
+    return depot, mate, tablet
+
+
+@case("promise", "PHOTO-54")
+def lost_tablets_unfinished_batch_keeps_a_deleted_value(f):
+    """The tablet is revoked, and the mate delivers its row itself. When that is deleted, its file must go."""
+    depot, mate, _ = cut_off_amid_values(f)
+    depot.rows("SELECT siding.revoke('tablet')")
+    mate.start()
+    f.require(until(lambda: read(depot, 0) == digest(0), 60), f"converges: {errors(mate)}")
+    depot.rows("DELETE FROM photos")
+    f.expect(until(lambda: not any(path.name.endswith("-200000") for path in files(depot)), 60), "freed: the file is still there")
+
+
+@case("held", "PHOTO-54")
+def revoked_tablets_unfinished_batch_comes_again_when_it_joins(f):
+    """The tablet turns up after all, and gets a new invite. All its rows must arrive, with their values."""
+    depot, _, tablet = cut_off_amid_values(f)
+    depot.rows("SELECT siding.revoke('tablet')")
+    depot.stop()
+    tablet.invite = depot.start().one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.heal(Profile(1000, 1, 0))
+    tablet.start()
+    f.require(until(lambda: count(depot, "jpeg IS NOT NULL") == 41, 120, 0.2), f"converges: {errors(tablet)}")
+    f.expect(all(read(depot, i) == digest(i, MB) for i in range(1, 41)), "kept: a value cannot be read")
+
+
 @case("stuck", "PHOTO-14")
 def attachments_use_up_a_keepers_inodes(f):
     """A keeper goes on fetching small attachments until its file system has no inode left. It can then write nothing, nor take rows."""

@@ -327,6 +327,7 @@ impl Replica {
         }
         let has_lapsed = |it: &Transfer| !it.is_applying() && it.has_lapsed(&*self.authority);
         unwanted.extend(view.transfers.select(has_lapsed));
+        unwanted.extend(view.transfers.select(|it| self.keeps_values_in_vain(it)));
         for transfer in view.transfers.iter() {
             if !transfer.is_overtaken
                 && view.is_overtaken(transfer)?
@@ -350,6 +351,19 @@ impl Replica {
         drop(inbox);
         *view = fresh;
         Ok(true)
+    }
+
+    /// Whether `transfer` keeps large values on the disk, and waits for more from a sender that has left the fleet.
+    /// If that node joins again, it sends the batch again.
+    fn keeps_values_in_vain(&self, transfer: &Transfer) -> bool {
+        let is_unfinished = transfer.is_interrupted() || transfer.lacks_blobs();
+        is_unfinished
+            && !transfer.requirements.blobs.is_empty()
+            && !transfer.manifest.is_passed_on()
+            && !self.blobs.has_live_link(transfer.peer)
+            // Before its first copy, a node knows of no member.
+            && self.authority.is_standing(&self.store.node())
+            && self.authority.has_left(&transfer.peer)
     }
 
     /// Shows the membership the changes to it that wait while a batch is held back. Says whether

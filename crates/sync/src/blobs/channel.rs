@@ -539,6 +539,13 @@ impl Drop for BlobChannel {
 }
 
 impl Exchange {
+    /// Whether `peer` is connected, and has not fallen silent.
+    pub(crate) fn has_live_link(&self, peer: NodeId) -> bool {
+        let state = self.state.lock();
+        let mut links = state.links.values();
+        links.any(|link| link.peer == peer && !link.is_silent)
+    }
+
     /// The scopes that a node is to hold: none, if it is a stranger.
     pub(crate) fn scopes_of(&self, peer: &NodeId) -> ScopeSet {
         match self.authority.rights(peer) {
