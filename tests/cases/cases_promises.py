@@ -104,6 +104,23 @@ def control_lost_transaction_of_one_scope_is_split_by_a_move(f):
     f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
+@case("wrong", "PROM-81")
+def tablet_stays_shut_out_on_the_word_of_an_emptied_depot(f):
+    """D53: a depot refuses a tablet, and loses its folder with the revocation. Once the tablet syncs with its replacement, it must not say that it is shut out."""
+    first = f.add("first")
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [second], (1,))
+    f.settle()
+    shut_out = lambda: tablet.one("SELECT shut_out FROM siding.nodes WHERE is_local")  # noqa: E731
+    second.cut()
+    second.rows("SELECT siding.revoke('tablet')")
+    f.require(until(lambda: "is shut out" in open(f"{tablet.dir}.log").read(), 60), "set-up: the tablet was not refused")
+    second.kill(), second.heal(), second.enrol()
+    tablet.stop(), tablet.start()
+    f.sync()
+    f.expect(until(lambda: not shut_out(), 20), f"member: the tablet is in sync, and says that {shut_out()}")
+
+
 def read_twice_across(f, migration):
     """A REPEATABLE READ transaction reads a table before and after a depot's transaction arrives. It may get 40001, and no other rows."""
     depot, tablet = f.pair(*LIMITS)

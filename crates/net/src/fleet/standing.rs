@@ -82,14 +82,20 @@ impl Node {
     }
 
     /// Drops a dismissal once its author syncs with this node again. Other peers prove nothing by
-    /// that, since they may not have heard yet.
+    /// that, since they may not have heard yet. A depot that has lost its folder never syncs again, so
+    /// its successor under that name counts too.
     pub fn review_dismissal(&self) -> Result<()> {
         let mut known = self.standing.dismissal.lock();
         let Some(dismissal) = *known else {
             return Ok(());
         };
-        let connection = self.peers.lock().connection_to(dismissal.by).cloned();
-        if connection.is_some_and(|connection| connection.status().caught_up) {
+        let name_of = |node| self.authority.member(node).map(|it| it.name.clone());
+        let speaks_for_author = |peer: NodeId| {
+            peer == dismissal.by || self.may_revoke(peer) && name_of(peer) == name_of(dismissal.by)
+        };
+        let connections = Vec::from_iter(self.peers.lock().connections().cloned());
+        let mut in_sync = connections.iter().filter(|it| it.status().caught_up);
+        if in_sync.any(|connection| speaks_for_author(connection.peer)) {
             replace(&self.store, &mut known, None)?;
         }
         Ok(())
