@@ -931,3 +931,16 @@ def lost_copy_of_a_delete_holds_tablet(f):
 def control_lost_delete_of_a_row_that_had_not_moved(f):
     """The same if the defect was never in region 1."""
     depot_lost_after_delete_met_move(f, 2)
+
+
+@expected_failure
+@case("wrong", "PROM-82")
+def rebuild_lists_a_value_that_the_depot_had_read(f):
+    """D26: a depot has once copied a table. A peer sets a column, the depot reads that, and then rebuilds the table without copying that column."""
+    depot, tablet = f.pair("CREATE TABLE limits (id int, speed int, edition int)", "INSERT INTO limits VALUES (1, 60, 0), (2, 80, 0)")
+    depot.rows("CREATE TABLE saved AS TABLE limits")
+    tablet.rows("UPDATE limits SET edition = 1")
+    f.sync()
+    depot.run(["BEGIN", "SELECT max(edition) FROM limits", "CREATE TABLE rebuilt (id int, speed int, edition int)", "INSERT INTO rebuilt SELECT id, speed, 2 FROM limits",
+               "DROP TABLE limits", "COMMIT"])
+    f.expect(not listed(depot), f"not-listed: {listed(depot)}")
