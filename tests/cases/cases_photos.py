@@ -196,22 +196,41 @@ def scoping_a_table_lists_sound_attachments_as_lost(f):
     f.expect(not (found := until(lambda: listed(depot), 25)), f"not-lost: {found}")
 
 
-@expected_failure
-@by_hand("it must see the entry before the delete arrives")
 @case("wrong", "PROM-71")
-def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f):
-    """The author has deleted the row and freed the file. The delete is in a backlog that takes a while."""
+def deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f, removal="DELETE FROM photos WHERE id = 1"):
+    """The author has deleted the row and freed the file. The delete is in a transaction whose large value takes over a minute to send."""
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
     set_mode(tablet, "rows")
     take(tablet, [1])
     f.sync()
     go_offline(tablet)
-    tablet.run(["INSERT INTO photos (id, region, note) SELECT i, 1, md5(i::text) FROM generate_series(2, 80000) i; DELETE FROM photos WHERE id = 1"])
-    f.require(until(lambda: not files(tablet), 60), "set-up: the file was not freed")
+    [old_file] = files(tablet)
+    tablet.run([f"INSERT INTO photos (id, region, note) VALUES (2, 1, '{jpeg(2, 5 * MB).hex()}'); {removal}"])
+    f.require(until(lambda: not old_file.exists(), 60), "set-up: the file was not freed")
     set_mode(tablet, "all")
     tablet.heal(Profile(0.5, 20, 0))
-    f.require(until(lambda: listed(depot) or not count(depot, "id = 1"), 120), "set-up: the delete did not arrive")
-    f.expect(not (found := listed(depot)), f"not-lost: {found}")
+    f.expect(not (found := until(lambda: listed(depot), 20)), f"not-lost: {found}")
+
+
+@case("wrong", "PROM-71")
+def overwritten_photograph_is_listed_as_lost_until_the_update_arrives(f):
+    """The same where the photograph is set to NULL."""
+    deleted_photograph_is_listed_as_lost_until_the_delete_arrives(f, "UPDATE photos SET jpeg = NULL WHERE id = 1")
+
+
+@case("held", "PROM-71")
+def photograph_that_its_author_lost_is_listed_although_its_row_was_edited(f):
+    """The control: the file is gone, and the author's later write is to another column."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH)
+    set_mode(tablet, "rows")
+    take(tablet, [1])
+    tablet.rows("UPDATE photos SET note = 'cracked'")
+    f.sync()
+    tablet.stop()
+    for path in files(tablet):
+        path.unlink()
+    set_mode(tablet.start(), "all")
+    f.expect(until(lambda: listed(depot), 120), "listed: the lost photograph never was")
 
 
 def repair_lost_attachment(f, key):
@@ -352,6 +371,39 @@ def removed_photograph_of_a_moved_row_is_never_freed(f):
     f.expect(until(lambda: not files(depot) and not files(tablet), 40), f"freed: {len(files(depot))} and {len(files(tablet))} files are left")
 
 
+@case("promise", "PHOTO-22")
+def replaced_attachment_of_a_moved_row_is_never_freed(f):
+    """The same for an attachment. The depot must free the old file and keep the others, and the rows must be whole when they come back."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    take(tablet, [1, 2])
+    f.require(until(lambda: delivered(tablet), 60), "set-up: the photographs were not delivered")
+    depot.rows("UPDATE photos SET region = 2")
+    f.sync()
+    retake(depot, 1, 3)
+    f.require(until(lambda: len(files(depot)) == 2, 60), f"freed: the depot has {len(files(depot))} files")
+    other = f.add("other", [depot], flags=PROMPT)
+    f.require(until(lambda: local(other) == 2, 60), "fetched: a new depot lacks the photographs")
+    depot.rows("UPDATE photos SET region = 1")
+    f.sync()
+    for node in depot, other, tablet:
+        f.expect([read(node, 1), read(node, 2)] == [digest(3), digest(2)] and not listed(node), f"kept: {node.name} lists {listed(node)}")
+
+
+@case("held", "PHOTO-22")
+def late_attachments_of_a_moved_row_are_delivered_unless_overwritten(f):
+    """A tablet replaces two photographs offline while their rows move, and one is replaced again. The other must arrive, and the tablet owe nothing."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    take(tablet, [1, 2])
+    f.sync()
+    go_offline(tablet)
+    retake(tablet, 1, 3), retake(tablet, 2, 4)
+    depot.rows("UPDATE photos SET region = 2")
+    retake(depot, 1, 5)
+    tablet.heal()
+    f.require(until(lambda: delivered(tablet), 60), "delivered: the tablet still owes a photograph")
+    f.expect([read(depot, 1), read(depot, 2)] == [digest(5), digest(4)] and not listed(depot), f"kept: the depot lists {listed(depot)}")
+
+
 @case("stuck", "PHOTO-14")
 def attachments_use_up_a_keepers_inodes(f):
     """A keeper goes on fetching small attachments until its file system has no inode left. It can then write nothing, nor take rows."""
@@ -472,7 +524,7 @@ def losing_all_files_holds_up_no_row(f):
     forget_damage(f)
 
 
-def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), region=1):
+def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), region=1, beforehand=lambda author: None):
     """The depot has a row from the author's mate, whose copy of its value was damaged. The author is off, and has the only sound one."""
     depot = f.add("depot", flags=PROMPT)
     depot.run(schema)
@@ -483,6 +535,7 @@ def mate_delivers_without_the_value(f, calls_depot=True, schema=(TABLE, SCOPE), 
     author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
     author.start()
     f.settle()
+    beforehand(author)
     depot.stop()
     take(author, [1], MB, region)
     f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
@@ -891,6 +944,22 @@ def memory_grows_with_the_number_of_values(f):
     f.expect(peaks[1] - peaks[0] < 5, f"memory: {peaks[0]:.0f} MB with 1,000 values, and {peaks[1]:.0f} MB with 12,000")
 
 
+@by_hand("it measures memory, and writes over a gigabyte")
+@case("crash", "PHOTO-23")
+def each_awaited_value_takes_over_a_kilobyte(f):
+    """A first copy has its rows, and has fetched its first 3,000 values. 37,000 more that wait for their turns must take little memory."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE])
+    peaks = []
+    for region, rows in [(1, 3000), (2, 40000)]:
+        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), 1030)::bytea FROM generate_series(1, {rows}) n")
+        tablet = f.add(f"tablet{region}", [depot], (region,), wait=False)
+        f.require(until(lambda: len(files(tablet)) >= 3000, 120, 0.5), "set-up: the values did not come")
+        peaks.append(tablet.usage()[1])
+        f.sync(tablet.ready(), seconds=300)
+    f.expect(peaks[1] - peaks[0] < 25, f"memory: {peaks[0]:.0f} MB with 3,000 values, and {peaks[1]:.0f} MB with 40,000")
+
+
 # Backups
 
 
@@ -1278,6 +1347,66 @@ def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
     f.sync(stranger, crew)
     f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
     f.expect((found := read(crew, 1)) == digest(1, MB), f"kept: a tablet of region 2 gives {found}")
+
+
+@case("loss", "STRICT-22")
+def author_with_a_late_change_waits_for_a_value_that_the_depot_lacks(f):
+    """As above, for an author whose batches are held for a distrusted depot's change, so that only a request to overtake confirms its work."""
+    depot, mate, author = mate_delivers_without_the_value(f)
+    mate.stop()
+    lost = f.add("lost", [depot])
+    f.sync(lost)
+    lost.cut()
+    lost.rows("CREATE TABLE forged (id int)")
+    depot.run(["SELECT siding.revoke('lost')", "SELECT siding.distrust('lost')"])
+    to_depot = author.links["depot"]
+    author.links = {"lost": Link(f.emu, lost.sync_port, Profile(1, 100, 0))}
+    author.start()
+    f.require(until(lambda: not author.state("TABLE forged"), 60, 0.01), f"converges: {errors(author)}")
+    lost.kill()
+    author.stop()
+    author.links = {"depot": to_depot}
+    author.heal(Profile(1, 100, 0))
+    wipe_once_delivered(f, depot, author.start())
+
+
+def spare_denies_the_value(f, calls_depot):
+    """As above. An older copy of the author's folder then stands in for it, and says that it lacks the value."""
+    spare, original = f.dir / "spare", f.dir / "original"
+
+    def copy(author):
+        author.stop()
+        shutil.copytree(author.dir, spare)
+        author.start()
+
+    depot, mate, author = mate_delivers_without_the_value(f, calls_depot, beforehand=copy)
+    author.dir.rename(original)
+    spare.rename(author.dir)
+    take(author.start(), [2], 10)
+    f.require(until(lambda: delivered(author) and count(depot) == 2, 90), f"converges: {errors(author)}")
+    author.stop()
+    shutil.rmtree(author.dir)
+    original.rename(author.dir)
+    author.heal(Profile(1, 100, 0))
+    return depot, mate, author
+
+
+@case("loss", "PHOTO-52")
+def author_drops_a_value_that_its_copy_has_denied(f):
+    """The original turns up and has lost the scope. It must first send the only sound copy."""
+    depot, mate, author = spare_denies_the_value(f, calls_depot=True)
+    mate.stop()
+    depot.rows("SELECT siding.set_scopes('author', ARRAY['2'])")
+    depot.kill()
+    depot.start()
+    wipe_once_delivered(f, depot, author.start())
+
+
+@case("loss", "PHOTO-52")
+def author_behind_a_mate_waits_for_a_value_that_its_copy_has_denied(f):
+    """The same for an original that keeps the scope, and hears of the depot only through the mate."""
+    depot, _, author = spare_denies_the_value(f, calls_depot=False)
+    wipe_once_delivered(f, depot, author.start())
 
 
 @case("promise", "PHOTO-40")
