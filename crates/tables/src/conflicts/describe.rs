@@ -481,7 +481,7 @@ impl<'a> Describer<'a> {
         let cell = choices
             .find(|it| it.chosen == cell)
             .map_or(cell, |it| it.column);
-        let cell = flaws::overwritten_cell(&self.catalog, table, cell).unwrap_or(cell);
+        let cell = flaws::overwritten_cell(self.catalog, table, cell).unwrap_or(cell);
         let mut name = format!("column {}", cell.0);
         let mut typed = None;
         for (column, _) in self.catalog.columns_ever(table) {
