@@ -769,7 +769,6 @@ def depots_rows_beyond_the_staging_limit_never_arrive(f):
     comes_to(f, "converges", second, "SELECT count(*) FROM defects WHERE note = md5(id::text)", [("100000",)])
 
 
-@expected_failure
 @case("wrong", "SYNC-12")
 def key_overtakes_its_collected_delete(f):
     """A depot is restored to before a delete that the tablet has collected. The tablet uses the key again, and the depot must show no duplicate."""
@@ -784,9 +783,118 @@ def key_overtakes_its_collected_delete(f):
     leave(other, depot)
     leave(tablet, depot)
     restore(f, depot)
-    tablet.run(["INSERT INTO defects VALUES (1, 1, 'again')", "INSERT INTO visits VALUES (1)"])
+    tablet.run(["INSERT INTO defects VALUES (1, 1, 'again')", "INSERT INTO defects VALUES (7, 1, 'unrelated')", "INSERT INTO visits VALUES (1)"])
     tablet.heal()
     f.require(until(lambda: answer(depot, "SELECT region FROM visits") == [("1",)], 90), f"set-up: nothing overtook; {errors(tablet)}")
     f.expect(len(found := depot.rows("SELECT note FROM defects WHERE id = 1")) == 1, f"no-false-conflict: the depot has {found} under one key")
+    f.expect(until(lambda: depot.rows("SELECT FROM defects WHERE id = 7"), 60), "overtakes: a row with another key waits too")
+    depot.kill()
+    depot.start()
+    tablet.rows("INSERT INTO visits VALUES (1)")
+    f.require(until(lambda: answer(depot, "SELECT count(*) FROM visits") == [("2",)], 90), f"overtakes: {errors(tablet)}")
+    f.expect(len(found := depot.rows("SELECT note FROM defects WHERE id = 1")) == 1, f"no-false-conflict: after a restart the depot has {found}")
+    other.heal()
+    comes_to(f, "converges", depot, "SELECT note FROM defects ORDER BY id", [("again",), ("unrelated",)])
     for node in f.nodes:
         node.kill()
+
+
+@case("loss", "SYNC-61")
+def release_of_a_lost_scoping_erases_other_regions(f):
+    """A depot gives a table its scopes and is lost, and only a tablet of region 1 has heard. The other depot has every row, and must keep them."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)",
+               "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects, scan bytea, jpeg bytea)", "SELECT siding.set_attachment('notes', 'jpeg')",
+               "INSERT INTO defects VALUES (1, 1, 'open'), (2, 2, 'open'), (3, 2, 'open'), (4, 3, 'open')"])
+    depot.rows("INSERT INTO notes VALUES (1, 3, %s, %s)", [os.urandom(200_000), os.urandom(200_000)])
+    lost = f.add("lost", [depot])
+    first = f.add("first", [lost, depot], (1,))
+    second = f.add("second", [depot], (2,))
+    f.settle()
+    lost.cut(), first.links["depot"].cut()
+    lost.rows("SELECT siding.set_scope_column('defects', 'region'), siding.set_scope_parent('notes', 'defect')")
+    f.require(until(lambda: first.rows("TABLE siding.scope_rules"), 60), "set-up: the rule did not arrive")
+    lost.kill(), first.links["lost"].cut()
+    second.rows("UPDATE defects SET note = 'mended' WHERE id = 2")
+    f.sync(second)
+    queries = ["SELECT * FROM defects ORDER BY id", "SELECT id, defect, md5(scan), md5(jpeg) FROM notes"]
+    before = [answer(depot, query) for query in queries]
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    f.require(until(lambda: depot.rows("TABLE siding.scope_rules") and second.rows("TABLE siding.scope_rules"), 60), "sync: the release did nothing")
+    until(lambda: [answer(depot, query) for query in queries] == before, 30)
+    after = [answer(depot, query) for query in queries]
+    f.expect(after == before, f"kept: the depot had {before}, and now has {after}")
+    f.agree([depot, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
+    # The depot was not lost after all.
+    second.rows("UPDATE defects SET note = 'closed' WHERE id = 3")
+    lost.start().heal()
+    f.agree([depot, lost], [*queries, "SELECT siding.fingerprint()"])
+    f.agree([lost, second], ["SELECT * FROM defects WHERE region = 2 ORDER BY id", queries[1]])
+    notes = lost.rows("SELECT note FROM defects ORDER BY id")
+    f.expect(notes == [("open",), ("mended",), ("closed",), ("open",)], f"kept: the notes are {notes}")
+
+
+@expected_failure
+@case("wrong", "SYNC-60")
+def tablet_that_changes_region_loses_sight_of_its_own_update(f):
+    """A tablet delivers an update in region 1, and is given region 2 instead. A depot that lacks the update has moved the row there."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, visits int)", "SELECT siding.set_scope_column('defects', 'region')",
+               "INSERT INTO defects VALUES (1, 1, 0)"])
+    other = f.add("other", [depot])
+    tablet = f.add("tablet", [depot, other], (1,))
+    f.settle()
+    other.cut(), tablet.links["other"].cut()
+    tablet.rows("UPDATE defects SET visits = visits + 1")
+    f.require(until(lambda: depot.one("SELECT visits FROM defects"), 60), "set-up: the update did not arrive")
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.require(until(lambda: not tablet.rows("TABLE defects"), 60), "set-up: the tablet kept region 1")
+    tablet.cut()
+    other.rows("UPDATE defects SET region = 2")
+    other.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    tablet.links["other"].heal()
+    is_stale = until(lambda: tablet.rows("SELECT 1 FROM defects WHERE visits = 0"), 60)
+    f.expect(not is_stale, "own: the tablet shows the row without its own update")
+
+
+@case("loss", "SYNC-62")
+def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
+    """A depot gives a region to a row that had none, and is lost when only a tablet of another region has heard. The other depot must keep the row."""
+    depot = founder(f, "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)")
+    lost = f.add("lost", [depot])
+    first = f.add("first", [lost, depot], (1,))
+    second = f.add("second", [depot], (2,))
+    f.settle()
+    leave(second, depot)
+    second.rows("INSERT INTO defects VALUES (1, NULL, 'open')")
+    depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
+    second.heal()
+    f.settle()
+    lost.cut(), first.links["depot"].cut()
+    lost.rows("UPDATE defects SET region = 2")
+    f.require(until(lambda: not first.rows("TABLE defects"), 60), "set-up: the move did not arrive")
+    lost.kill(), first.links["lost"].cut()
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    first.rows("INSERT INTO defects VALUES (2, 1, 'later')")
+    f.require(until(lambda: not errors(depot) or "siding.release" not in str(errors(depot)), 60), "sync: the release did nothing")
+    comes_to(f, "kept", depot, "SELECT id, note FROM defects ORDER BY id", [("1", "open"), ("2", "later")], 30)
+    depot.rows("UPDATE defects SET region = 2 WHERE id = 1")
+    comes_to(f, "kept", second, "TABLE defects", [("1", "2", "open")])
+
+
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_changed_parent_before_the_rule_stays_with_the_old_one(f):
+    """An offline tablet gives a note to another defect, while the depot gives both tables their scopes. The note must go where its defect is."""
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects ON DELETE CASCADE)", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("UPDATE notes SET defect = 1")
+    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')"])
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "1")], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")

@@ -266,6 +266,8 @@ impl<'p> WriteRows<'p> {
             {
                 continue;
             }
+            // No scan has found this row, and the condition is about to see it.
+            run.session().check_may_change(table, &existing)?;
             frame[on_conflict.excluded..][..self.row.len()].clone_from_slice(&self.row);
             frame[write.first..write.row_id()].clone_from_slice(&existing.values);
             frame[write.row_id()] = row_id_value(id);
@@ -321,6 +323,8 @@ fn may_write_meanwhile(clause: &Clause) -> bool {
     let mut may_write = |part: &Expr| match &part.kind {
         ExprKind::Call { function, .. } => matches!(function.body, Body::Host),
         ExprKind::Subquery { .. } => true,
+        // A domain's check may call one.
+        ExprKind::Cast { .. } => part.ty.as_domain().is_some(),
         _ => false,
     };
     let values = shared.iter().chain(columns).map(|(_, value)| value);

@@ -24,20 +24,31 @@ use crate::rocks::log_files::{
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Change, Gap, Kind, TableFile};
 use crate::rocks::watermark::{LIST_PREFIX, Level, SPARE_LIST, current_list};
-use crate::{Document, Fingerprint, Result};
+use crate::{Document, Dot, DotSet, Fingerprint, Result, ScopeId, Seq, WriterId};
 
 pub(crate) struct DamagedDatabase {
-    /// In the order of their numbers. With each, the sequence number of all of its changes if they have only one.
-    tables: Vec<(TableFile, Option<u64>)>,
+    /// In the order of their numbers.
+    tables: Vec<Table>,
     /// What the logs have, in the order of the keys.
     logged: Vec<Change>,
     /// With each, a sequence number that none of its changes can be later than.
     gaps: Vec<(Gap, u64)>,
     /// Whether the list of files, or its copy, could say which tables there should be.
     knows_its_tables: bool,
+    /// Whether a table may be gone that no gap stands for.
+    pub(crate) may_lack_tables: bool,
     /// The first sequence number of the oldest file that has lost both rows and items, and so perhaps all trace of a delete.
     pub(crate) traceless_from: Option<u64>,
     pub(crate) collected: CollectedPlaces,
+}
+
+struct Table {
+    number: u64,
+    file: TableFile,
+    /// The sequence number of all of its changes, if they have only one.
+    sequence: Option<u64>,
+    /// The keys for which a compaction has replaced it, although the list does not say so.
+    replaced: Vec<Gap>,
 }
 
 impl DamagedDatabase {
@@ -48,6 +59,7 @@ impl DamagedDatabase {
             logged: Vec::new(),
             gaps: Vec::new(),
             knows_its_tables: false,
+            may_lack_tables: false,
             traceless_from: None,
             collected: CollectedPlaces::read(rows),
         };
@@ -86,20 +98,60 @@ impl DamagedDatabase {
             if let Some(file) = listed {
                 self.note_lost_traces(file, &table.gaps);
             }
-            self.tables.push((table, sequence));
+            self.tables.push(Table {
+                number,
+                file: table,
+                sequence,
+                replaced: Vec::new(),
+            });
         }
-        // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
-        if !has_unlisted_successor {
-            let missing = list
-                .files
-                .values()
-                .filter(|file| !present.contains(&file.number));
-            for file in missing {
+        let is_any_missing = list.files.keys().any(|number| !present.contains(number));
+        self.may_lack_tables = !self.knows_its_tables || (has_unlisted_successor && is_any_missing);
+        for file in list.files.values() {
+            if present.contains(&file.number) {
+                continue;
+            }
+            // The edit that was spoilt may be that of a compaction, which has replaced the files that are missing.
+            if has_unlisted_successor {
+                self.note_replaced_below(file, &list);
+            } else {
                 self.gaps.push((file.bounds.clone(), file.last_sequence));
                 self.note_lost_traces(file, std::slice::from_ref(&file.bounds));
             }
         }
         Ok(())
+    }
+
+    /// A compaction that the list lacks has taken the file `missing`. Its other inputs may still be there, since a crash can
+    /// come before they are deleted.
+    ///
+    /// That does no harm unless it reached the bottom. It has then dropped the deletions and set the sequence numbers to 0, so
+    /// the inputs below `missing` would win with the very values that `missing` had replaced.
+    fn note_replaced_below(&mut self, missing: &ListedFile, list: &FileList) {
+        let last_listed = list.files.values().map(|it| it.last_sequence).max();
+        let mut compacted_to = Vec::new();
+        for Table { number, file, .. } in &self.tables {
+            // A file with nothing but later changes comes from a flush.
+            let is_compacted = !file.is_ingested && Some(file.first_sequence) <= last_listed;
+            if list.files.contains_key(number) || !is_compacted {
+                continue;
+            }
+            // This one may have taken `missing`, while the one at the bottom has yet to end.
+            if file.first_sequence > 0 {
+                return;
+            }
+            compacted_to = compacted_to.max(file.last_key.clone());
+        }
+        let replaced = Gap {
+            first: missing.bounds.first.clone(),
+            last: compacted_to.min(missing.bounds.last.clone()),
+        };
+        for table in &mut self.tables {
+            let listed = list.files.get(&table.number);
+            if listed.is_some_and(|file| file.lies_below(missing)) {
+                table.replaced.push(replaced.clone());
+            }
+        }
     }
 
     fn note_lost_traces(&mut self, file: &ListedFile, gaps: &[Gap]) {
@@ -159,6 +211,10 @@ impl DamagedDatabase {
         !self.gaps.is_empty()
     }
 
+    pub(crate) fn may_lack_rows(&self) -> bool {
+        self.may_lack_tables || self.has_gap_in(keys::DOCUMENT) || self.has_gap_in(keys::GRAVE)
+    }
+
     pub(crate) fn has_gap_in(&self, space: u8) -> bool {
         self.has_gap_between(&[space], &[space, u8::MAX, u8::MAX])
     }
@@ -170,12 +226,38 @@ impl DamagedDatabase {
         is_in_gap(stored) || Window::of_row(key).is_some_and(|window| is_in_gap(window.key()))
     }
 
+    /// The places of `lane`, after `from` and up to `to`, whose items lie in a gap. A peer can claim any number of places,
+    /// so they are not looked at one by one.
+    pub(crate) fn places_in_gaps(&self, lane: (ScopeId, WriterId), from: Seq, to: Seq) -> DotSet {
+        let shape = Shape::of(&[keys::ITEM]).expect("items are packed");
+        // The last position whose bucket is such, as are those of all before it.
+        let last_that = |is_such: &dyn Fn(&[u8]) -> bool| {
+            let (mut low, mut high) = (from, to);
+            while low < high {
+                let middle = high - (high - low) / 2;
+                let item = keys::item(lane.0, Dot::new(lane.1, middle));
+                if is_such(shape.bucket_of(&item)) {
+                    low = middle;
+                } else {
+                    high = middle - 1;
+                }
+            }
+            low
+        };
+        let mut places = DotSet::default();
+        for (gap, _) in &self.gaps {
+            let before = last_that(&|bucket| bucket < &gap.first[..]);
+            places.insert_range(lane, before, last_that(&|bucket| bucket <= &gap.last[..]));
+        }
+        places
+    }
+
     /// Whether `document`, which a scan has found at `key`, shows only because the removal of its collected row is lost.
     pub(crate) fn is_uncovered_and_collected(&self, key: &[u8], document: &Document) -> bool {
         key[0] == keys::DOCUMENT && self.is_in_gap(key) && self.collected.names(document)
     }
 
-    fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
+    pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
         let overlaps = |(gap, _): &(Gap, u64)| &gap.first[..] <= last && first <= &gap.last[..];
         self.gaps.iter().any(overlaps)
     }
@@ -289,10 +371,14 @@ impl DamagedDatabase {
         mut visit: impl FnMut(&[Change]) -> Result<()>,
     ) -> Result<()> {
         let mut sources = Vec::<Box<dyn Iterator<Item = Result<Change>> + '_>>::new();
-        for (table, sequence) in &self.tables {
-            sources.push(Box::new(table.scan(space).map(|change| {
+        for table in &self.tables {
+            let is_replaced =
+                |it: &Change| table.replaced.iter().any(|keys| keys.contains(&it.key));
+            let changes = table.file.scan(space);
+            let changes = changes.filter(move |change| !change.as_ref().is_ok_and(is_replaced));
+            sources.push(Box::new(changes.map(|change| {
                 let change = change?;
-                let sequence = sequence.unwrap_or(change.sequence);
+                let sequence = table.sequence.unwrap_or(change.sequence);
                 Ok(Change { sequence, ..change })
             })));
         }

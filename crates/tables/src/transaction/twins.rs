@@ -5,7 +5,7 @@
 //! delete them all. So an action asks which row a child was written under.
 //!
 //! A child that takes its scope from its parent has that row in its location. Any other child of a foreign
-//! key with an action is given a cell for it, if one row alone has the key and the node has peers:
+//! key with an action is given a cell for it, if the node has peers:
 //!
 //! ```text
 //! | the parent's row id: 16 | a hash of the child's key, so that a later key is not taken for it: 4 |
@@ -13,6 +13,7 @@
 //!
 //! The first kind gets that cell too, when a depot's upkeep takes it from a parent that lives on.
 //! And a depot that adds a foreign key gives it to the children that are there, if tablets may lack their parents.
+//! Its upkeep does so for those that come later, from nodes that did not know the key.
 //!
 //! Where nothing names the parent, times and authors may. If they leave it in doubt, a delete spares the
 //! child, which is then listed as an orphan.
@@ -20,20 +21,26 @@
 use std::collections::BTreeSet;
 
 use siding_members::Roster;
-use siding_store::{Cell, ColumnId, Document, NodeId, RowId, ScopeId, WriteSet};
+use siding_store::{Cell, ColumnId, Document, NodeId, RowId, ScopeId, ScopeSet, WriteSet};
 use siding_values::Result;
 
 use super::Transaction;
 use super::conversions::converted_cell;
 use super::rows::Change;
 use crate::catalog::identity::{WITNESS_CELLS, hash_within};
-use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table};
-use crate::errors::from_store;
+use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table, stored};
+use crate::errors::{from_members, from_store};
 use crate::keys::{Link, Reference};
-use crate::layout::CellSource;
+use crate::layout::{CellSource, LazyRow};
 use crate::renumbering::{self, Parentage};
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
+
+/// Stands in a note for the parent, if several rows may be that. It tells a tablet that it may see only one of them.
+const IN_DOUBT: RowId = RowId(0);
+
+/// Stands there if no row had the key yet, as under a deferred constraint.
+const YET_TO_COME: RowId = RowId(1);
 
 /// A new row's id is only settled at its commit, by its scope, and a child may have noted it before.
 pub(super) fn is_same_row(one: RowId, other: RowId) -> bool {
@@ -51,6 +58,18 @@ impl Link<'_> {
         acts(self.key.on_delete) || acts(self.key.on_update)
     }
 
+    /// Whether a tablet may hold a child without its parent, and so cannot follow the actions by keys alone.
+    pub(crate) fn needs_notes(&self) -> bool {
+        self.has_action() && !self.decides_scope() && self.parent.scope != ScopeRule::Global
+    }
+
+    /// Whether the child has a key, and should name its parent but does not. The key is left in `key`.
+    pub(crate) fn lacks_note(&self, child: &mut LazyRow, key: &mut Vec<u8>) -> bool {
+        self.needs_notes()
+            && matches!(self.noted_parent(child.document), Ok(None))
+            && self.parent_key(child.with(&self.key.columns), key) == Reference::Key
+    }
+
     /// The child's cell that names its parent.
     pub(super) fn parent_cell(&self) -> ColumnId {
         let content = ("parent", self.child_key().acknowledgement_cell().0);
@@ -61,7 +80,7 @@ impl Link<'_> {
         ))
     }
 
-    fn hash_of_key(&self, child: &RowVersion) -> Result<[u8; 4]> {
+    fn hash_of_key(&self, child: &impl CellSource) -> Result<[u8; 4]> {
         let mut cells = Vec::new();
         for position in &self.key.columns {
             let cell = child.cell_value(self.child.columns[*position].storage.cell)?;
@@ -71,12 +90,34 @@ impl Link<'_> {
     }
 
     /// What [`Self::parent_cell`] holds to name `parent`.
-    fn note_of(&self, child: &RowVersion, parent: RowId) -> Result<Vec<u8>> {
+    fn note_of(&self, child: &impl CellSource, parent: RowId) -> Result<Vec<u8>> {
         Ok([&parent.0.to_be_bytes()[..], &self.hash_of_key(child)?].concat())
     }
 
+    /// The change that has a stored child name `parent`. It is nobody's write: it loses to any other,
+    /// and counts as erased, so that it keeps no row from being collected that is deleted meanwhile.
+    fn late_note(&self, child: &Document, parent: RowId) -> Result<Document> {
+        let (column, note) = (self.parent_cell(), self.note_of(child, parent)?);
+        let mut cells = Vec::new();
+        if let Some(scope) = child.scope()
+            && let Some(cell) = converted_cell(child, column, (scope, column), &note)
+        {
+            cells.push(Cell {
+                erased: true,
+                ..cell
+            });
+        }
+        Ok(Document::from_cells(cells))
+    }
+
     /// The row that the child's cell names, unless its key has changed since.
-    fn noted_parent(&self, child: &RowVersion) -> Result<Option<RowId>> {
+    fn noted_parent(&self, child: &impl CellSource) -> Result<Option<RowId>> {
+        let note = self.note_in(child)?;
+        Ok(note.filter(|row| ![IN_DOUBT, YET_TO_COME].contains(row)))
+    }
+
+    /// The same, or [`IN_DOUBT`] or [`YET_TO_COME`].
+    fn note_in(&self, child: &impl CellSource) -> Result<Option<RowId>> {
         let bytes = child.cell_value(self.parent_cell())?.unwrap_or_default();
         match bytes.split_first_chunk() {
             Some((row, hash)) if *hash == self.hash_of_key(child)? => {
@@ -222,9 +263,103 @@ impl Snapshot {
         Ok(None)
     }
 
-    /// Whether a node other than `this_node` had written a committed child before any of `holders` got its key.
-    /// It was then written for some other row.
-    fn is_older_than(
+    /// What a child that names no parent should name. `holders` are the rows with its `key` that it
+    /// may have been written under. There is at least one.
+    fn unnoted_parent(
+        &self,
+        link: &Link,
+        (child, key): (RowId, &[u8]),
+        holders: &[RowId],
+        has_renumbered: bool,
+    ) -> Result<RowId> {
+        if has_renumbered && self.renumbered_candidate(link, child, holders)?.is_some() {
+            return Ok(IN_DOUBT);
+        }
+        if let [only] = holders {
+            return Ok(*only);
+        }
+        let twin = self.twin_of_child(link, key, child)?;
+        Ok(twin.filter(|it| holders.contains(it)).unwrap_or(IN_DOUBT))
+    }
+
+    /// For a depot's upkeep: the change that names the parent of a merged child with this `key`.
+    pub(crate) fn note_for_merged_child(
+        &self,
+        link: &Link,
+        key: &[u8],
+        (child, document): (RowId, &Document),
+    ) -> Result<Option<Document>> {
+        let has_renumbered = renumbering::has_entry(&self.stored, link.parent.oid, None)?;
+        let (holders, note) = (self.parents(link, key)?, link.note_in(document)?);
+        let written = self.key_write(link.child, child, &link.key.columns)?;
+        let writer = written.and_then(|it| it.node);
+        // Tablets need no note then. This spares all that a node wrote before it had peers.
+        if let [only] = holders[..]
+            && self.is_writers_own_parent(link, only, writer, note)?
+        {
+            return Ok(None);
+        }
+
+        // No other row counts, or a tablet could learn other scopes' keys by writing children of them.
+        let Some(held) = self.scopes_ever_held(writer)? else {
+            return Ok(None);
+        };
+        let mut seen = Vec::new();
+        for holder in holders {
+            let row = self.stored.document(link.parent.key(holder));
+            let row = row.map_err(from_store)?;
+            if row.cells().iter().any(|cell| held.contains(cell.scope)) {
+                seen.push(holder);
+            }
+        }
+        if seen.is_empty() {
+            return Ok(None);
+        }
+        let parent = self.unnoted_parent(link, (child, key), &seen, has_renumbered)?;
+        if note == Some(parent) {
+            return Ok(None);
+        }
+        link.late_note(document, parent).map(Some)
+    }
+
+    fn scopes_ever_held(&self, node: Option<NodeId>) -> Result<Option<ScopeSet>> {
+        let Some(node) = node else {
+            return Ok(None);
+        };
+        let member = Roster::new(&self.stored).member(node);
+        Ok(member.map_err(from_members)?.map(|it| it.ever_held))
+    }
+
+    /// Whether a child that names no parent is known to be that of `holder`, since its `writer` wrote both
+    /// and would have noted a twin. A depot that has added the foreign key would have, unless it had no peers.
+    fn is_writers_own_parent(
+        &self,
+        link: &Link,
+        holder: RowId,
+        writer: Option<NodeId>,
+        note: Option<RowId>,
+    ) -> Result<bool> {
+        let keyed = self.key_write(link.parent, holder, &link.key.parent_columns)?;
+        if keyed.and_then(|it| it.node) != writer {
+            return Ok(false);
+        }
+        if let Some(note) = note {
+            return Ok(note == YET_TO_COME);
+        }
+        let definition = self.stored.document(stored::key(link.constraint.oid));
+        let definition = definition.map_err(from_store)?;
+        let Some(creation) = definition.cell(stored::KIND) else {
+            return Ok(false);
+        };
+        let creator = self.stored.written_by(&definition, creation);
+        Ok(creator.map_err(from_store)? == writer
+            && self.scopes_ever_held(writer)? == Some(ScopeSet::Everything))
+    }
+
+    /// Whether a committed child that names no parent may have been written under a row that this
+    /// tablet cannot see, and not under one of `holders`. That is so if another node wrote it before
+    /// they got their key, or if that node has had a scope which this one lacks.
+    fn may_have_unseen_parent(
         &self,
         link: &Link,
         child: RowId,
@@ -235,15 +370,34 @@ impl Snapshot {
         let Some(written) = written.filter(|it| it.node != Some(this_node)) else {
             return Ok(false);
         };
-        for holder in holders {
-            let keyed = self.key_write(link.parent, *holder, &link.key.parent_columns)?;
-            // One node may well load children before their parents.
-            if keyed.is_none_or(|it| it.micros <= written.micros || it.node == written.node) {
+        let note = link.note_in(&self.version(link.child, child)?.unwrap_or_default())?;
+        let mut is_older = true;
+        for &holder in holders {
+            let keyed = self.key_write(link.parent, holder, &link.key.parent_columns)?;
+            if keyed.is_none() || self.is_writers_own_parent(link, holder, written.node, note)? {
                 return Ok(false);
             }
+            // One node may well load children before their parents.
+            is_older &=
+                keyed.is_some_and(|it| written.micros < it.micros && it.node != written.node);
         }
-        Ok(!holders.is_empty())
+        let shown = self.stored.shown_scopes();
+        let theirs = self.scopes_ever_held(written.node)?;
+        let has_had_other_scope = theirs.is_none_or(|theirs| theirs.union(&shown) != shown);
+        Ok(!holders.is_empty() && (is_older || has_had_other_scope))
     }
+}
+
+/// Whether nothing has happened to a row but that a new foreign key has
+/// [named its parent](Transaction::note_parents_of_stored_rows). That is no update.
+pub(super) fn differs_only_by_notes(earlier: &Document, later: &Document) -> bool {
+    let is_write = |cell: &&Cell| {
+        let is_note =
+            cell.erased && !cell.value.is_empty() && WITNESS_CELLS.contains(&cell.column.0);
+        !is_note
+    };
+    let earlier_writes = earlier.all_cells().filter(is_write);
+    earlier_writes.eq(later.all_cells().filter(is_write))
 }
 
 impl Transaction {
@@ -271,10 +425,12 @@ impl Transaction {
                 if change.old.is_some() && version.cell_value(link.parent_cell())?.is_some() {
                     push_change(&mut changes, link.parent_cell(), |_| {});
                 }
-            } else if link.parent_key(new, &mut key) == Reference::Key
-                && self.has_peers()
-                && let [parent] = self.latest().parents(&link, &key)?[..]
-            {
+            } else if link.parent_key(new, &mut key) == Reference::Key && self.has_peers() {
+                let parent = match self.latest().parents(&link, &key)?[..] {
+                    [] => YET_TO_COME,
+                    [only] => only,
+                    _ => IN_DOUBT,
+                };
                 let note = link.note_of(&version, parent)?;
                 push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
             }
@@ -286,7 +442,7 @@ impl Transaction {
     }
 
     /// The foreign keys whose actions a tablet cannot follow by keys alone, and that this transaction has
-    /// added, or whose parents it has `rescoped`.
+    /// added, or whose parents or children it has `rescoped`.
     pub(super) fn new_links_to_scoped_parents<'a>(
         &self,
         catalog: &'a Catalog,
@@ -301,21 +457,22 @@ impl Transaction {
         }
         let earlier = self.stored_catalog();
         let is_new = |oid| defined.contains(&oid) && earlier.objects.get(oid).is_none();
+        let is_rescoped =
+            |it: &Link| rescoped.contains(&it.parent.oid) || rescoped.contains(&it.child.oid);
         let constraints = catalog.tables().flat_map(|table| &table.constraints);
         constraints
             .filter_map(|it| catalog.link(it))
-            .filter(|it| is_new(it.constraint.oid) || rescoped.contains(&it.parent.oid))
-            .filter(|it| it.has_action() && !it.decides_scope())
-            .filter(|it| it.parent.scope != ScopeRule::Global)
+            .filter(|it| is_new(it.constraint.oid) || is_rescoped(it))
+            .filter(Link::needs_notes)
             .collect()
     }
 
-    /// Calls `visit` with each child that names no parent, and with what its cell should hold, unless that is in doubt.
+    /// Calls `visit` with each child that names no parent, and with what it should name.
     fn for_each_missing_note(
         &self,
         latest: &Snapshot,
         link: &Link,
-        mut visit: impl FnMut(RowId, RowVersion, Vec<u8>) -> Result<()>,
+        mut visit: impl FnMut(RowId, RowVersion, RowId) -> Result<()>,
     ) -> Result<()> {
         let has_renumbered = self.has_renumbered_rows(link.parent.oid)?;
         let mut scan = latest.scan(link.child, &link.key.columns)?;
@@ -328,19 +485,10 @@ impl Transaction {
                 continue;
             }
             let holders = latest.parents(link, &key)?;
-            let is_in_doubt = has_renumbered
-                && latest
-                    .renumbered_candidate(link, child, &holders)?
-                    .is_some();
-            let parent = match holders[..] {
-                _ if is_in_doubt => None,
-                [] => None,
-                [only] => Some(only),
-                _ => latest.twin_of_child(link, &key, child)?,
-            };
-            if let Some(parent) = parent {
-                let note = link.note_of(&version, parent)?;
-                visit(child, version, note)?;
+            if !holders.is_empty() {
+                let parent =
+                    latest.unnoted_parent(link, (child, &key), &holders, has_renumbered)?;
+                visit(child, version, parent)?;
             }
         }
         Ok(())
@@ -352,9 +500,9 @@ impl Transaction {
         if !latest.writes.contains_key(&link.child.oid) {
             return Ok(());
         }
-        self.for_each_missing_note(&latest, link, |child, version, note| {
+        self.for_each_missing_note(&latest, link, |child, version, parent| {
             if version.changes.is_some() {
-                let mut changes = Vec::new();
+                let (note, mut changes) = (link.note_of(&version, parent)?, Vec::new());
                 push_change(&mut changes, link.parent_cell(), |out| out.extend(note));
                 noted.push((child, version.changed(&mut changes)));
             }
@@ -366,27 +514,15 @@ impl Transaction {
         Ok(())
     }
 
-    /// The same for all others, straight into the draft. These cells are nobody's write: they lose to any
-    /// other, and count as erased, so that they keep no row from being collected that is deleted meanwhile.
+    /// The same for all others, straight into the draft.
     pub(super) fn note_parents_of_stored_rows(
         &self,
         latest: &Snapshot,
         link: &Link,
         draft: &mut WriteSet,
     ) -> Result<()> {
-        let column = link.parent_cell();
-        self.for_each_missing_note(latest, link, |child, version, note| {
-            let seen = version.seen()?;
-            let Some(cell) = seen
-                .scope()
-                .and_then(|scope| converted_cell(&seen, column, (scope, column), &note))
-            else {
-                return Ok(());
-            };
-            let change = Document::from_cells(vec![Cell {
-                erased: true,
-                ..cell
-            }]);
+        self.for_each_missing_note(latest, link, |child, version, parent| {
+            let change = link.late_note(&version.seen()?, parent)?;
             draft
                 .adopt(link.child.key(child), change)
                 .map_err(from_store)
@@ -466,9 +602,8 @@ impl Transaction {
         };
         let Some(meant) = meant else {
             let this_node = self.database().store().node();
-            return Ok(
-                !sees_all_parents && committed.is_older_than(&link, child, &holders, this_node)?
-            );
+            return Ok(!sees_all_parents
+                && committed.may_have_unseen_parent(&link, child, &holders, this_node)?);
         };
         if has_lost_key(meant) || holders.iter().any(|it| is_same_row(*it, meant)) {
             return Ok(false);
