@@ -11,3 +11,5 @@ writer of large files one commit's fsync took up to 250 ms, so one slow fsync ca
 quicker index met no error and no wrong sum. The test now adds 400 costly rows that one thread must work through, and asserts the same.
 
 **`a_revoked_node_is_unhealthy_even_offline_until_it_joins_again`** asked for `/healthz` as soon as `siding.peers` showed the refusal. The node takes that in a moment later, 3 ms in the failing run. The test now waits for it.
+
+**`nothing_is_listed_for_places_that_have_no_item_by_right`** looked for the largest table file of a node that had just started, and a compaction deleted one between the listing and the look at its size. Such a file is now passed over.
