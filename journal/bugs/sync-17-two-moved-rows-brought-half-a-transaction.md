@@ -4,8 +4,8 @@
 
 **Cause.** Each forwarded copy needed only places in the old regions, which the tablet does not hold. The copies could not simply need each other, since forwarding that is lost with its depot must need no release.
 
-**Fix.** Copies of one writer's cells that a merge makes in several scopes name each other as *fellow copies*. That binds only a node that cannot make the copies itself, and only in a batch from a peer that lacks the other scope. A depot's batch therefore always
-gets through.
+**Fix.** Copies of one writer's cells that a merge makes in several scopes name each other as *fellow copies*. That binds only a node that cannot make the copies itself, and only in a batch from a peer that lacks the other scope. A depot's batch therefore
+gets through, once it [knows the node's scopes](sync-65-fellow-copies-and-changing-scopes.md).
 
 A merge that forwards in over 128 scopes lists them once, in its head of the global scope, and its other heads name that one.
 

@@ -24,6 +24,7 @@ use crate::authority::Authority;
 use crate::blobs::{Exchange, Failure, Fetch};
 use crate::error::{Error, Result};
 use crate::proto::manifest::{Cursor, Lane, Manifest, Span};
+use crate::reconcile::sets::is_within;
 use crate::staging::late_edits::LateEdits;
 use crate::staging::moves::Signers;
 
@@ -100,6 +101,8 @@ pub(crate) struct Requirements {
     /// The writers whose heads count on the fellow copies that their heads of the global scope list. Another transfer may
     /// bring that head.
     pub list_writers: BTreeSet<WriterId>,
+    /// The scopes of the fellow copies among its dependencies.
+    pub scopes_of_copies: BTreeSet<ScopeId>,
     /// The fellow copies that its own heads of the global scope list.
     pub listed_copies: Vec<Dependency>,
     /// Its rows of the schema and the membership, whose signers must have the right.
@@ -162,6 +165,7 @@ impl Addition {
                 self.requirements.list_writers.insert(copy.writer);
             } else if !seen_to.contains(copy.scope) {
                 self.requirements.dependencies.insert(copy);
+                self.requirements.scopes_of_copies.insert(copy.scope);
             }
         }
     }
@@ -202,9 +206,8 @@ pub(crate) fn scopes_of_maker(
     let rights = authority.rights(&peer);
     let allowed = rights.map_or(ScopeSet::only([]), |rights| rights.read);
     match &manifest.sender_holds {
-        // A depot's batch always gets through.
-        Some(held) if allowed != ScopeSet::Everything => allowed.intersection(held),
-        _ => allowed,
+        Some(held) => allowed.intersection(held),
+        None => allowed,
     }
 }
 
@@ -503,6 +506,7 @@ impl Transfer {
         self.memory += (known.dependencies.len() - count_before) * 2 * size_of::<Dependency>();
         self.memory += size_of_val(&added.listed_copies[..]);
         known.list_writers.extend(added.list_writers);
+        known.scopes_of_copies.extend(added.scopes_of_copies);
         known.listed_copies.extend(added.listed_copies);
         known.catalog.extend(added.catalog);
         known.writers.extend(added.writers);
@@ -519,6 +523,16 @@ impl Transfer {
             self.has_last_frame = true;
             self.state = TransferState::Complete;
         }
+    }
+
+    /// Whether it may wait for fellow copies that its sender would see to with a batch of `scopes`.
+    pub(crate) fn may_await_copies_in(&self, scopes: &ScopeSet) -> bool {
+        let Some(then) = &self.manifest.sender_holds else {
+            return false;
+        };
+        let mut awaited = self.requirements.scopes_of_copies.iter();
+        let is_listed = !self.requirements.list_writers.is_empty();
+        !is_within(scopes, then) && (is_listed || awaited.any(|it| scopes.contains(*it)))
     }
 
     /// Whether its sender may no longer write what it brings.

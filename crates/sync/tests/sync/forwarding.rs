@@ -406,3 +406,75 @@ fn a_batch_that_is_passed_on_without_a_scope_brings_no_half_of_a_forwarded_trans
     fleet.settle();
     assert!(keys.iter().all(|key| shows(&fleet, reader, *key, b"late")));
 }
+
+/// The reader was given its second scope by another depot, so the first sends it only one at first.
+#[test]
+fn a_depot_that_has_not_heard_of_a_grant_brings_no_half_of_a_forwarded_transaction() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "c"]);
+    let keys = fleet.insert(FIRST, "a", 2);
+    fleet.sync(WRITER, FIRST);
+    scatter(&fleet, FIRST, &[(keys[0], 'c'), (keys[1], 'd')]);
+    fleet.sync(SECOND, FIRST);
+    fleet.restart(FIRST);
+    fleet.set_scopes(READER, "cd");
+    for node in [SECOND, READER] {
+        fleet.inform(node);
+    }
+    fleet.sync(SECOND, READER);
+    assert_eq!(fleet.rows(READER), 2);
+    fleet.update(WRITER, &keys, b"late");
+    fleet.sync(WRITER, FIRST);
+
+    fleet.connect(READER, FIRST);
+    for is_informed in [false, true] {
+        fleet.settle();
+        let shown = [0, 1].map(|index| shows(&fleet, READER, keys[index], b"late"));
+        assert_eq!(shown, [is_informed; 2]);
+        fleet.inform(FIRST);
+    }
+}
+
+/// The peer is about to gain the second scope when it sends the first copy, and then gets another depot's second.
+#[test]
+fn a_batch_that_waits_for_a_lost_copy_passes_once_its_peer_has_that_scope() {
+    let (mate, reader) = (3, 4);
+    for (has_right, is_large) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "c", "cd"]);
+        let keys = fleet.insert(FIRST, "a", 2);
+        fleet.sync(WRITER, FIRST);
+        scatter(&fleet, FIRST, &[(keys[0], 'c'), (keys[1], 'd')]);
+        for node in [SECOND, reader] {
+            fleet.sync(node, FIRST);
+        }
+        fleet.restart(FIRST);
+        fleet.update(WRITER, &keys, b"late");
+        fleet.sync(WRITER, FIRST);
+        fleet.sync(mate, FIRST);
+        fleet.stop(FIRST);
+        fleet.sync(mate, SECOND);
+        fleet.sync(WRITER, SECOND);
+        let grant = |fleet: &mut Fleet| {
+            fleet.set_scopes(mate, "cd");
+            for node in [SECOND, mate, reader] {
+                fleet.inform(node);
+            }
+        };
+        if has_right {
+            grant(&mut fleet);
+        }
+        // A large batch is kept on disk, and is not sent again.
+        fleet.insert(mate, "c", if is_large { 3000 } else { 1 });
+        fleet.sync(mate, reader);
+        assert!(!shows(&fleet, reader, keys[0], b"late"));
+
+        grant(&mut fleet);
+        fleet.sync(mate, SECOND);
+        fleet.insert(mate, "c", 1);
+        let status = fleet.sync(mate, reader).ends[1].session.status();
+        assert!(
+            status.in_sync,
+            "the mate is held back, {has_right}, {is_large}"
+        );
+        assert!(keys.iter().all(|key| shows(&fleet, reader, *key, b"late")));
+    }
+}

@@ -1,0 +1,16 @@
+# SYNC-65, SYNC-66: fellow copies went wrong while a peer's scopes changed
+
+Both were left by the fix of [SYNC-17](sync-17-two-moved-rows-brought-half-a-transaction.md), which has a node wait for the forwarded copies of one transaction in the scopes that its peer lacks.
+
+**How they showed.** A tablet had been given a second region by one depot, and called another that had not heard. It was sent the first region only, and showed half of a forwarded UPDATE (SYNC-65).
+And a mate's large batch waited for a copy that was lost with its depot. It went on waiting after the mate had gained that region and another depot's copy, until a restart or a release (SYNC-66).
+
+**Cause.** A depot was taken to have sent every scope. And what a batch waits for is fixed when it arrives, while a later round leaves out what a staged batch has.
+
+**Fix.** A depot that sends fewer scopes than the node shows is judged like any peer. When a peer's batches come to be whole in a further scope, those that wait for copies there are thrown away and fetched again.
+
+**Tests.** `a_depot_that_has_not_heard_of_a_grant_brings_no_half_of_a_forwarded_transaction` and `a_batch_that_waits_for_a_lost_copy_passes_once_its_peer_has_that_scope`.
+
+**Cost.** Such a batch crosses the link twice. No format changed.
+
+**What is left.** A batch that is read back after a restart is judged by its sender's rights, so a restart before that depot has heard of the grant can still show the half. It was only read in the code.
