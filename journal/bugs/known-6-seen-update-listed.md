@@ -24,7 +24,10 @@ or a restore), and the author's own arrives afterwards. Nothing remembers what t
 So is the write of a row that had left its scope and come back. These are marked as open: `an_update_is_not_listed_if_the_delete_saw_its_settled_copy` and
 `a_settled_update_of_a_row_that_has_moved_back_is_not_listed_if_the_delete_saw_it`.
 
-The first cannot be mended without keeping something of every deleted row. Had the deleter never been sent the settled copy, and had another write of the same keeper been at that place, it would have the
+Neither can be mended with what nodes keep today. Had the deleter never been sent the settled copy, and had another write of the same keeper been at that place, it would have the
 very same heads and no row, and the update would have to be listed. The second is alike for a node that lacks the other scope: a write that was made there and forwarded has also been passed by its
 author's head here. Listing is the safe side of both. A node that still has the row's fragment in the other scope has the delete's digests there, which keep the write out of
 `siding.conflicts`. The test does not look at those, and fails on the value that is left unerased.
+
+That does not show that no fix is possible. If a keeper's heads named the transactions that it has settled, and live sets carried those, both pairs of histories would differ. It has not been built.
+A mistake there drops a late write unlisted, as two earlier forms of this fix did, where the bug only lists one too many.

@@ -9,6 +9,7 @@ of `record.py`, where 464 transactions were held. 737ac3f has it too.
 **Why it is not fixed.** The global half has erased the row's values on every tablet, so the client's insert is really gone, and the release is what lists that. If that half did not need the other, the row
 would be lost unlisted. To list it without an operator would also list every row whose new half is merely late. And to erase only once another node has the new half would mean never, with one depot and no
 tablet of that region: every tablet that joins would be sent the row. None of these was built. What might do is for the row's author to keep its values aside, unshared, as it keeps an attachment through a withdrawal.
+A depot that still has the row [keeps it](sync-61-release-of-a-lost-scoping-erased-the-table.md) through the release.
 [SYNC-18](sync-18-lost-old-half-of-a-move.md) is the like for a client's move.
 
 **Test.** The case `lost_scoping_of_a_late_row_holds_tablet`.

@@ -20,7 +20,7 @@ Nothing is lost. The open case is `rows_beyond_the_staging_limit_never_arrive`. 
 
 - To cut the backlog at a commit is not sound in general. There is no log, so a commit that updates one counter row beside its own rows has lost that cell to the last such commit, and shows whole
   only with all of them. Such a backlog must be staged whole, and the receiver cannot tell it from a thief's. So no fix can both deliver every backlog and keep `--staging-mb` as a bound.
-- To send separable transactions ahead, as overtaking does, would pass the case. But it needs their footprints, of which only the newest 16 MB are kept, so it would not help at 16 GB.
+- To send separable transactions ahead, as overtaking does, would show their rows. But the whole backlog must still cross at its own places before a head can move, and that is refused as before.
 - To let the batch grow as fast as the quota is paid off would deliver it in days, and give a thief no more than now. But `--staging-mb` would no longer bound the staging space, which three tests and the documents promise.
 
 **Cost.** A round's terms have a new field. Values of a batch that is never applied are bounded by the quota, and no longer by the staging space alone. A depot's batches are bounded only by the disk.

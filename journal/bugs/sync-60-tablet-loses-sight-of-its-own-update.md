@@ -7,8 +7,14 @@ The first update is on a depot, and shows once the depots have met, unless a lat
 
 **Cause.** Giving a scope up deletes all that the tablet knew of its rows, its own writes included. The moved row's batch needs only the move, whose depot never saw the update.
 
-**Why it is open.** No fix has been built. The tablet gets the same batch whether or not it once wrote that row, and has nothing left to tell by. It could hold back every peer that lacks its
-writes in a scope that it has given up, but then a depot that is lost with those writes would stop it for good. Or it could keep the keys and versions of its writes for ever, and hide such a row until they return.
+**Why it is not fixed.** Take the case's state, with the first depot out of reach for an hour. The other depot has the row in region 2 without the update, and nobody in reach has the update: the tablet
+has handed it over and given the scope up. The tablet can then do one of three things.
+
+- Show the row as that depot has it, which is this bug.
+- Hide the row, or hold the batch back. It then differs from its depot for longer than the 60 s that are promised, and for good if the first depot is lost.
+- Still have its update, and give it to this depot too. The depot may not show that without what it rests on, so the tablet would keep all of region 1 until each of 40 depots had it. A scope could then not be taken from a tablet while any depot is away.
+
+The first is the least harm. The same goes for a scope that is given back to the tablet by a depot that is behind.
 [SYNC-19](sync-19-writer-that-knows-of-no-move.md) is the like for another node's write.
 
 **Test.** The case `tablet_that_changes_region_loses_sight_of_its_own_update`.
