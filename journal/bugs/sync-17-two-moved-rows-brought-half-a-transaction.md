@@ -20,5 +20,4 @@ and `a_gained_scope_does_not_wait_for_copies_that_are_lost_with_their_depot`.
 **Cost.** Heads have a new kind of need, which older nodes would wait for for ever, so the protocol and the formats have changed. If the forwarder is lost and the only copy is behind a regional depot that lacks the old scopes, it takes a release.
 After a wide merge, its writer's head of the global scope has an entry for each destination. The terms of a round have one more flag, and a peer of a node that gains a scope reads its heads once more.
 
-**What is left.** [SYNC-19](sync-19-writer-that-knows-of-no-move.md). And a batch that is relayed, overtakes, or is read back after a restart, is still judged by its maker's rights. That matters only
-while its maker is gaining the other scope. It was only read in the code.
+**What is left.** [SYNC-19](sync-19-writer-that-knows-of-no-move.md).

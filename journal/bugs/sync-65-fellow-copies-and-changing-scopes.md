@@ -9,8 +9,10 @@ And a mate's large batch waited for a copy that was lost with its depot. It went
 
 **Fix.** A depot that sends fewer scopes than the node shows is judged like any peer. When a peer's batches come to be whole in a further scope, those that wait for copies there are thrown away and fetched again.
 
-**Tests.** `a_depot_that_has_not_heard_of_a_grant_brings_no_half_of_a_forwarded_transaction` and `a_batch_that_waits_for_a_lost_copy_passes_once_its_peer_has_that_scope`.
+A mate that had the right to a scope and did not hold it yet still brought such a half, if its batch overtook or was read back after a restart. Now it does not send that scope ahead, a staging
+file records the scopes that its sender held, and a relayed batch is judged by those too.
 
-**Cost.** Such a batch crosses the link twice. No format changed.
+**Tests.** In `forwarding.rs`, `a_depot_that_has_not_heard_of_a_grant_brings_no_half_of_a_forwarded_transaction`, `a_batch_that_waits_for_a_lost_copy_passes_once_its_peer_has_that_scope`, and
+the two of `a_mate_that_is_gaining_a_scope`. The relayed batch has no test of its own.
 
-**What is left.** A batch that is read back after a restart is judged by its sender's rights, so a restart before that depot has heard of the grant can still show the half. It was only read in the code.
+**Cost.** A batch that is thrown away crosses the link twice. The header of a staging file has a new field.

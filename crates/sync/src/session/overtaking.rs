@@ -382,7 +382,10 @@ impl Responder {
                 {
                     continue;
                 }
-                if is_fellow && scopes.contains(dependency.scope) {
+                // This node may have the right to a scope and not hold it yet.
+                let is_seen_to = scopes.contains(dependency.scope)
+                    && snapshot.holdings().contains(dependency.scope);
+                if is_fellow && is_seen_to {
                     ties.insert((scope, dependency.scope));
                 } else if !scopes.contains(dependency.scope)
                     || position(snapshot, other)? < dependency.position

@@ -3,7 +3,8 @@
 //! ```text
 //! file:   | record ... |                         the first holds the header, the rest a frame each
 //! record: | length: u32 | flag: u8 | frame |     the flag is a `Finding`
-//! header: | peer | conditions | manifest |       in postcard's encoding, sealed like a frame
+//! header: | peer | conditions | the scopes that the peer held | manifest |
+//!                                                in postcard's encoding, sealed like a frame
 //! ```
 //!
 //! A frame is written as soon as it arrives, and its flag once it is checked. Checking takes far
@@ -105,8 +106,8 @@ impl StagingFile {
         conditions: &[Dependency],
     ) -> Result<Self> {
         assert_unlocked();
-        let mut header =
-            postcard::to_stdvec(&(transfer.peer, conditions)).expect("headers serialise");
+        let fields = (transfer.peer, conditions, &transfer.manifest.sender_holds);
+        let mut header = postcard::to_stdvec(&fields).expect("headers serialise");
         transfer.manifest.encode(&mut header, true);
         let header = seal(header);
 
@@ -230,11 +231,15 @@ impl StagingFile {
     pub(crate) fn read(&self) -> Option<(FileHeader, Records)> {
         let mut file = BufReader::new(self.open_at(0).ok()?);
         let first = read_record(&mut file).ok()?.frame;
-        let ((peer, conditions), rest) = postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
+        let ((peer, conditions, sender_holds), rest) =
+            postcard::take_from_bytes(unseal(&first).ok()?).ok()?;
         let header = FileHeader {
             peer,
             conditions,
-            manifest: Manifest::decode(&mut ByteReader::new(rest)).ok()?,
+            manifest: Manifest {
+                sender_holds,
+                ..Manifest::decode(&mut ByteReader::new(rest)).ok()?
+            },
         };
         let start = PREFIX_BYTES + first.len() as u64;
         Some((header, Records { file, start }))

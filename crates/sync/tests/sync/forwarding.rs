@@ -478,3 +478,47 @@ fn a_batch_that_waits_for_a_lost_copy_passes_once_its_peer_has_that_scope() {
         assert!(keys.iter().all(|key| shows(&fleet, reader, *key, b"late")));
     }
 }
+
+/// The mate has the right to the second scope, and has yet to get it.
+fn fleet_with_a_gaining_mate() -> (Fleet, Vec<RowKey>) {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "a", "cd"]);
+    let keys = fleet.insert(FIRST, "a", 2);
+    fleet.sync(WRITER, FIRST);
+    scatter(&fleet, FIRST, &[(keys[0], 'c'), (keys[1], 'd')]);
+    fleet.sync(READER, FIRST);
+    fleet.restart(FIRST);
+    fleet.update(WRITER, &keys, b"late");
+    fleet.sync(WRITER, FIRST);
+    fleet.sync(GAINING, FIRST);
+    fleet.set_scopes(GAINING, "cd");
+    for node in [GAINING, READER] {
+        fleet.inform(node);
+    }
+    (fleet, keys)
+}
+
+const GAINING: usize = 1;
+
+#[test]
+fn a_batch_of_a_mate_that_is_gaining_a_scope_waits_for_its_copies_after_a_restart_too() {
+    let (mut fleet, keys) = fleet_with_a_gaining_mate();
+    fleet.insert(GAINING, "c", 3000);
+    fleet.sync(GAINING, READER);
+    fleet.restart(READER);
+    fleet.settle();
+    assert!(!shows(&fleet, READER, keys[0], b"late"));
+    fleet.sync(FIRST, READER);
+    assert_eq!(fleet.rows(READER), 3002);
+}
+
+#[test]
+fn a_mate_that_is_gaining_a_scope_sends_no_half_of_a_forwarded_transaction_ahead() {
+    let (mut fleet, keys) = fleet_with_a_gaining_mate();
+    fleet.connect(GAINING, READER);
+    for _ in 0..10 {
+        fleet.settle();
+        let shown = [0, 1].map(|index| shows(&fleet, READER, keys[index], b"late"));
+        assert_eq!(shown, [false; 2]);
+        fleet.pass(Duration::from_secs(1));
+    }
+}
