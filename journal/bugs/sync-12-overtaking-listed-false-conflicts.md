@@ -9,10 +9,10 @@
 At first a deleted row's key was compared by its bytes, so `1.0` did not wait for the delete of `1.00`. Keys are now compared as an index compares them.
 And a key on a generated column, which has no cell, waited for no update. It now waits for those of any column.
 
-A delete that the tablet had already collected left it no key to compare, so a depot that was restored to before it still listed a duplicate. But that depot has the old row, and the held
-batch's live set that removes it. Its request now names such rows by table and a digest of the primary key (`Leaving`), in the scopes that the tablet may read.
+A new row also overtook a delete that the tablet had already collected, when the depot was restored to before it. A collected row leaves no key on the tablet.
+But the depot has the old row, and the held batch's live set that removes it. Its request now carries digests of those rows' primary keys (`CollectedRows`).
 
-**Tests.** The `SYNC-12` cases.
+**Tests.** The `SYNC-12` cases, the last form in `key_overtakes_its_collected_delete`.
 
 **Cost.** Only a deleted row's primary key is still known, so for other unique keys and for parents any held delete in that table, or update of those columns, makes the transaction wait. Each search reads the held rows of those tables.
-The same goes for collected deletes, and for the primary key too once a table has over 16,384 of them. `Overtake` has a new field, and a tablet's live set is compared with the store once more, as it arrives.
+`Overtake` has one more field, and a depot reads the rows that a tablet's live set will remove. Beyond 65,536 of them, every new unique key in their tables waits.

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from rig import Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
+from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
 VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
@@ -1124,14 +1124,56 @@ def every_cast_back_by_the_time_zone_restores_with_its_meaning(f):
         f.expect(rows[0] == rows[1], f"same: {part} gives {rows}")
 
 
-@expected_failure
-@case("promise", "SCHEMA-70")
-def index_that_casts_back_to_text_does_not_restore(f):
-    """One depot makes a column of text a date while another indexes its first letters. No immutable SQL turns a date into text."""
-    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"], ["CREATE INDEX by_year ON visits (left(seen, 4))"])
+def expect_index_of_text_restores(f, create):
+    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"], [create])
     f.sync()
     index = north.one("SELECT pg_get_indexdef('by_year'::regclass)").replace("by_year", "again")
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
+@case("promise", "SCHEMA-70")
+def index_that_casts_back_to_text_does_not_restore(f):
+    """One depot makes a column of text a date while another indexes its first letters. No immutable SQL turns a date into text."""
+    expect_index_of_text_restores(f, "CREATE INDEX by_year ON visits (left(seen, 4)) WHERE seen <> ''")
+
+
+@expected_failure
+@case("promise", "SCHEMA-70")
+def unique_index_that_casts_back_to_text_does_not_restore(f):
+    """The same for a unique index, which a dump must not replace by one that enforces nothing."""
+    expect_index_of_text_restores(f, "CREATE UNIQUE INDEX by_year ON visits (left(seen, 4))")
+
+
+@case("wrong", "SCHEMA-65")
+def index_that_casts_back_answers_under_other_settings(f):
+    """An index that met a change of type is computed in UTC and ISO. A session with other settings must find what a scan finds."""
+    forms = [("timestamp", "timestamptz", "((seen::date))", "seen::timestamp::date = '2027-07-01'", 1), ("text", "date", "(left(seen, 4))", "left(seen::text, 4) = '2027'", 0),
+             ("timestamp", "timestamptz", "(id) WHERE seen::date > '2027-07-01'", "id = 1 AND seen::timestamp::date > '2027-07-01'", 0)]
+    north, _ = apart(f, [f"CREATE TABLE visits{n} (id int, seen {form[0]})" for n, form in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ALTER seen TYPE {form[1]} USING seen::{form[1]}" for n, form in enumerate(forms)],
+                     [f"CREATE INDEX ON visits{n} {form[2]}" for n, form in enumerate(forms)])
+    f.sync()
+    with connect(north.port) as conn:
+        conn.execute("SET timezone = 'America/Denver'; SET datestyle = German")
+        for n, (_, _, _, condition, wanted) in enumerate(forms):
+            conn.execute(f"INSERT INTO visits{n} SELECT i, timestamp '2027-07-01 23:30' + (i - 1) * interval '1 year' FROM generate_series(1, 2000) i")
+            found = conn.execute(f"SELECT count(*) FROM visits{n} WHERE {condition}").fetchone()[0]
+            f.expect(found == wanted, f"as-a-scan: {condition} finds {found} rows")
+
+
+@case("stuck", "SCHEMA-69")
+def concurrent_refresh_locks_readers_out(f):
+    """While REFRESH CONCURRENTLY is open, others read the old rows without waiting, and it does not wait for readers. A plain one locks them out."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 1)", "CREATE MATERIALIZED VIEW latest AS TABLE visits", "CREATE UNIQUE INDEX ON latest (id)", "UPDATE visits SET seen = 2"])
+    with connect(node.port) as admin, connect(node.port) as reader:
+        for conn in admin, reader:
+            conn.execute("SET lock_timeout = '1 s'")
+        steps = [(reader, "BEGIN"), (reader, "DECLARE early CURSOR FOR SELECT seen FROM latest"), (admin, "BEGIN"), (admin, "REFRESH MATERIALIZED VIEW CONCURRENTLY latest"),
+                 (reader, "SELECT seen FROM latest WHERE id = 1"), (admin, "COMMIT"), (reader, "FETCH ALL early"), (reader, "SELECT seen FROM latest"),
+                 (admin, "REFRESH MATERIALIZED VIEW latest")]
+        got = [ask(conn, sql) for conn, sql in steps][3:]
+    f.expect(got == ["REFRESH MATERIALIZED VIEW", [("1",)], "COMMIT", [("1",)], [("2",)], "ERROR 55P03"], f"as-postgresql: {got}")
 
 
 @expected_failure
@@ -1141,6 +1183,87 @@ def check_that_met_a_type_change_holds_nothing(f):
     north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD CHECK (seen > 0)"])
     f.sync()
     f.expect(north.state("INSERT INTO visits VALUES (1, to_timestamp(-1))") or listed(north), "enforced: the row is taken, and nothing is listed")
+
+
+@case("stuck", "SCHEMA-80")
+def dropped_type_blocks_inserts(f):
+    """One depot drops unused types, and makes one anew, while another adds columns of them with defaults. The table still takes rows, and the types can be dropped."""
+    nodes = apart(f, ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE TYPE size AS (mm int)", "CREATE DOMAIN code AS int", "CREATE TABLE jobs (id int)"],
+                  ["DROP TYPE sev, size", "DROP DOMAIN code", "CREATE TYPE sev AS ENUM ('other')"],
+                  ["ALTER TABLE jobs ADD sev sev DEFAULT 'high', ADD sevs sev[] DEFAULT '{low}', ADD size size DEFAULT '(3)', ADD code int DEFAULT 4::code"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "INSERT INTO jobs VALUES (1) RETURNING *, 'other'::sev")
+        f.expect(got == [("1", "high", "{low}", "(3)", "4", "other")], f"usable: an insert on {node.name} gives {got}")
+    f.sync()
+    f.expect((state := nodes[0].state("DROP TYPE size")) == "2BP01", f"in-use: a drop gets {state}")
+    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT"])
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
+
+
+@case("held", "SCHEMA-80")
+def name_of_a_column_brings_no_type_back(f):
+    """One depot drops a type, while another adds a CHECK and a default that only have a column and a string of its name."""
+    nodes = apart(f, ["CREATE TYPE status AS ENUM ('open')", "CREATE TABLE jobs (status text)"], ["DROP TYPE status"],
+                  ["ALTER TABLE jobs ADD CHECK (status::text <> ''), ALTER status SET DEFAULT 'no status'"])
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT typname FROM pg_type WHERE typname = 'status'", [], 5)
+
+
+@case("wrong", "SCHEMA-81")
+def materialized_view_takes_up_a_later_column(f):
+    """A table gains a column that has the name of another source's. A REFRESH must neither join by it nor read it, and a dump must not join by it."""
+    node = f.add("alone")
+    queries = ["SELECT count(*) FROM parts NATURAL JOIN stock", "SELECT count(*) FROM parts NATURAL LEFT JOIN (SELECT 1 AS id, 5 AS n) s NATURAL JOIN stock WHERE n = 5",
+               "SELECT count(*) FROM stock WHERE EXISTS (SELECT FROM parts WHERE n = 5)", "SELECT count(n) FROM parts JOIN stock USING (id)"]
+    node.run(["CREATE TABLE parts AS SELECT 1 AS id", "CREATE TABLE stock AS SELECT 1 AS id, 5 AS n",
+              *[f"CREATE MATERIALIZED VIEW held{n} AS {query}" for n, query in enumerate(queries)], "ALTER TABLE parts ADD n int"])
+    for n, query in enumerate(queries):
+        got = node.state(f"REFRESH MATERIALIZED VIEW held{n}") or node.rows(f"TABLE held{n}")
+        f.expect(got == [(1,)], f"as-postgresql: {query} gives {got}")
+    dumped = node.one("SELECT pg_get_viewdef('held0')")
+    f.expect(node.rows(dumped) == [(1,)], f"restores: {dumped}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-81")
+def dumped_view_takes_up_a_later_column(f):
+    """A view joins a table to a WITH query, and the table gains a column that the query has too. The view's dump must give the view's rows."""
+    node = f.add("alone")
+    node.run(["CREATE TABLE parts AS SELECT 1 AS id", "CREATE VIEW held AS WITH s AS (SELECT 1 AS id, 5 AS n) SELECT count(*) FROM parts NATURAL JOIN s", "ALTER TABLE parts ADD n int"])
+    dumped = node.one("SELECT pg_get_viewdef('held')")
+    f.expect(answer(node, dumped) == answer(node, "TABLE held"), f"restores: {dumped}")
+
+
+@case("wrong", "SCHEMA-82")
+def default_of_a_parameter_ignores_renames(f):
+    """A function's parameters have labels as their defaults. They must follow the renames of the label and of its type, and so must a later replacement."""
+    create = "CREATE OR REPLACE FUNCTION graded(one sev DEFAULT 'high', many sev[] DEFAULT '{high}') RETURNS text LANGUAGE sql AS 'SELECT concat(one, many)'"
+    depot, tablet = f.pair("CREATE TYPE sev AS ENUM ('low', 'high')", create)
+    depot.run(["ALTER TYPE sev RENAME VALUE 'high' TO 'urgent'", "ALTER TYPE sev RENAME VALUE 'low' TO 'high'", "ALTER TYPE sev RENAME TO grade"])
+    f.sync()
+    for node in depot, tablet:
+        f.expect((got := answer(node, "SELECT graded()")) == [("urgent{urgent}",)], f"as-postgresql: {got} on {node.name}")
+    depot.run([create.replace("sev", "grade"), "ALTER TYPE grade RENAME VALUE 'high' TO 'minor'"])
+    f.expect((got := answer(depot, "SELECT graded()")) == [("minor{minor}",)], f"as-postgresql: {got} after a replacement")
+
+
+@case("promise", "SCHEMA-83")
+def default_by_a_function_repeats_keys(f):
+    """A depot has a key's default call a function that counts in a new sequence. A tablet must not be given the keys that it took offline."""
+    depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
+    tablet.rows("INSERT INTO jobs DEFAULT VALUES")
+    f.sync()
+    tablet.cut()
+    tablet.rows("INSERT INTO jobs SELECT FROM generate_series(1, 500)")
+    depot.run(["CREATE SEQUENCE numbers AS int", "CREATE FUNCTION next_job() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
+               "ALTER TABLE jobs ALTER id SET DEFAULT next_job()", "SELECT setval('numbers', max(id)) FROM jobs"])
+    tablet.heal()
+    f.sync()
+    f.expect(not (state := tablet.state("INSERT INTO jobs SELECT FROM generate_series(1, 20)")), f"unique-keys: an insert gets {state}")
 
 
 @case("stuck", "SCHEMA-15")
@@ -1391,6 +1514,223 @@ def removal_lists_nothing_that_a_copy_had_or_never_wanted(f):
     f.expect(not listed(depot), f"nothing-listed: {listed(depot)}")
 
 
+def listed_after(f, steps):
+    """For each pair of statements, a session runs the first on a new table, a tablet's update arrives, and the session runs the second.
+    Gives the first statements of the pairs after which that update is listed."""
+    tables = [f"readings{n}" for n in range(len(steps))]
+    depot, tablet = f.pair("CREATE TABLE other AS SELECT i AS id, 0 AS n FROM generate_series(1, 200) i",
+                           *[f"CREATE TABLE {table} (id int PRIMARY KEY, day int, mm int);"
+                             f"INSERT INTO {table} SELECT i, i, 10 FROM generate_series(1, 200) i" for table in tables])
+    for table, (before, after) in zip(tables, steps):
+        with connect(depot.port) as conn:
+            conn.execute(before.format(table))
+            tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            conn.execute(after.format(table))
+    named = {name for name, in depot.rows("SELECT table_name::text FROM siding.conflicts WHERE row_data->>'mm' = '7002'")}
+    return [before for table, (before, _) in zip(tables, steps) if table in named]
+
+
+@case("wrong", "SCHEMA-60")
+def filter_is_taken_for_a_copy(f):
+    """A statement reads a table and writes, but keeps none of its values. A later removal has seen the table's updates, and must not list them."""
+    drop = "DROP TABLE {}"
+    steps = [("CREATE TABLE report AS SELECT count(*) FROM {}", drop), ("INSERT INTO other SELECT id, 0 FROM {} WHERE mm > 0", drop),
+              ("UPDATE other SET n = 1 WHERE id IN (SELECT day FROM {})", drop), ("INSERT INTO {0} SELECT id + 200, day, mm FROM {0}", drop),
+              ("UPDATE other o SET n = 2 FROM {} r WHERE r.day = o.id AND r.mm > 0", "ALTER TABLE {} DROP mm"),
+              ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} WHERE id = 1"), ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} RETURNING *")]
+    f.expect(not (wrong := listed_after(f, steps)), f"listed-unless-seen: after {wrong}")
+
+
+@case("loss", "SCHEMA-60")
+def copy_counts_however_its_values_travel(f):
+    """The control: each of these keeps the table's values somewhere, so a later drop lists what it missed."""
+    copies = ["CREATE TEMP TABLE scratch AS TABLE {}", "CREATE TABLE a AS SELECT to_jsonb(r) FROM {} r", "CREATE TABLE b AS SELECT day, array_agg(mm) FROM {} GROUP BY day",
+              "CREATE TABLE c AS WITH w AS MATERIALIZED (TABLE {}) SELECT * FROM (SELECT DISTINCT mm + 1 FROM w) s UNION SELECT 0",
+              "CREATE TABLE d AS SELECT r.*, count(*) FROM {} r GROUP BY id", "CREATE TABLE e AS SELECT v FROM {}, unnest(ARRAY[day, mm]) v",
+              "CREATE TABLE g AS SELECT v.* FROM {}, LATERAL (VALUES (day), (mm)) v", "CREATE TABLE h AS SELECT lag(mm) OVER (ORDER BY id) FROM {}",
+              "UPDATE other o SET n = (SELECT mm FROM {} WHERE id = o.id)", "UPDATE other o SET (id, n) = (SELECT id, mm FROM {} WHERE id = o.id)",
+              "UPDATE other o SET n = mm FROM {} r WHERE r.id = o.id", "MERGE INTO other o USING {} r ON r.id = o.id WHEN MATCHED THEN UPDATE SET n = mm",
+              "CREATE VIEW shown AS TABLE {}; INSERT INTO other SELECT id, mm FROM shown"]
+    named = listed_after(f, [(copy, "DROP TABLE {} CASCADE") for copy in copies])
+    f.expect(named == copies, f"kept-or-listed: nothing is listed after {[copy for copy in copies if copy not in named]}")
+
+
+def expect_all_listed(f, steps):
+    steps = [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)]
+    named = listed_after(f, steps)
+    f.expect(len(named) == len(steps), f"kept-or-listed: nothing is listed after {[before for before, _ in steps if before not in named]}")
+
+
+@case("loss", "SCHEMA-66")
+def removal_erases_what_a_summary_or_a_backfill_missed(f):
+    """Values live on in totals, in a new column that is filled by conditions, or by way of RETURNING or a DO block. A later removal lists what those missed."""
+    drop, drop_column, add = "DROP TABLE {}", "ALTER TABLE {} DROP mm", "ALTER TABLE {0} ADD grade int; COMMIT; "
+    steps = [("INSERT INTO other SELECT min(id), max(mm) FROM {} GROUP BY day", removal) for removal in (drop, "TRUNCATE {}", "DELETE FROM {}", drop_column)]
+    steps += [(add + "UPDATE {0} SET grade = 1 WHERE mm = 10", drop_column), (add + "UPDATE {0} r SET grade = o.id FROM other o WHERE o.id = r.mm", drop_column),
+              ("CREATE TABLE worn AS SELECT id FROM {} WHERE mm = 10", drop_column), ("WITH u AS (UPDATE {} SET day = 0 RETURNING *) INSERT INTO other SELECT id, mm FROM u", drop),
+              ("DO $$ DECLARE r record; BEGIN FOR r IN TABLE {} LOOP INSERT INTO other VALUES (r.id, r.mm); END LOOP; END $$", drop)]
+    expect_all_listed(f, steps)
+
+
+@case("loss", "SCHEMA-67")
+def drop_of_a_split_table_goes_by_its_last_copy(f):
+    """A table is split in two. An update that arrives between the two copies, of a column that went to the first, must be listed."""
+    expect_all_listed(f, [("CREATE TABLE {0}_a AS SELECT id, mm FROM {0}", "CREATE TABLE {0}_b AS SELECT id, day FROM {0}; " + end + "DROP TABLE {0}") for end in ("", "COMMIT; ")])
+
+
+@case("loss", "SCHEMA-68")
+def delete_takes_a_value_for_seen_that_was_never_shown(f):
+    """After a copy, neither a RETURNING of other columns nor a query that only filters by a column shows the client its late update."""
+    copy = "BEGIN; TABLE {}; INSERT INTO other VALUES (1, 10)"
+    expect_all_listed(f, [(copy, "DELETE FROM {} RETURNING day; COMMIT"), (copy, "DELETE FROM {} RETURNING 1; COMMIT"),
+                          (copy, "DELETE FROM {0} WHERE id = 2 RETURNING day; SELECT id FROM {0} WHERE mm > 0; DELETE FROM {0}; COMMIT"),
+                          (copy, "SELECT day FROM {0} WHERE mm > 0; DELETE FROM {0}; COMMIT"), ("INSERT INTO other SELECT id, mm FROM {}", "DELETE FROM {} RETURNING day")])
+
+
+@case("wrong", "SCHEMA-60")
+def copy_in_a_temporary_table_concerns_other_sessions(f):
+    """A report has copied a table to a temporary one. Another session's drop must not list what has arrived since."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i")
+    with connect(depot.port) as clerk, connect(depot.port) as admin:
+        clerk.execute("CREATE TEMP TABLE scratch AS TABLE readings")
+        clerk.execute("BEGIN READ ONLY; INSERT INTO scratch TABLE readings; COMMIT")
+        tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+        f.sync()
+        admin.execute("DROP TABLE readings")
+    f.expect(not listed(depot), f"listed-unless-seen: {listed(depot)}")
+
+
+@case("wrong", "SCHEMA-61")
+def delete_lists_an_update_that_its_transaction_has_read(f):
+    """A transaction queries, writes and deletes. An update that arrives meanwhile is listed only if it may be missing from a copy that the client made."""
+    write, delete = "UPDATE other SET n = 1 WHERE id = 1", "DELETE FROM {0} WHERE id = 1; COMMIT"
+    unseen = [(f"BEGIN; SELECT {columns} FROM {{}}; {write}", f"{query}; {delete}") for columns, query in
+              [("mm", "SELECT day FROM {0}"), ("id, mm", "SELECT mm FROM {0} WHERE id = 2"), ("sum(mm)", "SELECT 1")]]
+    seen = [(f"BEGIN; SELECT * FROM {{}} WHERE id = 2; {write}", "SELECT mm FROM {0} WHERE id = 1;" + delete),
+            ("BEGIN; TABLE {}", f"TABLE {{0}} ORDER BY mm DESC LIMIT 1; {write}; {delete}"),
+            (f"BEGIN; SELECT count(*) FROM {{}}; {write}", delete), (f"BEGIN; SELECT EXISTS (SELECT * FROM {{}} WHERE mm > 0); {write}", delete)]
+    f.expect((named := listed_after(f, unseen + seen)) == [before for before, _ in unseen], f"listed-unless-seen: listed after {named}")
+
+
+@case("wrong", "SCHEMA-62")
+def upsert_is_taken_for_writing_a_copy_back(f):
+    """A transaction has copied a column, and then sets it to values from the client. That is an ordinary write, and what loses to it is not listed."""
+    copy = "BEGIN; INSERT INTO other SELECT id, mm FROM {}"
+    writes = ["INSERT INTO {} VALUES (1, 1, 11) ON CONFLICT (id) DO UPDATE SET mm = excluded.mm", "UPDATE {} r SET mm = v.mm FROM (VALUES (1, 11), (2, 12)) v (id, mm) WHERE v.id = r.id",
+              "INSERT INTO {} SELECT DISTINCT ON (id) id, 0, n FROM other ON CONFLICT (id) DO UPDATE SET mm = excluded.mm"]
+    steps = [(f"{copy} -- {n}", f"{write}; COMMIT") for n, write in enumerate(writes)]
+    f.expect((named := listed_after(f, steps)) == [steps[2][0]], f"listed-rightly: listed after {named}")
+
+
+@case("loss", "SCHEMA-63")
+def rebuild_erases_a_value_that_was_overwritten_from_a_copy(f):
+    """A late update is overwritten from a copy, and listed. It must stay listed when the table is rebuilt, until it is dismissed."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, mm int)", "INSERT INTO readings VALUES (1, 1)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; CREATE TEMP TABLE scratch AS TABLE readings")
+        tablet.rows("UPDATE readings SET mm = 7002")
+        f.sync()
+        conn.execute("UPDATE readings r SET mm = s.mm * 10 FROM scratch s WHERE s.id = r.id; COMMIT")
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; COMMIT"])
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT row_data->>'id', row_data->>'mm' FROM siding.conflicts", [("1", "7002")], 10)
+    depot.rows("SELECT siding.dismiss(row_id) FROM siding.conflicts")
+    f.sync()
+    for node in depot, tablet:
+        arrives(f, node, "SELECT kind FROM siding.conflicts", [])
+
+
+@case("wrong", "SCHEMA-64")
+def dump_mixes_two_schemas(f):
+    """A migration rewrites one table, swaps two others and renames a label after a snapshot. The rows must fit the catalogs that the reader is shown."""
+    node = f.add("alone")
+    node.run([*VISITS, "CREATE TYPE grade AS ENUM ('low')", "CREATE TABLE marks AS SELECT 'low'::grade", "INSERT INTO notes VALUES ('a')",
+              "CREATE TABLE live AS SELECT 1 AS n", "CREATE TABLE staging AS SELECT 2 AS n"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE live RENAME TO retired", "ALTER TABLE staging RENAME TO live",
+                  "ALTER TYPE grade RENAME VALUE 'low' TO 'minor'", "ALTER TABLE notes ADD pages int DEFAULT 3"])
+        got = [ask(conn, sql) for sql in ("SELECT enumlabel FROM pg_enum", "SELECT count(*) FROM pg_class WHERE relname = 'staging'", "SELECT to_json(notes)::text FROM notes")]
+        for source in "live (n)", "staging (n)", "marks (grade)", "notes (body)", "visits", "notes (pages)", "visits", "notes":
+            with conn.cursor().copy(f"COPY {source} TO STDOUT") as copy:
+                got.append(b"".join(copy).decode().strip())
+    f.expect(got == [[("low",)], [("1",)], [('{"body":"a","pages":3}',)], "1", "2", "low", "a", "", "3", "", "a\t3"], f"one-snapshot: {got}")
+
+
+def expect_late_update_kept(f, depot, tablet, admin):
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    f.sync()
+    admin.execute("DROP TABLE readings")
+    f.sync()
+    expect_kept(f, depot, ["7002"], "rebuilt")
+
+
+UNCOPIED = ["CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i", "CREATE TABLE rebuilt (id int, mm int)"]
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_an_unknown_copy_missed(f):
+    """A client reads a table, writes the rows to an older one in small transactions, and drops the first. A tablet's update arrives before the drop."""
+    depot, tablet = f.pair(*UNCOPIED)
+    with connect(depot.port) as admin:
+        for row in admin.execute("TABLE readings").fetchall():
+            admin.execute("INSERT INTO rebuilt VALUES (%s, %s)", row)
+        expect_late_update_kept(f, depot, tablet, admin)
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_another_depots_copy_missed(f):
+    """One depot copies a table, and another drops it. An update arrives on both in between."""
+    north, tablet = f.pair(*UNCOPIED)
+    south = f.add("south", [north])
+    f.settle()
+    north.rows("INSERT INTO rebuilt TABLE readings")
+    with connect(south.port) as admin:
+        expect_late_update_kept(f, north, tablet, admin)
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_a_copy_in_small_batches_missed(f):
+    """A session copies a table three rows at a time, which looks like look-ups, and drops it. An update arrives before the drop."""
+    depot, tablet = f.pair(*UNCOPIED)
+    with connect(depot.port) as admin:
+        for batch in range(3):
+            admin.execute(f"INSERT INTO rebuilt SELECT * FROM readings WHERE id % 3 = {batch}")
+        expect_late_update_kept(f, depot, tablet, admin)
+
+
+@expected_failure
+@case("loss", "SCHEMA-1")
+def drop_destroys_what_a_function_or_a_using_missed(f):
+    """A function copies a table row by row to an older one, or a USING copies a column to another. An update arrives before the drop."""
+    function = "CREATE FUNCTION copy_{0}() RETURNS void LANGUAGE plpgsql AS 'DECLARE r record; BEGIN FOR r IN TABLE {0} LOOP INSERT INTO other VALUES (r.id, r.mm); END LOOP; END'"
+    expect_all_listed(f, [(function + "; SELECT copy_{0}()", "DROP TABLE {}"), ("ALTER TABLE {} ALTER day TYPE bigint USING mm", "ALTER TABLE {} DROP mm")])
+
+
+@expected_failure
+@case("loss", "SCHEMA-28")
+def delete_destroys_what_an_export_missed(f):
+    """One transaction reads a table with no lock, for a file, and deletes its rows. What a tablet delivers in between must be kept or listed."""
+    expect_kept(f, merged_during(f, ["BEGIN", "TABLE readings"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-34")
+def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
+    """One table is rewritten after a snapshot, and another gets a column. A statement that uses both must be answered, as in PostgreSQL."""
+    node = f.add("alone")
+    node.run(VISITS)
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int"])
+        f.expect((got := ask(conn, "SELECT seen, pages FROM visits, notes")) == [], f"as-postgresql: {got}")
+
+
 @case("held", "SCHEMA-28")
 def delete_after_a_look_up_lists_nothing(f):
     """An update arrives between a query and a delete. It is not listed if the query only found a key, or if RETURNING or FOR UPDATE shows the value."""
@@ -1535,22 +1875,53 @@ def tablet_cascade_spares_an_unseen_twins_child_after_a_rebuild(f):
     f.expect(depot.rows("TABLE orders") == [(7,)], f"kept: the orders are {depot.rows('TABLE orders')}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
-def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f):
+def tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f, is_key_first=False):
     """The same for an order that another tablet wrote offline while the foreign key was added."""
     depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
     other = f.add("other", [depot], (2,))
     f.settle()
     other.cut()
+    depot.run([ORDERS_KEY] * is_key_first)
     tablet.rows("INSERT INTO defects VALUES (7, 1)")
     other.run(["INSERT INTO defects VALUES (7, 2)", "INSERT INTO orders VALUES (7)"])
-    depot.rows(ORDERS_KEY)
+    depot.run([ORDERS_KEY] * (not is_key_first))
     other.heal()
     f.sync()
     tablet.rows("DELETE FROM defects")
     f.sync()
     f.expect(depot.rows("TABLE orders") == [(7,)], "kept: the other region's order is gone")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_an_unseen_twins_child_that_is_newer_than_its_key(f):
+    """The same where the order is written last, so that not even the depot can tell whose it is."""
+    tablet_cascade_takes_an_unseen_twins_child_that_missed_its_key(f, is_key_first=True)
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_child_that_was_written_in_sight_of_both_twins(f):
+    """A node of both regions made the tablet's defect, and has seen the other region's. Its orders may be either's, whenever their tables got their keys."""
+    tables = ["orders_first", "orders_missed", "orders_last"]
+    depot, tablet = f.pair(*SCOPED_DEFECTS, *(f"CREATE TABLE {table} (defect int)" for table in tables), ORDERS_KEY.replace("orders", tables[0]))
+    other, both = f.add("other", [depot], (2,)), f.add("both", [depot], (1, 2))
+    f.settle()
+    other.cut()
+    both.rows("INSERT INTO defects VALUES (7, 1)")
+    other.rows("INSERT INTO defects VALUES (7, 2)")
+    other.heal()
+    f.sync()
+    both.cut()
+    depot.rows(ORDERS_KEY.replace("orders", tables[1]))
+    both.run([f"INSERT INTO {table} VALUES (7)" for table in tables])
+    both.heal()
+    f.sync()
+    depot.rows(ORDERS_KEY.replace("orders", tables[2]))
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    f.sync()
+    for table in tables:
+        f.expect(depot.rows(f"TABLE {table}") == [(7,)], f"kept: the order in {table} is gone")
 
 
 @case("wrong", "SCHEMA-71")
@@ -1568,6 +1939,19 @@ def tablet_cascade_reaches_children_of_parents_that_were_filled_in(f, migration=
     f.sync()
     for node in depot, tablet:
         f.expect(node.rows("TABLE orders") == [(9,)] and not listed(node), f"cascades: {node.name} has {node.rows('TABLE orders')}, {listed(node)}")
+
+
+@case("wrong", "SCHEMA-74")
+def new_foreign_key_is_no_concurrent_update_of_its_children(f):
+    """A key is added under an open REPEATABLE READ transaction. Only a child that was really updated may give it 40001."""
+    depot, _ = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int, note text)", "INSERT INTO defects VALUES (6, 1), (7, 1), (8, 1)",
+                      "INSERT INTO orders VALUES (6), (7), (8)")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        depot.run(["UPDATE orders SET note = 'other' WHERE defect = 8", ORDERS_KEY])
+        steps = ["UPDATE orders SET note = 'own' WHERE defect = 6", "DELETE FROM orders WHERE defect = 7", "DELETE FROM orders WHERE defect = 8"]
+        got = [ask(conn, sql) for sql in steps]
+        f.expect(got == ["UPDATE 1", "DELETE 1", "ERROR 40001"], f"as-postgresql: {got}")
 
 
 @case("wrong", "SCHEMA-71")
@@ -1592,15 +1976,78 @@ def tablet_cascade_reaches_its_own_child_that_missed_its_key(f):
     f.expect(not tablet.rows("TABLE orders"), "cascades: the order is left")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-71")
 def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
-    """The same where another tablet deletes the parent. It cannot tell the order from that of an unseen twin."""
+    """The same where another tablet deletes the parent, once the depot has had the order."""
     depot = migrated_while_offline(f, [*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)"], ["INSERT INTO orders VALUES (7)"], ["INSERT INTO defects VALUES (7, 1)", ORDERS_KEY])
     other = f.add("other", [depot], (1,))
     f.settle()
     other.rows("DELETE FROM defects")
     f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
+
+
+def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
+    """What is left of an order that comes straight from a mate which has missed the foreign key, once the tablet has deleted its defects."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    mate = f.add("mate", [depot], mates_scopes, start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    f.settle()
+    mate.cut()
+    mate.run([*on_mate, "INSERT INTO orders VALUES (7)"])
+    depot.run([*on_depot, ORDERS_KEY])
+    f.require(tablet.sync(), "set-up: the key did not arrive")
+    tablet.stop()
+    tablet.links = {mate.name: Link(f.emu, mate.sync_port, LAN)}
+    tablet.start()
+    f.require(until(lambda: tablet.rows("TABLE orders"), 60), "set-up: the order did not arrive")
+    tablet.rows("DELETE FROM defects")
+    return tablet.rows("TABLE orders")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
+    """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
+    f.expect(not cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "cascades: the order is left")
+
+
+@case("loss", "SCHEMA-7")
+def tablet_cascade_takes_a_mates_child_of_an_unseen_twin(f):
+    """The mate made the tablet's defect. But it holds another region too, and may have meant a twin there, so the order must be spared."""
+    f.expect(cascade_meets_a_mates_order(f, (1, 2), ["INSERT INTO defects VALUES (7, 1)"], []), "kept: the order is gone")
+
+
+@case("held", "SCHEMA-7")
+def tablet_cascade_reaches_children_that_were_written_before_their_parents(f):
+    """The founder loads orders before their defects while it is alone, and another depot does under a deferred key. A tablet's cascade takes both."""
+    load = "BEGIN; INSERT INTO orders VALUES ({0}); INSERT INTO defects VALUES ({0}, 1); COMMIT"
+    founder, _ = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", f"{ORDERS_KEY} INITIALLY DEFERRED", load.format(6))
+    depot = f.add("second", [founder])
+    tablet = f.add("crew", [depot], (1,))
+    f.settle()
+    depot.cut()
+    depot.rows(load.format(7))
+    f.sync(tablet)
+    f.require(tablet.rows("DELETE FROM defects") == 2, "set-up: the defects did not arrive")
+    f.expect(not tablet.rows("TABLE orders"), f"cascades: {tablet.rows('TABLE orders')} are left")
+
+
+@case("held", "SCHEMA-7")
+def tablet_cascade_reaches_a_depots_children_after_migrations(f):
+    """A depot's orders for a tablet's defects go with them, also after changes that leave the orders naming no parent."""
+    depot, tablet = f.pair(*SCOPED_DEFECTS)
+    migrations = {"widened": ["ALTER TABLE {} ALTER defect TYPE bigint"], "rewritten": ["ALTER TABLE {} ALTER defect TYPE bigint USING defect + 0"],
+                  "rescoped": ["SELECT siding.set_scope_parent('{}', 'defect')", "SELECT siding.set_scope_column('{}', 'region')"]}
+    tablet.rows("INSERT INTO defects VALUES (7, 1)")
+    f.sync()
+    for table, steps in migrations.items():
+        depot.rows(f"CREATE TABLE {table} (defect int NOT NULL REFERENCES defects ON DELETE CASCADE, region int NOT NULL)")
+        depot.run([step.format(table) for step in [*steps[:-1], "INSERT INTO {} VALUES (7, 1)", steps[-1]]])
+    f.sync()
+    tablet.rows("DELETE FROM defects")
+    for table in migrations:
+        f.expect(not tablet.rows(f"TABLE {table}"), f"cascades: the order in {table} is left")
 
 
 @case("held", "SCHEMA-7")

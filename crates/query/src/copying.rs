@@ -2,15 +2,195 @@
 //!
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
-use siding_tables::{Copying, Showing, Table, TableLock};
+use std::collections::{BTreeMap, BTreeSet};
+
+use siding_tables::{Copying, Oid, Showing, Table, TableLock};
 use siding_values::{Expr, ExprKind};
 
 use crate::Command;
 use crate::bind::Bound;
-use crate::plan::{Action, Step, Write, WriteTarget};
+use crate::plan::{Action, Plan, Slot, Step, SubqueryKind, Write, WriteTarget};
 
-/// What the statement copies if its result is stored: all that it reads.
+/// Traces values back to the columns that they are made of. What only chooses rows is not among those.
+struct Origins<'a> {
+    plan: &'a Plan,
+    /// What each computed slot is computed from.
+    formulas: BTreeMap<Slot, Vec<&'a Expr>>,
+    /// The slots that each slot of a WITH query's reader takes its values from.
+    aliases: BTreeMap<Slot, Slot>,
+    /// The slots at which a trace ends without a result.
+    dead_ends: BTreeSet<Slot>,
+    /// For each slot of a RETURNING list, the slots of the written row that it reads.
+    returned: BTreeMap<Slot, Vec<Slot>>,
+}
+
+impl<'a> Origins<'a> {
+    fn new(plan: &'a Plan) -> Self {
+        let mut formulas = BTreeMap::<Slot, Vec<&Expr>>::new();
+        let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
+        let mut returned = BTreeMap::new();
+        let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
+        plan.walk(&mut |node| match &node.step {
+            Step::Project(assignments) => assignments.iter().for_each(|it| add(it.0, &it.1)),
+            Step::Values(values) => {
+                for row in values.rows.iter() {
+                    for (slot, value) in values.slots.iter().zip(row) {
+                        add(*slot, value);
+                    }
+                }
+            }
+            Step::Common(scan) => {
+                let slots = plan.common_tables[scan.id].iter().flat_map(|it| &it.slots);
+                aliases.extend(scan.slots.iter().copied().zip(slots.copied()));
+            }
+            Step::Expand(expand) => {
+                for call in &expand.calls {
+                    call.slots.iter().for_each(|slot| add(*slot, &call.call));
+                }
+            }
+            Step::Aggregate(groups) => {
+                groups.keys.iter().for_each(|it| add(it.0, &it.1));
+                for call in &groups.calls {
+                    let arguments = &call.aggregate.arguments;
+                    arguments.iter().for_each(|it| add(call.slot, it));
+                }
+            }
+            Step::Window(window) => {
+                for call in &window.calls {
+                    let arguments = &call.function.arguments;
+                    arguments.iter().for_each(|it| add(call.slot, it));
+                }
+            }
+            Step::Write(write) => {
+                // What an update takes from its own row is for `add_update` to judge.
+                dead_ends.extend(write.first..write.row_id());
+                let is_new_row = write.command == Command::Insert;
+                for (slot, value) in write.returning.iter().filter(|_| !is_new_row) {
+                    add(*slot, value);
+                    let mut read = Vec::from_iter(value.columns());
+                    read.retain(|it| (write.first..write.row_id()).contains(it));
+                    returned.insert(*slot, read);
+                }
+                for clause in write.all_clauses() {
+                    if let Action::Update { shared, .. } = &clause.action {
+                        shared.iter().for_each(|it| add(it.0, &it.1));
+                    }
+                    if let (Action::Insert(values), Some(conflict)) =
+                        (&clause.action, &write.on_conflict)
+                    {
+                        let excluded = (conflict.excluded..).zip(values);
+                        excluded.for_each(|(slot, value)| add(slot, value));
+                    }
+                }
+            }
+            _ => {}
+        });
+        Self {
+            plan,
+            formulas,
+            aliases,
+            dead_ends,
+            returned,
+        }
+    }
+
+    /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
+    /// A table of which only the key is taken is left out.
+    fn of(&self, values: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<(Oid, Oid)> {
+        let (mut values, mut slots) = (Vec::from_iter(values), Vec::new());
+        let (mut traced, mut found) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            while let Some(value) = values.pop() {
+                if let ExprKind::Column(slot) = value.kind {
+                    slots.push(slot);
+                }
+                if let ExprKind::Subquery { id, .. } = value.kind
+                    && let Some(subquery) = &self.plan.subqueries[id]
+                    && matches!(subquery.kind, SubqueryKind::Scalar | SubqueryKind::Array)
+                {
+                    values.push(&subquery.result);
+                }
+                values.extend(value.children());
+            }
+            let Some(slot) = slots.pop() else {
+                return found;
+            };
+            if !traced.insert(slot) || self.dead_ends.contains(&slot) {
+                continue;
+            }
+            values.extend(self.formulas.get(&slot).into_iter().flatten());
+            slots.extend(self.aliases.get(&slot));
+            for &slot in self
+                .returned
+                .get(&slot)
+                .into_iter()
+                .flatten()
+                .chain([&slot])
+            {
+                if let Some((table, position)) = &self.plan.slots[slot].source
+                    && let Some(column) = table.columns.get(*position)
+                {
+                    found.insert((column.oid, table.oid));
+                    if !is_mere_key(table, *position) {
+                        found.insert((table.oid, table.oid));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Whether a column is part of the primary key of a table that has other columns too.
+fn is_mere_key(table: &Table, position: usize) -> bool {
+    table.primary_key().is_some_and(|key| {
+        let is_part = key.keys.iter().any(|it| it.position() == Some(position));
+        is_part && key.keys.len() < table.columns.len()
+    })
+}
+
+/// The tables and columns that the result's values are made of, each with its table.
+pub(crate) fn origins_of_result(bound: &Bound) -> BTreeSet<(Oid, Oid)> {
+    Origins::new(&bound.plan).of(&bound.plan.outputs)
+}
+
+/// What the statement copies if its result is stored.
 pub(crate) fn of_result(bound: &Bound) -> Copying {
+    let origins = Origins::new(&bound.plan);
+    Copying {
+        copied: Vec::from_iter(origins.of(&bound.plan.outputs)),
+        ..of_reads(bound)
+    }
+}
+
+/// The tables and columns that decide what a statement writes, if only by choosing rows.
+///
+/// `UPDATE parts SET grade = 1 WHERE state = 'worn'` carries `state` over to `grade` as surely as a CASE would.
+pub(crate) fn inputs(bound: &Bound) -> Vec<(Oid, Oid)> {
+    let mut inputs = of_reads(bound).sources;
+    bound.plan.walk(&mut |node| {
+        let Step::Write(write) = &node.step else {
+            return;
+        };
+        let WriteTarget::Table(table) = &write.target else {
+            return;
+        };
+        for clause in &write.clauses {
+            let Action::Update { columns, .. } = &clause.action else {
+                continue;
+            };
+            for (position, column) in table.columns.iter().enumerate() {
+                let is_set = columns.iter().any(|(it, _)| *it == position);
+                if !is_set && bound.uses.dependencies.contains(&column.oid) {
+                    inputs.push((column.oid, table.oid));
+                }
+            }
+        }
+    });
+    inputs
+}
+
+/// All that the statement reads, none of which is known to be copied yet.
+fn of_reads(bound: &Bound) -> Copying {
     let mut copying = Copying {
         has_unknown_sources: bound.uses.reads_indirectly,
         ..Copying::default()
@@ -37,13 +217,31 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
     }
     match &bound.plan.root.step {
         Step::Write(write) if write.command == Command::Delete => {
-            Some(Showing::Deleted(write.target.oid()))
+            let table = bound.catalog.table(write.target.oid())?;
+            let returned = origins_of_result(bound);
+            let is_read = |position: usize, column: Oid| {
+                is_mere_key(table, position)
+                    || returned.contains(&(column, table.oid))
+                    || bound.uses.dependencies.contains(&column)
+            };
+            let columns = table.columns.iter().enumerate();
+            let unread = columns.filter(|(position, column)| !is_read(*position, column.oid));
+            Some(Showing::Deleted {
+                table: table.oid,
+                unread: unread.map(|(_, column)| column.oid).collect(),
+            })
         }
         Step::Write(_) => None,
         _ => {
+            let origins = origins_of_result(bound);
             let locks = bound.uses.locks.iter();
-            let read = locks.filter(|(_, mode)| *mode == TableLock::AccessShare);
-            Some(Showing::Queried(read.map(|(table, _)| *table).collect()))
+            let read = locks.filter(|(table, mode)| {
+                *mode == TableLock::AccessShare && origins.contains(&(*table, *table))
+            });
+            Some(Showing::Queried {
+                tables: read.map(|(table, _)| *table).collect(),
+                columns: origins.iter().map(|(column, _)| *column).collect(),
+            })
         }
     }
 }
@@ -52,10 +250,8 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
 fn has_only_keys(bound: &Bound) -> bool {
     let is_key = |(table, number)| {
         let table = bound.catalog.table(table)?;
-        let parts = &table.primary_key()?.keys;
-        let mut positions = parts.iter().filter_map(|part| part.position());
-        let is_part = positions.any(|position| table.columns[position].number == number);
-        Some(is_part && parts.len() < table.columns.len())
+        let position = table.columns.iter().position(|it| it.number == number)?;
+        Some(is_mere_key(table, position))
     };
     let mut columns = bound.columns.iter();
     columns.all(|column| column.origin.and_then(is_key) == Some(true))
@@ -72,17 +268,39 @@ pub(crate) fn of_writes(bound: &Bound) -> Option<Copying> {
             if matches!(clause.action, Action::Nothing | Action::Delete) {
                 continue;
             }
-            let copying = copying.get_or_insert_with(|| of_result(bound));
-            if let WriteTarget::Table(table) = &write.target {
-                add_update(copying, write, table, &clause.action);
+            let copying = copying.get_or_insert_with(|| of_reads(bound));
+            // A statement that reads no table can only copy within a row.
+            let reads_others = !copying.sources.is_empty()
+                || copying.has_unknown_sources
+                || !bound.plan.common_tables.is_empty();
+            let origins = reads_others.then(|| Origins::new(&bound.plan));
+            if let Some(origins) = &origins {
+                let mut copied = match &clause.action {
+                    Action::Insert(values) => origins.of(values),
+                    Action::Update { columns, .. } => origins.of(columns.iter().map(|it| &it.1)),
+                    Action::Nothing | Action::Delete => BTreeSet::new(),
+                };
+                // A table is no copy of itself.
+                copied.remove(&(write.target.oid(), write.target.oid()));
+                copying.copied.extend(copied);
             }
+            if let WriteTarget::Table(table) = &write.target {
+                add_update(copying, write, table, &clause.action, origins.as_ref());
+            }
+            copying.is_temporary = !bound.uses.writes;
         }
     });
     copying
 }
 
 /// Adds what an update copies from one column of its row to another, and what it overwrites.
-fn add_update(copying: &mut Copying, write: &Write, table: &Table, action: &Action) {
+fn add_update<'a>(
+    copying: &mut Copying,
+    write: &Write,
+    table: &Table,
+    action: &'a Action,
+    origins: Option<&Origins<'a>>,
+) {
     let Action::Update { shared, columns } = action else {
         return;
     };
@@ -99,13 +317,16 @@ fn add_update(copying: &mut Copying, write: &Write, table: &Table, action: &Acti
             if target != Some(position) {
                 let source = (table.columns[position].oid, table.oid);
                 copying.sources.push(source);
+                copying.copied.push(source);
             }
         }
     }
-    let is_read =
-        &mut |part: &Expr| matches!(part.kind, ExprKind::Column(_) | ExprKind::Subquery { .. });
     for (position, value) in columns {
-        if !all_read.contains(position) && value.any(is_read) {
+        // Values that the client has sent, as in an upsert, make an ordinary write.
+        let is_from_row = !positions_read(value).is_empty();
+        let is_from_table = origins.is_some_and(|it| !it.of([value]).is_empty());
+        let is_from_function = copying.has_unknown_sources && !value.columns().is_empty();
+        if !all_read.contains(position) && (is_from_row || is_from_table || is_from_function) {
             copying.overwritten.push(table.columns[*position].oid);
         }
     }

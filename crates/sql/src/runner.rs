@@ -22,7 +22,7 @@ use siding_values::{Context, Error, Result, Settings, Type, bail, error};
 
 use crate::memory::Budget;
 use crate::procedural::TriggerState;
-use crate::reach::Reach;
+use crate::reach::Limits;
 use crate::settings::{Modes, Values};
 use crate::state::SessionState;
 use crate::steps::StepLimit;
@@ -63,8 +63,8 @@ pub struct Runner {
     pub impostor: RefCell<Option<String>>,
     /// Whether the client's own code has [called](Self::note_call) any function of another's.
     pub has_called_foreign_code: Cell<bool>,
-    /// It is limited while the code of a node with other scopes is running.
-    pub reach: Cell<Reach>,
+    /// What the code of a node with other scopes may do, while it is running.
+    pub limits: Limits,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
     pub triggers: TriggerState,
@@ -80,6 +80,12 @@ pub struct Runner {
     pub is_guarded: bool,
     /// Set if it has no client, and then in the place of its connection's interrupt.
     pub step_limit: Option<StepLimit>,
+    /// The `depth` at which the outermost call of [`Context::undoing_on_error`] was made, if one is under way.
+    depth_of_attempt: Cell<Option<usize>>,
+    /// Whether the innermost of those calls has been stopped by [`Self::check_not_attempting`]. No handler catches that.
+    pub attempt_was_stopped: Cell<bool>,
+    /// Whether one was stopped or failed slowly in the client's current statement. Then no more are made.
+    pub has_given_up_attempts: Cell<bool>,
     started_at: Cell<i64>,
     stack_base: usize,
     id: Cell<Option<i64>>,
@@ -121,7 +127,7 @@ impl Runner {
             runs_foreign_code: Cell::new(session.activity.process_id == 0),
             impostor: RefCell::default(),
             has_called_foreign_code: Cell::new(false),
-            reach: Cell::new(Reach::Everything),
+            limits: Limits::default(),
             binding_call: Cell::new(false),
             triggers: TriggerState::default(),
             running: RefCell::default(),
@@ -130,6 +136,9 @@ impl Runner {
             confinement: None,
             is_guarded: false,
             step_limit: None,
+            depth_of_attempt: Cell::new(None),
+            attempt_was_stopped: Cell::new(false),
+            has_given_up_attempts: Cell::new(false),
             started_at: Cell::new(now),
             stack_base: stack_position(),
             id: Cell::new(None),
@@ -288,8 +297,19 @@ impl Runner {
         Ok(())
     }
 
+    /// Comes before anything that has an effect. An attempt must have none: it may be repeated, and is also made for
+    /// rows that the query then leaves out.
+    pub fn check_not_attempting(&self) -> Result<()> {
+        if self.depth_of_attempt.get().is_some() {
+            self.attempt_was_stopped.set(true);
+            bail!(QUERY_CANCELED, "an attempt cannot have effects");
+        }
+        Ok(())
+    }
+
     /// Fails unless this transaction, this function and this role may all write.
     pub fn check_may_write(&self, command: &str) -> Result<()> {
+        self.check_not_attempting()?;
         if self.in_stable_function.get() {
             bail!(
                 FEATURE_NOT_SUPPORTED,

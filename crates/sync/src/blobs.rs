@@ -109,11 +109,15 @@ struct State {
     role: Role,
     links: BTreeMap<LinkId, Link>,
     wants: BTreeMap<BlobId, Want>,
+    /// Its copies count the rows' values that are being fetched.
+    turn: Arc<()>,
     /// The blobs of strict commits and of held batches that no row refers to yet, and who may read each.
     lent: BTreeSet<(BlobId, NodeId, u64)>,
     custody: Custody,
     /// The ordinary values that rows were applied without, each with its author once that is known.
     excused: BTreeMap<BlobId, Option<NodeId>>,
+    /// Those of them that the author has said it lacks too, since it last made contact.
+    denied: BTreeSet<BlobId>,
     /// What [`Exchange::tend`] has yet to look into.
     events: VecDeque<Event>,
     /// Numbers links, wants and searches. It starts at random, so that searches' ids are unique.
@@ -170,9 +174,11 @@ impl Exchange {
             },
             links: BTreeMap::new(),
             wants: BTreeMap::new(),
+            turn: Arc::default(),
             lent: BTreeSet::new(),
             custody: Custody::default(),
             excused: BTreeMap::new(),
+            denied: BTreeSet::new(),
             events: VecDeque::new(),
             counter: store.writers()[0].0 >> 1,
             full_until: None,

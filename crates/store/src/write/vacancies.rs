@@ -8,80 +8,97 @@
 //! The values that those replaced are gone from this node, except for a deleted row's key. Where they
 //! cannot be compared, every delete in the table counts, and every update of the columns in question.
 //!
-//! Of a row that has been collected not even that is left. The peer still has the row, and says what is [`Leaving`].
+//! Of a delete that has been collected, not even the key is left here. A peer that has been restored
+//! still has the row, and learns from a held batch's live set that it is to go. So the peer says which
+//! rows those are: see [`CollectedRows`].
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::crdt::ids::digest;
 use crate::write::outbox::PeerView;
-use crate::{Cell, ColumnId, Document, Dot, Result, RowKey, ScopeId, Snapshot, TableId};
+use crate::{Cell, ColumnId, Document, Dot, LiveSet, Result, RowKey, ScopeId, Snapshot, TableId};
 
 type Place = (ScopeId, Dot);
 type KeyValues = Vec<Vec<u8>>;
 
-/// How many keys of one table are told apart in a [`Leaving`].
-const LEAVING_KEYS_MAX: usize = 1 << 14;
+/// How many rows are read for one live set. The keys of any more are not compared.
+const COLLECTED_ROWS_READ_MAX: usize = 1 << 16;
 
-/// The rows that a node shows, and that the live sets of its staged batches will remove.
-///
-/// Each table has the digests of their primary keys, or `None` if those are too many or cannot be compared.
+/// The rows that a node still shows, and that a peer has deleted and collected.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Leaving(BTreeMap<TableId, Option<BTreeSet<[u8; 8]>>>);
+pub struct CollectedRows {
+    /// The tables that have any, and whether all of their primary keys are among `keys`.
+    tables: BTreeMap<TableId, bool>,
+    /// The digests of their primary keys.
+    keys: BTreeSet<u64>,
+}
 
-impl Leaving {
-    pub(crate) fn add_row(&mut self, snapshot: &Snapshot, table: TableId, row: &Document) {
-        self.add(table, digest_of_key(snapshot, table, row));
+impl CollectedRows {
+    /// Adds the rows of `ours` that the live set will take away.
+    pub fn add(&mut self, ours: &Snapshot, live_set: &LiveSet) -> Result<()> {
+        let mut rows_read = 0;
+        live_set.visit_candidates(ours, |key| {
+            rows_read += 1;
+            if rows_read > COLLECTED_ROWS_READ_MAX {
+                self.tables.insert(key.table, false);
+                return Ok(());
+            }
+            let row = ours.document(key)?;
+            if row.has_root() && !row.is_deleted() && live_set.has_collected_row(key, &row) {
+                let digest = primary_key_digest(ours, key.table, &row);
+                *self.tables.entry(key.table).or_insert(true) &= digest.is_some();
+                self.keys.extend(digest);
+            }
+            Ok(())
+        })
     }
 
-    pub fn add_all(&mut self, other: &Self) {
-        for (&table, keys) in &other.0 {
-            let Some(keys) = keys else {
-                self.add(table, None);
-                continue;
-            };
-            for &key in keys {
-                self.add(table, Some(key));
+    /// Adds `others`.
+    pub fn merge(&mut self, others: &Self) {
+        for (table, has_keys) in &others.tables {
+            *self.tables.entry(*table).or_insert(true) &= has_keys;
+        }
+        self.keys.extend(&others.keys);
+        if self.keys.len() > COLLECTED_ROWS_READ_MAX {
+            self.keys.clear();
+            for has_keys in self.tables.values_mut() {
+                *has_keys = false;
             }
         }
     }
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.0.values().flatten().map(|keys| 16 * keys.len()).sum()
+        2 * size_of::<u64>() * (self.tables.len() + self.keys.len())
     }
 
-    fn add(&mut self, table: TableId, key: Option<[u8; 8]>) {
-        let known = self.0.entry(table).or_insert(Some(BTreeSet::new()));
-        match (known.as_mut(), key) {
-            (Some(keys), Some(key)) if keys.len() < LEAVING_KEYS_MAX => _ = keys.insert(key),
-            _ => *known = None,
-        }
-    }
-
-    /// Whether one of them may have the same values of the unique `columns` as `row`.
+    /// Whether one of them may have the same values as `row` in the `columns` of a unique key.
     fn may_clash(
         &self,
-        snapshot: &Snapshot,
-        (table, row): (TableId, &Document),
+        ours: &Snapshot,
+        table: TableId,
+        row: &Document,
         columns: &[ColumnId],
     ) -> bool {
-        match self.0.get(&table) {
-            None => false,
-            Some(Some(keys)) if snapshot.schema().key_columns(table) == columns => {
-                digest_of_key(snapshot, table, row).is_none_or(|key| keys.contains(&key))
-            }
-            Some(_) => true,
-        }
+        let Some(&has_keys) = self.tables.get(&table) else {
+            return false;
+        };
+        let is_comparable = has_keys && ours.schema().key_columns(table) == columns;
+        !is_comparable
+            || primary_key_digest(ours, table, row).is_none_or(|it| self.keys.contains(&it))
     }
 }
 
-fn digest_of_key(snapshot: &Snapshot, table: TableId, row: &Document) -> Option<[u8; 8]> {
+fn primary_key_digest(snapshot: &Snapshot, table: TableId, row: &Document) -> Option<u64> {
     let values = key_values(snapshot, table, row, &snapshot.schema().key_columns(table))?;
-    let parts = Vec::from_iter(values.iter().map(Vec::as_slice));
-    Some(digest("leaving", &parts))
+    let bytes = postcard::to_stdvec(&(table, values)).expect("keys serialise");
+    let hash = blake3::hash(&bytes);
+    hash.as_bytes()
+        .first_chunk()
+        .copied()
+        .map(u64::from_le_bytes)
 }
 
 /// The lacking writes that took rows out of one index.
@@ -109,7 +126,7 @@ impl<'a> Vacancies<'a> {
     }
 
     /// Adds to `places` the writes that the peer lacks, and that `rows` may rely on as they now are.
-    /// False if they may rely on a delete that has been collected, which has no place any more.
+    /// Tells whether those are all: a delete that has been collected has no place.
     pub(super) fn add_relied_on(
         &mut self,
         rows: &[(RowKey, Document)],
@@ -130,9 +147,9 @@ impl<'a> Vacancies<'a> {
                 if arriving.is_empty() {
                     continue;
                 }
-                let clashes =
-                    |row: &&Document| peer.leaving.may_clash(snapshot, (table, row), &columns);
-                if arriving.iter().any(clashes) {
+                let may_clash =
+                    |row: &&Document| peer.collected.may_clash(snapshot, table, row, &columns);
+                if arriving.iter().any(may_clash) {
                     return Ok(false);
                 }
                 let departures = self.departures(table, &columns)?;
@@ -152,7 +169,7 @@ impl<'a> Vacancies<'a> {
                     !leavings(row, &referrer.parent_columns, peer).is_empty()
                 };
                 if rows.iter().any(leaves) {
-                    if peer.leaving.0.contains_key(&referrer.child) {
+                    if peer.collected.tables.contains_key(&referrer.child) {
                         return Ok(false);
                     }
                     let departures = self.departures(referrer.child, &referrer.child_columns)?;

@@ -19,6 +19,7 @@
 //!
 //! A batch is also held if it carries a change by a depot whose rights have lapsed. Every snapshot
 //! of the sender's has that, so only early transactions pass, and they go without its schema.
+//! That may last for ever, so a scope's commits count as delivered once all of them have passed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use siding_store::{
-    Dependency, Dot, DotSet, Leaving, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot,
+    CollectedRows, Dependency, Dot, DotSet, NodeId, PeerView, ScopeId, ScopeSet, Seq, Snapshot,
 };
 
 use crate::authority::Authority;
@@ -58,6 +59,8 @@ pub(crate) struct Requester {
     /// The store's sequence and the numbers of batches and of answers when a request was last
     /// considered. There can be nothing new to ask for until they change.
     considered: Option<(u64, u64, u64)>,
+    /// Whether it was then for lack of a large value that nothing was confirmed.
+    awaited_values: bool,
     /// Whether there is a reason to ask that waits only for the time.
     is_due: bool,
     requests: u64,
@@ -65,9 +68,10 @@ pub(crate) struct Requester {
     batches: u64,
     told_heads: BTreeMap<Lane, Seq>,
     told_early: DotSet,
-    told_leaving: Leaving,
     awaited: Vec<ScopeId>,
     told_refusal: Option<String>,
+    told_confirms: bool,
+    told_collected: CollectedRows,
 }
 
 impl Requester {
@@ -94,6 +98,9 @@ impl Requester {
             receiver.begun(),
             receiver.answers_applied,
         );
+        if self.awaited_values && !replica.blobs.awaits_values_of(peer) {
+            self.considered = None;
+        }
         if receiver.answers_applied < self.requests || self.considered == Some(state) {
             return Ok(None);
         }
@@ -103,18 +110,18 @@ impl Requester {
         }
         (self.considered, self.not_before) = (Some(state), Some(now + PAUSE));
 
-        let view = replica.view();
-        let heads = self.untold_heads(&view, &*replica.authority, receiver)?;
-        let leaving = leaving_rows(&view, &*replica.authority, peer, receiver);
-        let leaving = Some(leaving).filter(|it| *it != self.told_leaving);
+        let heads = self.untold_heads(&replica.view(), &*replica.authority, receiver)?;
         let early = self.untold_early(&replica.inbox, receiver);
         let is_first = self.requests == 0;
         let refusal = replica.refusal(&peer);
+        // After the heads, so that it covers the rows that they stand for.
+        self.awaited_values = refusal.is_some() && replica.blobs.awaits_values_of(peer);
+        let confirms = refusal.is_some() && !self.awaited_values;
         let has_news = !heads.is_empty()
             || !early.is_empty()
-            || leaving.is_some()
             || self.batches < receiver.begun()
-            || refusal != self.told_refusal;
+            || refusal != self.told_refusal
+            || confirms != self.told_confirms;
         if !is_first && !has_news && !receiver.has_more_to_ask_for {
             return Ok(None);
         }
@@ -127,10 +134,8 @@ impl Requester {
                 .insert((head.scope, head.writer), head.position);
         }
         self.told_early.insert_all(&early);
-        if let Some(leaving) = &leaving {
-            self.told_leaving.clone_from(leaving);
-        }
         self.told_refusal.clone_from(&refusal);
+        self.told_confirms = confirms;
         self.requests += 1;
         self.batches = receiver.begun();
         receiver.expects_answer = true;
@@ -140,10 +145,25 @@ impl Requester {
                 && takes_heads_of(&*replica.authority, peer, receiver),
             heads,
             early,
-            leaving,
             awaited: self.awaited.clone(),
             refusal,
+            confirms,
+            collected: self.untold_collected(&replica.inbox, peer),
         }))
+    }
+
+    /// Those of all the peer's transfers, since one batch leaves out what an earlier one has brought.
+    fn untold_collected(&mut self, inbox: &SharedInbox, peer: NodeId) -> Option<CollectedRows> {
+        let transfers = inbox.lock().transfers.clone();
+        let mut collected = CollectedRows::default();
+        for transfer in transfers.iter().filter(|it| it.peer == peer) {
+            collected.merge(&transfer.requirements.collected);
+        }
+        if collected == self.told_collected {
+            return None;
+        }
+        self.told_collected.clone_from(&collected);
+        Some(collected)
     }
 
     fn untold_heads(
@@ -207,29 +227,6 @@ impl Requester {
     }
 }
 
-/// What the staged batches that stand for the state of `peer` will remove, in the scopes that it may read.
-fn leaving_rows(
-    view: &InboxView,
-    authority: &dyn Authority,
-    peer: NodeId,
-    receiver: &Receiver,
-) -> Leaving {
-    let mut all = Leaving::default();
-    let Some(rights) = authority.rights(&peer) else {
-        return all;
-    };
-    for transfer in view.transfers.iter() {
-        if transfer.peer == peer || receiver.counted_on.iter().any(|it| it.id == transfer.id) {
-            for (scope, leaving) in &transfer.requirements.leaving {
-                if rights.read.contains(*scope) {
-                    all.add_all(leaving);
-                }
-            }
-        }
-    }
-    all
-}
-
 /// Such a node keeps no footprints, and so has no early transactions.
 fn holds_everything(authority: &dyn Authority, peer: NodeId) -> bool {
     let rights = authority.rights(&peer);
@@ -267,7 +264,7 @@ pub(crate) struct Responder {
 #[derive(Default)]
 struct SearchState {
     peer_early: DotSet,
-    peer_leaving: Leaving,
+    peer_collected: CollectedRows,
     /// The transactions up to this sequence have been sent, or wait for one of `blockers`.
     examined: u64,
     blockers: BTreeSet<(ScopeId, Dot)>,
@@ -301,8 +298,8 @@ impl Responder {
         if self.refusal.is_none() && request.refusal.is_some() {
             search.examined = 0;
         }
-        if let Some(leaving) = request.leaving.take() {
-            search.peer_leaving = leaving;
+        if let Some(collected) = request.collected.take() {
+            search.peer_collected = collected;
             search.examined = 0;
         }
         let shorten = |reason: &String| reason.chars().take(REASON_CHARS_MAX).collect();
@@ -313,6 +310,43 @@ impl Responder {
 
     pub(crate) fn is_asked(&self) -> bool {
         self.asked.is_some()
+    }
+
+    /// Those of `scopes` in which the request confirms all that `node` has written, as far as
+    /// `snapshot` goes. The peer has applied that but for the lanes in `behind`.
+    pub(crate) fn confirmed_scopes(
+        &self,
+        node: NodeId,
+        snapshot: &Snapshot,
+        scopes: &ScopeSet,
+        behind: &BTreeMap<Lane, Seq>,
+    ) -> Result<BTreeSet<ScopeId>> {
+        let mut confirmed = BTreeSet::new();
+        let Some(request) = self.asked.as_ref().filter(|it| it.confirms) else {
+            return Ok(confirmed);
+        };
+        confirmed.extend(snapshot.scopes()?);
+        confirmed.retain(|it| scopes.contains(*it) && request.holdings.contains(*it));
+        let search = self.search.lock();
+        for &lane @ (scope, writer) in behind.keys() {
+            let covered = self.peer_head(lane);
+            let head = snapshot.head(scope, writer)?;
+            let Some(head) = head.filter(|it| it.origin.node == node && covered < it.position)
+            else {
+                continue;
+            };
+            // A reissuer's lane has no transaction of its own, and its answer may have been lost.
+            let all_places = Dot::new(writer, 1)..=Dot::new(writer, head.position);
+            let is_reissuer =
+                head.latest == 0 && snapshot.item_keys(scope, all_places).next().is_none();
+            let has_passed = search
+                .peer_early
+                .contains_range(lane, covered, head.position);
+            if !is_reissuer && !has_passed {
+                confirmed.remove(&scope);
+            }
+        }
+        Ok(confirmed)
     }
 
     /// The batches so far bring all of `snapshot` in `scopes`. `behind` has the lanes of those that
@@ -446,7 +480,7 @@ impl Search {
             scopes: &self.scopes,
             behind: &self.behind,
             early: &state.peer_early,
-            leaving: &state.peer_leaving,
+            collected: &state.peer_collected,
         };
         let mut blockers = state.blockers.iter();
         if blockers.any(|&(scope, place)| !peer.lacks(scope, place)) {
