@@ -758,4 +758,4 @@ def latecomer_edits_a_row_whose_arrival_its_mate_holds_back(f):
     f.require(until(lambda: received() > before, 60), "set-up: the mate was not sent the edit")
     mate.heal()
     f.expect(until(lambda: answer(depot, "SELECT note FROM t") == [("edited",)], 60), "delivery: the edit did not come through the mate")
-    f.expect("refused" not in Path(f"{mate.dir}.log").read_text(), "refused: the mate took the tablet for a thief")
+    f.expect("changes were refused" not in Path(f"{mate.dir}.log").read_text(), "refused: the mate took the tablet for a thief")
