@@ -258,6 +258,26 @@ impl Document {
                 .is_some()
     }
 
+    /// If `change` takes this row out of the global scope: the values that its [withdrawals](Cell::withdrawal) are about
+    /// to overwrite. A plain move has none.
+    pub(crate) fn values_withdrawn_by(&self, change: &Self) -> Option<Vec<Cell>> {
+        let mut values = Vec::new();
+        for erasure in cells_in(&change.cells, ScopeId::GLOBAL) {
+            if erasure.erased
+                && erasure.column.is_user()
+                && erasure.value[..] == *WITHDRAWN
+                && let Some(value) = self.cell_in(ScopeId::GLOBAL, erasure.column)
+                && !value.erased
+                && erasure.beats(value)
+            {
+                values.push(value.clone());
+            }
+        }
+        let departure = change.cell_in(ScopeId::GLOBAL, ColumnId::RELOCATION);
+        let leaves = !values.is_empty() || (departure.is_some() && self.is_visible());
+        leaves.then_some(values)
+    }
+
     /// A withdrawal does only once the row is deleted. A node that lacks the scope where the delete erased the values would
     /// otherwise take its own copies for late writes.
     fn counts_in_other_fragments(&self, cell: &Cell) -> bool {

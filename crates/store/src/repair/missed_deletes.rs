@@ -11,7 +11,7 @@
 //!
 //! If the row and the item are both in a gap, the row is alive unless the note names it. That does not follow if the copy
 //! has missed deletes of which the note knows nothing, and then there can be no live set. Nor can there if a delete that was
-//! not yet collected may be lost. The rows that the note names are then deleted anew.
+//! not yet collected may be lost, or a row that would then pass for collected. The rows that the note names are then deleted anew.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,8 +23,8 @@ use crate::repair::salvage::Items;
 use crate::rocks::damaged_database::DamagedDatabase;
 use crate::rocks::keys;
 use crate::{
-    ColumnId, Document, Dot, DotSet, Horizon, LiveSet, Result, RowKey, ScopeId, Seq, Snapshot,
-    TableId, WriteSet, WriterId,
+    ColumnId, Document, Dot, DotSet, Horizon, LiveSet, Result, RowId, RowKey, ScopeId, Seq,
+    Snapshot, TableId, WriteSet, WriterId,
 };
 
 /// How far the damaged database had come in one lane.
@@ -34,14 +34,18 @@ pub(crate) struct Reach {
     pub(crate) horizon: Horizon,
     pub(crate) latest: u64,
     pub(crate) undecided: Vec<u64>,
+    /// Whether only the note tells that the lane was collected this far.
+    is_head_lost: bool,
 }
 
 /// What is to be done about the scopes in which a copy has missed collected deletes.
 #[derive(Default)]
 pub(crate) struct MissedDeletes {
     pub(crate) live_sets: Vec<LiveSet>,
-    /// Those of which no live set can be made.
-    pub(crate) doubted: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
+    /// Those that get no live set.
+    to_delete_again: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
+    /// Those of them whose heads would say something false.
+    pub(crate) doubted: BTreeSet<ScopeId>,
     /// Whether the copy may have collected rows that nothing here tells from live ones.
     pub(crate) may_revive_rows: bool,
 }
@@ -62,26 +66,32 @@ impl MissedDeletes {
             items,
             places: DotSet::default(),
             scopes_with_rows: BTreeMap::new(),
-            may_have_holes: false,
+            may_have_holes: may_hide_holes(old_database),
         };
         witnesses.read_rows()?;
         let mut deaths = death_records(old_database)?;
         for (scope, writers) in scopes {
             if !witnesses.scopes_with_rows.contains_key(&scope) && witnesses.may_be_given_up(scope)
             {
-                missed.doubted.insert(scope, writers);
+                missed.doubted.insert(scope);
+                missed.to_delete_again.insert(scope, writers);
                 continue;
             }
             let deaths = DeathRecords::of_sorted(deaths.remove(&scope).unwrap_or_default());
             let gone = witnesses.collected_places(scope, &writers, &deaths)?;
             missed.may_revive_rows |= gone.is_none();
             match gone {
-                Some(gone) if !witnesses.may_have_lost_a_delete(scope, &writers)? => {
-                    let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
-                    missed.live_sets.push(live_set);
+                Some(gone) if !witnesses.has_misleading_hole(scope, &writers)? => {
+                    // With no head to carry a delete's horizon, the peers would keep the row, and repair would bring it back.
+                    if !writers.values().any(|reach| reach.is_head_lost) {
+                        let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
+                        missed.live_sets.push(live_set);
+                        continue;
+                    }
                 }
-                _ => _ = missed.doubted.insert(scope, writers),
+                _ => _ = missed.doubted.insert(scope),
             }
+            missed.to_delete_again.insert(scope, writers);
         }
         Ok(missed)
     }
@@ -93,7 +103,7 @@ impl MissedDeletes {
         old_database: &DamagedDatabase,
         draft: &mut WriteSet,
     ) -> Result<()> {
-        for (&scope, writers) in &self.doubted {
+        for (&scope, writers) in &self.to_delete_again {
             let mut deleted = BTreeSet::new();
             for item in copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
                 let (place, key) = item?;
@@ -130,6 +140,7 @@ fn scopes_behind(
                 horizon: head.horizon,
                 latest: head.latest,
                 undecided: head.undecided,
+                is_head_lost: false,
             };
             all.entry(scope).or_default().insert(writer, reach);
         }
@@ -139,6 +150,7 @@ fn scopes_behind(
     for ((scope, writer), horizon) in old_database.collected.horizons() {
         if old_database.is_in_gap(&keys::head(scope, writer)) {
             let reach = all.entry(scope).or_default().entry(writer).or_default();
+            reach.is_head_lost = reach.horizon.position < horizon;
             reach.head = reach.head.max(horizon);
             reach.horizon.position = reach.horizon.position.max(horizon);
         }
@@ -155,6 +167,12 @@ fn scopes_behind(
         }
     }
     Ok(behind)
+}
+
+/// Whether the damage may have taken rows with no gap to show for it, or the entry of an earlier salvage that did.
+fn may_hide_holes(old_database: &DamagedDatabase) -> bool {
+    let entry = |row| keys::row(keys::DOCUMENT, RowKey::new(LOSSES, RowId(row)));
+    old_database.may_lack_tables || old_database.has_gap_between(&entry(0), &entry(u128::MAX))
 }
 
 fn covered(copy: &Snapshot, scope: ScopeId, writer: WriterId) -> Result<Seq> {
@@ -181,7 +199,7 @@ struct Witnesses<'a> {
     places: DotSet,
     /// The scopes of those, and whether any of a scope's rows is outside the gaps.
     scopes_with_rows: BTreeMap<ScopeId, bool>,
-    /// Whether an earlier salvage in the fleet has listed a loss, so that a missing row may be a lost one.
+    /// Whether an earlier salvage in the fleet may have listed a loss, or a table be gone unnoticed, so that a missing row may be a lost one.
     may_have_holes: bool,
 }
 
@@ -218,27 +236,27 @@ impl Witnesses<'_> {
         self.old_database.has_gap_in(keys::HEAD) && self.scopes_with_rows.get(&scope) != Some(&true)
     }
 
-    /// Whether a place that the copy lacks may have had a tombstone that cannot be read. A head that covers it would keep every
-    /// peer from sending it.
-    fn may_have_lost_a_delete(
+    /// Whether a place that the copy lacks has lost its cells, so that the heads would say something false of it.
+    ///
+    /// If it had a tombstone, a head that covers it keeps every peer from sending that. If it had a live row and is within the
+    /// horizon, this node's live sets would take the row from the peers that still have it.
+    fn has_misleading_hole(
         &self,
         scope: ScopeId,
         writers: &BTreeMap<WriterId, Reach>,
     ) -> Result<bool> {
         let (old_database, items) = (self.old_database, self.items);
-        if !old_database.has_gap_in(keys::GRAVE) {
-            return Ok(false);
-        }
         for (writer, reach) in writers {
-            for before in covered(self.copy, scope, *writer)?..reach.head {
-                let place = Dot::new(*writer, before + 1);
-                let is_accounted_for =
-                    self.places.contains(scope, place) || old_database.collected.has(scope, place);
-                let may_have_item = items.present.contains(scope, place)
-                    || items.are_silent_on(old_database, scope, place);
-                if may_have_item && !is_accounted_for {
-                    return Ok(true);
-                }
+            let last = if old_database.has_gap_in(keys::GRAVE) {
+                reach.head
+            } else if old_database.has_gap_in(keys::DOCUMENT) {
+                reach.horizon.position
+            } else {
+                return Ok(false);
+            };
+            let range = ((scope, *writer), covered(self.copy, scope, *writer)?, last);
+            if !items.missing(old_database, range, &self.places).is_empty() {
+                return Ok(true);
             }
         }
         Ok(false)
@@ -252,7 +270,8 @@ impl Witnesses<'_> {
         deaths: &DeathRecords,
     ) -> Result<Option<DotSet>> {
         let (old_database, mut gone) = (self.old_database, DotSet::default());
-        let is_absence_proof = !self.may_be_given_up(scope) && !self.may_have_holes;
+        // Without its heads, nothing tells how much of the scope the node had. It may have given it up, and got only some back.
+        let is_absence_proof = !old_database.has_gap_in(keys::HEAD) && !self.may_have_holes;
         let mut is_note_enough = true;
         for (writer, reach) in writers {
             let note = &old_database.collected;

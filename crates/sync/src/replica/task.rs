@@ -96,7 +96,11 @@ fn apply(
     };
     if let Err((culprit, error)) = verdict {
         let forbidden = transfers.iter().find(|it| it.id == culprit);
-        if let Some(change) = forbidden.and_then(|it| find_late_change(&*replica.authority, it)) {
+        let change = forbidden.and_then(|transfer| {
+            let items = transfer.requirements.signed_items();
+            find_late_change(&store.snapshot(), &*replica.authority, transfer, items)
+        });
+        if let Some(change) = change {
             let mut inbox = inbox.lock();
             let transfer = inbox.transfers.get_mut(culprit);
             transfer.expect("nobody else may end it").late_change = Some(Arc::new(change));

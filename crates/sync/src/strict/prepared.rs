@@ -20,7 +20,7 @@ use siding_store::{HybridTimestamp, Version, WriterId};
 use super::{Coordinator, Rows, blobs_in, malformed};
 use crate::authority::{IMPOSSIBLE_TIME, ceiling_for, is_depot};
 use crate::blobs::release_holds;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::replica::Replica;
 use crate::staging::moves::{self, Signers};
 
@@ -224,7 +224,11 @@ pub(super) fn check_rows(replica: &Replica, writer: NodeId, rows: &Rows) -> Resu
             place: Dot::MIN,
             cells,
         };
-        moves::check_signatures(&replica.store, &**authority, &writer, &item)?;
+        moves::check_signatures(&replica.store, &item)?;
+        let snapshot = || replica.store.snapshot();
+        if let Some((_, why)) = moves::find_late_mover(snapshot, &**authority, &writer, &item)? {
+            return Err(Error::Forbidden(why));
+        }
         signers.add(&item);
         if key.table.is_catalog() {
             // A writer whose rights this node has yet to hear of is turned away, and comes back
