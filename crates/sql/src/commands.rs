@@ -50,6 +50,7 @@ impl Runner {
 
     /// Runs a statement that gives only a tag.
     fn command(&self, statement: &Statement, inputs: Inputs) -> Result<&'static str> {
+        self.check_not_attempting()?;
         let (outcome, tag) = match statement {
             Statement::Set { name, value, local } => {
                 self.needs_block("SET LOCAL")

@@ -109,6 +109,10 @@ impl Binder<'_> {
         if !outer.is_empty() && self.is_volatile(&node, []) {
             outer.push(self.restart_slot());
         }
+        // A slot with no name stands for a round of an outer recursion, which may be named only once.
+        let reads_only_columns = outer.iter().all(|slot| !self.slots[*slot].name.is_empty());
+        let is_repeatable =
+            inline && reads_only_columns && !recursive && table.materialized == Some(false);
         let meaning = match is_query || !columns.is_empty() {
             true => Meaning::Bound {
                 id: self.common_tables.len(),
@@ -116,7 +120,6 @@ impl Binder<'_> {
             },
             false => Meaning::NoRows,
         };
-        let is_repeatable = inline && !recursive && table.materialized == Some(false);
         self.common_tables.push(Some(CommonTable {
             name: name.clone(),
             node,

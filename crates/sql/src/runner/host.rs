@@ -81,23 +81,27 @@ impl Context for Runner {
         let mark = self.mark();
         self.depth_of_attempt.set(outermost.or(Some(depth)));
         let outer_was_stopped = self.attempt_was_stopped.replace(false);
-        let mut outcome = work();
+        let outcome = work();
         self.depth_of_attempt.set(outermost);
-        if self.attempt_was_stopped.replace(outer_was_stopped) {
+        let was_stopped = self.attempt_was_stopped.replace(outer_was_stopped);
+        let Err(error) = &outcome else {
+            return outcome;
+        };
+        self.roll_back_to(&mark);
+        // These take long to reach, and would be reached again for each row.
+        let is_slow = matches!(
+            error.state,
+            SqlState::LOCK_NOT_AVAILABLE
+                | SqlState::DEADLOCK_DETECTED
+                | SqlState::STATEMENT_TOO_COMPLEX
+                | SqlState::OUT_OF_MEMORY
+        );
+        if was_stopped || is_slow {
             self.has_given_up_attempts.set(true);
-            outcome = Err(put_off());
         }
-        if let Err(error) = &outcome {
-            self.roll_back_to(&mark);
-            // A lock's time-out and the stack's end take long to reach, and would be reached again for each row.
-            if matches!(
-                error.state,
-                SqlState::LOCK_NOT_AVAILABLE | SqlState::STATEMENT_TOO_COMPLEX
-            ) {
-                self.has_given_up_attempts.set(true);
-            }
-        }
-        outcome
+        // A function may raise any state. Only a real cancel must end the statement now.
+        self.check_interrupt()?;
+        Err(put_off())
     }
 
     fn host(&self) -> Option<&dyn Any> {

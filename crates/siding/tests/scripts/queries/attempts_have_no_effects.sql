@@ -55,3 +55,25 @@ SELECT CASE WHEN id <> 2 THEN n END, rank() OVER (ORDER BY -id) FROM (SELECT id,
 > 0 | 1
 > NULL | 2
 > 0 | 3
+-- Nor is an error of any class, and SET has no effect there.
+CREATE FUNCTION tool(value text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF value = 'a' THEN
+        RAISE 'not now' USING ERRCODE = '40001';
+    ELSIF value = 'c' THEN
+        SET application_name = 'changed';
+    END IF;
+END $$;
+> CREATE FUNCTION
+CREATE FUNCTION tried(value text) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN PERFORM tool(value); RETURN 1; END';
+> CREATE FUNCTION
+SELECT CASE WHEN id = 2 THEN n END, rank() OVER (ORDER BY -id) FROM (SELECT id, tried(value) AS n FROM answers) s;
+> case int4 | rank int8
+> NULL | 1
+> 1 | 2
+> NULL | 3
+SELECT current_setting('application_name') = 'changed' AS changed;
+> changed bool
+> f
+SELECT n FROM (SELECT id, tried(value) AS n FROM answers) s ORDER BY -id;
+> ERROR 40001 not now

@@ -51,3 +51,11 @@ SELECT (s).id FROM (SELECT id, value::int FROM answers) s ORDER BY 1;
 > 1
 > 2
 > 3
+-- A round of a recursion is still named only once.
+WITH RECURSIVE r (n) AS (
+    SELECT 2 UNION ALL (WITH w AS NOT MATERIALIZED (SELECT * FROM r) SELECT a.n * b.n FROM w a, w b WHERE a.n < 10))
+SELECT * FROM r;
+> n int4
+> 2
+> 4
+> 16
