@@ -6,12 +6,12 @@ in a whole row of which only another field is read.
 
 **Cause.** A subquery's arguments are evaluated before it starts. The other shapes kept their columns from the pass that defers them.
 
-**Fix.** The planner copies such a subquery with the expression inside. NOT MATERIALIZED is heeded. The lateral lists are planned as plain select lists, and the
-unread window function and fields are dropped.
+**Fix.** The planner copies such a subquery with the expression inside, and the copy is run for a row where an attempt of the argument fails. NOT MATERIALIZED is
+heeded. The lateral lists are planned as plain select lists, and the unread window function and fields are dropped.
 
 **Test.** The script `queries/view_columns_in_subqueries`.
 
-**Cost.** As in PostgreSQL, such a column is computed at each use within the subquery, and a query that is NOT MATERIALIZED runs for each reference.
+**Cost.** Such an argument is evaluated twice, and EXPLAIN shows both subqueries. As in PostgreSQL, a query that is NOT MATERIALIZED runs for each reference.
 The copies count against ENGINE-6's bound. A statement that has used a tenth of SQL-14's allowance shares the rows of such a query, as before.
 
 **What is left.** A correlated query of WITH that is materialized is given its outer values already computed. The case

@@ -33,6 +33,14 @@ type Deferred = Vec<(Slot, Expr)>;
 /// The plan's slots, to which attempts add some.
 type AllSlots = Arc<Vec<SlotInfo>>;
 
+/// A copy of a subquery that computes some of its arguments where it uses them.
+pub(super) struct Detour {
+    pub subquery: Subquery,
+    pub arguments: Vec<Expr>,
+    /// Whether one of those fails for the current row. If not the original is run, which computes each only once.
+    pub is_needed: Expr,
+}
+
 impl Planner<'_> {
     /// Defers columns as far as the expressions that are evaluated against the node's rows. `is_kept` says whether what
     /// those read is stored first.
@@ -68,9 +76,9 @@ impl Planner<'_> {
     pub(super) fn defer_into_subquery(
         &self,
         id: usize,
-        arguments: &mut Vec<Expr>,
+        arguments: &[Expr],
         slots: &mut AllSlots,
-    ) -> Option<Subquery> {
+    ) -> Option<Detour> {
         let original = self.subquery(id);
         let passed_on = outer_slots_of_common_tables(&original.node);
         let is_movable = |slot: Slot, argument: &Expr| {
@@ -91,6 +99,11 @@ impl Planner<'_> {
             return None;
         }
         self.copied.set(copied);
+        let may_fail = |(_, argument): &(Slot, Expr)| match self.may_attempt(argument) {
+            true => fails(argument.clone()),
+            false => Expr::boolean(true),
+        };
+        let is_needed = Expr::or(moved.iter().map(may_fail).collect());
 
         // What the moved arguments read is passed in new slots, since the subquery may use the old ones itself.
         let mut renamed = BTreeMap::new();
@@ -107,10 +120,13 @@ impl Planner<'_> {
         let mut copy = original.clone();
         substitute_throughout(&mut copy.node, &moved);
         substitute(&mut copy.result, &moved);
-        let operands = arguments.split_off(original.outer.len());
-        (copy.outer, *arguments) = kept.into_iter().unzip();
-        arguments.extend(operands);
-        Some(copy)
+        let (outer, mut passed): (Vec<Slot>, Vec<Expr>) = kept.into_iter().unzip();
+        passed.extend_from_slice(&arguments[original.outer.len()..]);
+        Some(Detour {
+            subquery: Subquery { outer, ..copy },
+            arguments: passed,
+            is_needed,
+        })
     }
 
     /// Defers columns within a node whose slots are read directly.
@@ -223,8 +239,8 @@ impl Planner<'_> {
             let (failed_slot, failed) = add_slot(slots, *slot, "_failed", &Type::BOOL);
             values.push((value_slot, attempted(expr.clone())));
             // A NULL may also be the true value. Only then is the expression evaluated a second time.
-            let fails = is_null(attempted(is_null(expr.clone())));
-            failures.push((failed_slot, Expr::and(vec![is_null(value.clone()), fails])));
+            let has_failed = Expr::and(vec![is_null(value.clone()), fails(expr.clone())]);
+            failures.push((failed_slot, has_failed));
             for input in long_inputs {
                 let ty = &self.bound.slots[input].ty;
                 let (copy_slot, _) = add_slot(slots, input, "", ty);
@@ -447,6 +463,11 @@ fn attempted(expr: Expr) -> Expr {
     Expr::new(kind, ty)
 }
 
+/// Whether an attempt to evaluate an expression fails.
+fn fails(expr: Expr) -> Expr {
+    is_null(attempted(is_null(expr)))
+}
+
 fn is_null(expr: Expr) -> Expr {
     Expr::new(
         ExprKind::Is {
@@ -457,7 +478,7 @@ fn is_null(expr: Expr) -> Expr {
     )
 }
 
-fn choice(condition: &Expr, then: Expr, otherwise: Expr) -> Expr {
+pub(super) fn choice(condition: &Expr, then: Expr, otherwise: Expr) -> Expr {
     let ty = then.ty.clone();
     let kind = ExprKind::Case {
         branches: vec![(condition.clone(), then)],

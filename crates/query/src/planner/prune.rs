@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use siding_values::{Expr, ExprKind};
 
+use super::defer::choice;
 use super::parallel::WORK_MIN;
 use super::{Planner, fetch};
 use crate::plan::{Node, Plan, Slot, SlotInfo, Slots, Step, Subquery, SubqueryKind, add_reads};
@@ -121,16 +122,26 @@ impl Planner<'_> {
         slots: &mut Arc<Vec<SlotInfo>>,
         pending: &mut Pending,
     ) {
-        if let ExprKind::Subquery { id, arguments } = &mut expr.kind {
-            if let Some(copy) = self.defer_into_subquery(*id, arguments, slots) {
-                *id = self.bound.subqueries.len() + pending.copies.len();
-                pending.copies.push(copy);
-            }
+        let mut detour = None;
+        if let ExprKind::Subquery { id, arguments } = &expr.kind {
             pending.subqueries.push(*id);
+            detour = self.defer_into_subquery(*id, arguments, slots);
         }
         for child in expr.children_mut() {
             self.note_subqueries_in(child, slots, pending);
         }
+        let Some(mut detour) = detour else {
+            return;
+        };
+        for part in detour.arguments.iter_mut().chain([&mut detour.is_needed]) {
+            self.note_subqueries_in(part, slots, pending);
+        }
+        let id = self.bound.subqueries.len() + pending.copies.len();
+        pending.copies.push(detour.subquery);
+        pending.subqueries.push(id);
+        let arguments = detour.arguments;
+        let copy = Expr::new(ExprKind::Subquery { id, arguments }, expr.ty.clone());
+        *expr = choice(&detour.is_needed, copy, expr.clone());
     }
 
     fn prune_under(&self, node: &mut Node, outputs: &[Expr], pending: &mut Pending) {
