@@ -4,9 +4,10 @@ import shutil
 import subprocess
 import threading
 import time
+from contextlib import contextmanager
 
 import psycopg
-from rig import LAN, Profile, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
+from rig import LAN, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, fleet, listed, until
 
 DEFECTS = ["CREATE TABLE defects (id int PRIMARY KEY, region int NOT NULL, note text)", "SELECT siding.set_scope_column('defects', 'region')"]
 LIMITS = ["CREATE TABLE limits (id int PRIMARY KEY, speed int, unit text)", "INSERT INTO limits VALUES (1, 100, 'mph'), (2, 60, 'mph')"]
@@ -80,6 +81,27 @@ def lost_delete_of_moved_row_holds_tablet(f):
 def control_lost_delete_of_unmoved_row(f):
     """The same with a row that never moved."""
     depot_restored_after_delete(f, 1)
+
+
+@case("held")
+def control_lost_transaction_of_one_scope_is_split_by_a_move(f):
+    """B10, D22, PROM-78: a depot's transaction stays in region 2, but a peer has moved one of its rows to region 1. The depot is restored, so only that row is left of it."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 2, 'open'), (2, 2, 'open')")
+    mover = f.add("mover", [depot], (1, 2))
+    f.settle()
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    mover.cut()
+    mover.rows("UPDATE defects SET region = 1 WHERE id = 1")
+    depot.rows("UPDATE defects SET note = 'mended'")
+    mover.heal(), f.sync()
+    mover.kill(), depot.kill(), shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    depot.start()
+    f.require(until(lambda: depot.one("SELECT count(*) FROM siding.peers WHERE held_back"), 60), "held: the depot holds nothing back")
+    f.expect(not depot.rows("SELECT id FROM defects WHERE note = 'mended'"), "whole: the depot shows half of the transaction")
+    depot.rows("SELECT siding.release('tablet')")
+    f.agree([depot, tablet], ["SELECT * FROM defects WHERE region = 1"])
+    f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
 def read_twice_across(f, migration):
@@ -580,6 +602,16 @@ def no_label_fits_between_two_concurrent_ones(f):
         f.expect(labels[2:] == ["today", "tonight", third, "high"], f"in-order: {labels}")
 
 
+@expected_failure
+@case("promise", "PROM-16")
+def thirty_labels_do_not_fit_at_one_place(f):
+    """D41: each new label goes before the last one, as with a label for "other". PostgreSQL numbers them anew when it must."""
+    depot = f.add("depot")
+    depot.rows("CREATE TYPE cause AS ENUM ('wear', 'other')")
+    states = [depot.state(f"ALTER TYPE cause ADD VALUE 'cause {n}' BEFORE 'other'") for n in range(30)]
+    f.expect(not any(states), f"label: {states}")
+
+
 @case("promise", "PROM-17")
 def action_lists_a_child_that_arrives_meanwhile(f):
     """D18, D41: a peer's new child arrives while a referential action waits in a trigger. The statement succeeds, and the child is listed."""
@@ -613,6 +645,168 @@ def cascade_fails_on_a_child_that_arrives_meanwhile(f):
     state = depot.state("DELETE FROM assets")
     insert.join()
     f.expect(state in (None, "40001"), f"cascade: the DELETE got {state}")
+
+
+@case("promise", "PROM-76")
+def cascade_fails_on_a_child_that_comes_back(f):
+    """D18, D41: a part has left a tablet's scope. It comes back, with the cells that it had, while the tablet's ON DELETE CASCADE waits in a trigger."""
+    depot, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY, region int)", "INSERT INTO assets VALUES (1, 1)",
+                           "CREATE TABLE parts (id int PRIMARY KEY, region int, asset int REFERENCES assets ON DELETE CASCADE)",
+                           "SELECT siding.set_scope_column('assets', 'region'), siding.set_scope_column('parts', 'region')", "INSERT INTO parts VALUES (1, 1, 1), (2, 1, 1)",
+                           "CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN OLD; END $$",
+                           "CREATE TRIGGER linger BEFORE DELETE ON parts FOR EACH ROW EXECUTE FUNCTION linger()")
+    depot.rows("UPDATE parts SET region = 2 WHERE id = 2")
+    f.sync()
+    states = []
+    with connect(tablet.port) as gate:
+        gate.execute("SELECT pg_advisory_lock(1)")
+        (statement := threading.Thread(target=lambda: states.append(tablet.state("DELETE FROM assets")))).start()
+        f.require(until(lambda: tablet.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60), "set-up: the trigger does not wait")
+        depot.rows("UPDATE parts SET region = 1 WHERE id = 2")
+        f.sync()
+    statement.join()
+    f.expect(states == [None], f"cascade: the DELETE got {states}")
+    f.expect('"id": 2' in str(listed(tablet)), f"listed: the tablet lists {listed(tablet)}")
+
+
+@expected_failure
+@case("wrong", "PROM-77")
+def scope_comes_back_without_the_tablets_own_write(f):
+    """D12: a tablet hands a scope over to one depot, and is given it back by another that lacks its last write. It must not show the older value."""
+    first = f.add("first")
+    first.run(["CREATE TABLE counters (id int PRIMARY KEY, region int, n int)", "SELECT siding.set_scope_column('counters', 'region')", "INSERT INTO counters VALUES (1, 1, 0), (2, 2, 0)"])
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [first, second], (1, 2))
+    f.settle()
+    counter = lambda: answer(tablet, "SELECT n FROM counters WHERE id = 1")  # noqa: E731
+    second.cut(), tablet.links["second"].cut()
+    tablet.rows("UPDATE counters SET n = n + 1 WHERE id = 1")
+    first.rows("SELECT siding.set_scopes('tablet', ARRAY['2'])")
+    f.require(until(lambda: counter() == [] and first.one("SELECT sum(n) FROM counters") == 1, 60), "set-up: the scope was not handed over")
+    tablet.links["first"].cut(), tablet.links["second"].heal()
+    f.require(until(lambda: second.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'") == ["2"], 60), "set-up: the second depot has not heard")
+    second.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
+    until(counter, 60)
+    f.expect(counter() != [("0",)], "own-write: the tablet had set the counter to 1, and reads 0")
+
+
+@expected_failure
+@case("wrong", "PROM-73")
+def update_is_listed_although_the_deletes_trigger_saw_it(f):
+    """D16: a transaction queries the parts, updates their asset and deletes it. A peer's update of a part comes before the delete, whose trigger stores it."""
+    depot, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY, state text)", "CREATE TABLE removed (note text)",
+                           "CREATE TABLE parts (id int PRIMARY KEY, asset int REFERENCES assets ON DELETE CASCADE, note text)",
+                           "CREATE FUNCTION store() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO removed VALUES (OLD.note); RETURN NULL; END $$",
+                           "CREATE TRIGGER store AFTER DELETE ON parts FOR EACH ROW EXECUTE FUNCTION store()",
+                           "INSERT INTO assets VALUES (1, 'in use')", "INSERT INTO parts VALUES (1, 1, 'sound')")
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN; TABLE parts; UPDATE assets SET state = 'scrapped'")
+        tablet.rows("UPDATE parts SET note = 'cracked'")
+        f.sync()
+        conn.execute("DELETE FROM assets; COMMIT")
+    f.require(depot.rows("TABLE removed") == [("cracked",)], "set-up: the trigger did not see the update")
+    f.expect(not listed(depot), f"listed: the delete saw the update, and the depot lists {listed(depot)}")
+
+
+@contextmanager
+def own_row_on_its_way_back(f, *schema):
+    """A depot that was put back, and a function that lets the part which it had lost arrive."""
+    depot, tablet = f.pair("CREATE TABLE assets (id int PRIMARY KEY)", "INSERT INTO assets VALUES (1)",
+                           "CREATE TABLE parts (id int PRIMARY KEY, asset int REFERENCES assets ON DELETE CASCADE)", "INSERT INTO parts VALUES (1, 1)", *schema)
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    depot.rows("INSERT INTO parts VALUES (2, 1)")
+    f.sync()
+    depot.kill(), tablet.cut(), shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    with connect(depot.start().ready().port) as conn:
+        yield depot, conn, lambda: (tablet.heal(), f.sync())
+
+
+def restored_depot_rebuilds(f, begin, end):
+    with own_row_on_its_way_back(f) as (depot, conn, let_arrive):
+        conn.execute(f"{begin} CREATE TABLE rebuilt AS TABLE parts")
+        let_arrive()
+        conn.execute(f"SELECT siding.wait_for_sync(interval '1 second'); DROP TABLE parts; {end}")
+    f.expect('"id": 2' in str(listed(depot)), f"listed: the copy has {depot.rows('TABLE rebuilt')}, and the depot lists {listed(depot)}")
+
+
+@case("loss", "PROM-72")
+def drop_destroys_a_restored_depots_own_row(f):
+    """D3, D26: a restored depot gets a row of its own back, between the copy of a table and its drop. The row must be listed, as any other node's."""
+    restored_depot_rebuilds(f, "BEGIN;", "COMMIT")
+
+
+@case("loss", "PROM-72")
+def later_drop_destroys_a_restored_depots_own_row(f):
+    """The same if the copy and the drop are two transactions."""
+    restored_depot_rebuilds(f, "", "")
+
+
+@case("loss", "PROM-72")
+def later_drop_destroys_a_clones_newer_row(f):
+    """The same for a row that a clone of the depot writes after the copy."""
+    depot, tablet = f.pair("CREATE TABLE parts (id int PRIMARY KEY)", "INSERT INTO parts VALUES (1)")
+    depot.stop()
+    clone = f.add("clone", [depot], start=False)
+    shutil.copytree(depot.dir, clone.dir)
+    depot.start().rows("CREATE TABLE rebuilt AS TABLE parts")
+    clone.start().ready().rows("INSERT INTO parts VALUES (2)")
+    f.require(until(lambda: depot.one("SELECT count(*) FROM parts") == 2, 60), "set-up: the row did not arrive")
+    depot.rows("DROP TABLE parts")
+    f.expect(listed(depot), f"listed: the copy has {depot.rows('TABLE rebuilt')}, and nothing is listed")
+
+
+@case("loss", "PROM-74")
+def drop_destroys_an_own_commit_that_a_peer_settled(f):
+    """B14, D26: a strict depot copies a table. Its next commit is refused, and settled by its peer. That comes back before the drop."""
+    depot = f.add("depot")
+    depot.rows("CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts VALUES (1)")
+    writer = f.add("writer", [depot], flags=["--strict"])
+    f.settle()
+    for sql in "INSERT INTO parts VALUES (0) ON CONFLICT DO NOTHING", "CREATE TABLE IF NOT EXISTS rebuilt AS TABLE parts":
+        f.require(until(lambda: not writer.state(sql), 60), f"set-up: {sql} was refused")
+    f.require(until(lambda: not depot.rows("TABLE siding.in_doubt"), 60), "set-up: the copy is still in doubt")
+    link, states = writer.links["depot"], []
+    link.cut(up=False, down=True)
+    (client := threading.Thread(target=lambda: states.append(writer.state("INSERT INTO parts VALUES (2)")))).start()
+    until(lambda: depot.rows("TABLE siding.in_doubt") or states, 60, 0.01)
+    link.cut()
+    client.join()
+    if states != ["58000"] or not depot.rows("TABLE siding.in_doubt"):
+        raise Skip(f"the commit got {states}, and left no copy in doubt")
+    f.require(until(lambda: not depot.state("SELECT siding.settle(id, true) FROM siding.in_doubt"), 120), "set-up: it cannot be settled")
+    link.heal()
+    f.require(until(lambda: writer.rows("SELECT 1 FROM parts WHERE id = 2"), 60), "set-up: the row did not come back")
+    f.require(until(lambda: not writer.state("DROP TABLE IF EXISTS parts"), 60), "set-up: the drop was refused")
+    f.expect('"id": 2' in str(listed(writer)), f"listed: the copy has {writer.rows('TABLE rebuilt')}, and the node lists {listed(writer)}")
+
+
+@case("held")
+def control_drop_lists_no_own_write_of_an_earlier_run(f):
+    """What the depot itself has written or converted since the copy counts as seen, also after a restart."""
+    depot, tablet = f.pair(*LIMITS)
+    depot.run(["CREATE TABLE saved AS TABLE limits", "INSERT INTO limits VALUES (3, 40, 'mph')"])
+    depot.stop()
+    depot.start().ready().run([*TO_KMH, "INSERT INTO limits VALUES (4, 20, 'km/h')"])
+    depot.stop()
+    depot.start().ready().rows("DROP TABLE limits")
+    f.expect(not listed(depot), f"not-listed: {listed(depot)}")
+
+
+@case("promise", "PROM-72")
+def cascade_fails_on_a_restored_depots_own_child(f):
+    """D18, D41: such a row arrives while ON DELETE CASCADE waits in a trigger. The statement succeeds, and the child is listed."""
+    linger = ["CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(1); RETURN OLD; END $$",
+              "CREATE TRIGGER linger BEFORE DELETE ON parts FOR EACH ROW EXECUTE FUNCTION linger()"]
+    states = []
+    with own_row_on_its_way_back(f, *linger) as (depot, gate, let_arrive):
+        gate.execute("SELECT pg_advisory_lock(1)")
+        (statement := threading.Thread(target=lambda: states.append(depot.state("DELETE FROM assets")))).start()
+        f.require(until(lambda: depot.one("SELECT count(*) FROM pg_locks WHERE NOT granted"), 60), "set-up: the trigger does not wait")
+        let_arrive()
+    statement.join()
+    f.expect(states == [None], f"cascade: the DELETE got {states}")
+    f.expect('"id": 2' in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
 @case("wrong", "PROM-18")
