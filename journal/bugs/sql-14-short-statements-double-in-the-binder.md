@@ -18,4 +18,5 @@ field. See the case `long_list_for_a_large_row_is_refused` and the script `queri
 **Cost.** A statement that copies more than the allowance is refused, though it may be harmless: one that reads a view of thousands of parts hundreds of times,
 say. A large row in a long list uses no index.
 
-**Still open.** The case `wide_view_that_is_read_often_is_refused` shows that refusal, and is expected to fail. Keeping the row once caused SQL-71.
+**Still open.** The case `wide_view_that_is_read_often_is_refused` shows that refusal, and is expected to fail. Its statement ran before this fix.
+Keeping the row once caused SQL-71.
