@@ -1,7 +1,10 @@
-# PROM-80: a node keeps a large value that no row on the depot refers to (open)
+# PROM-80: a tablet keeps an attachment that was replaced after its row had left (open)
 
 **How it showed.** The simulation's check that deleted photographs are freed fails for the seeds 9100122, 9100133, 9100151, 9100192 and 9100228, which are 5 of the 300 from 9100000. It only takes disk.
 
-**Cause.** Not looked into. The first and the last of those seeds pass on 9911b7b7, as did 500 others, and fail on 0447bb43. The fixes between them that touch large values are those of PHOTO-22, PHOTO-23, PHOTO-52 and PROM-71.
+**Cause.** It is what is left of [PHOTO-22](photo-22-files-of-moved-rows.md). In all five, the row had moved and its attachment was then overwritten in a scope that the node lacks. That node still has the
+old cell, and cannot know. It kept the file before PHOTO-22's fix too, but so did the depot, and the check excuses whatever the depot refers to.
+
+**No fix has been tried**, and the check is unchanged. The tablet evicts the file when it needs the room.
 
 **Test.** `a_value_that_no_row_refers_to_is_freed_on_every_node` is expected to fail.
