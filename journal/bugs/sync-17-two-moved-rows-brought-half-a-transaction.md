@@ -4,8 +4,8 @@
 
 **Cause.** Each forwarded copy needed only places in the old regions, which the tablet does not hold. The copies could not simply need each other, since forwarding that is lost with its depot must need no release.
 
-**Fix.** Copies of one writer's cells that a merge makes in several scopes name each other as *fellow copies*. That binds only a node that cannot make the copies itself, and only in a batch from a peer that lacks the other scope. A depot's batch therefore always
-gets through.
+**Fix.** Copies of one writer's cells that a merge makes in several scopes name each other as *fellow copies*. That binds only a node that cannot make the copies itself, and only in a batch from a peer that lacks the other scope. A depot's batch therefore
+gets through, once it [knows the node's scopes](sync-65-fellow-copies-and-changing-scopes.md).
 
 A merge that forwards in over 128 scopes lists them once, in its head of the global scope, and its other heads name that one.
 
@@ -20,5 +20,4 @@ and `a_gained_scope_does_not_wait_for_copies_that_are_lost_with_their_depot`.
 **Cost.** Heads have a new kind of need, which older nodes would wait for for ever, so the protocol and the formats have changed. If the forwarder is lost and the only copy is behind a regional depot that lacks the old scopes, it takes a release.
 After a wide merge, its writer's head of the global scope has an entry for each destination. The terms of a round have one more flag, and a peer of a node that gains a scope reads its heads once more.
 
-**What is left.** [SYNC-19](sync-19-writer-that-knows-of-no-move.md). And a batch that is relayed, overtakes, or is read back after a restart, is still judged by its maker's rights. That matters only
-while its maker is gaining the other scope. It was only read in the code.
+**What is left.** [SYNC-19](sync-19-writer-that-knows-of-no-move.md).

@@ -104,6 +104,23 @@ def control_lost_transaction_of_one_scope_is_split_by_a_move(f):
     f.expect("incomplete" in str(listed(depot)), f"listed: the depot lists {listed(depot)}")
 
 
+@case("wrong", "PROM-81")
+def tablet_stays_shut_out_on_the_word_of_an_emptied_depot(f):
+    """D53: a depot refuses a tablet, and loses its folder with the revocation. Once the tablet syncs with its replacement, it must not say that it is shut out."""
+    first = f.add("first")
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [second], (1,))
+    f.settle()
+    shut_out = lambda: tablet.one("SELECT shut_out FROM siding.nodes WHERE is_local")  # noqa: E731
+    second.cut()
+    second.rows("SELECT siding.revoke('tablet')")
+    f.require(until(lambda: "is shut out" in open(f"{tablet.dir}.log").read(), 60), "set-up: the tablet was not refused")
+    second.kill(), second.heal(), second.enrol()
+    tablet.stop(), tablet.start()
+    f.sync()
+    f.expect(until(lambda: not shut_out(), 20), f"member: the tablet is in sync, and says that {shut_out()}")
+
+
 def read_twice_across(f, migration):
     """A REPEATABLE READ transaction reads a table before and after a depot's transaction arrives. It may get 40001, and no other rows."""
     depot, tablet = f.pair(*LIMITS)
@@ -914,3 +931,16 @@ def lost_copy_of_a_delete_holds_tablet(f):
 def control_lost_delete_of_a_row_that_had_not_moved(f):
     """The same if the defect was never in region 1."""
     depot_lost_after_delete_met_move(f, 2)
+
+
+@expected_failure
+@case("wrong", "PROM-82")
+def rebuild_lists_a_value_that_the_depot_had_read(f):
+    """D26: a depot has once copied a table. A peer sets a column, the depot reads that, and then rebuilds the table without copying that column."""
+    depot, tablet = f.pair("CREATE TABLE limits (id int, speed int, edition int)", "INSERT INTO limits VALUES (1, 60, 0), (2, 80, 0)")
+    depot.rows("CREATE TABLE saved AS TABLE limits")
+    tablet.rows("UPDATE limits SET edition = 1")
+    f.sync()
+    depot.run(["BEGIN", "SELECT max(edition) FROM limits", "CREATE TABLE rebuilt (id int, speed int, edition int)", "INSERT INTO rebuilt SELECT id, speed, 2 FROM limits",
+               "DROP TABLE limits", "COMMIT"])
+    f.expect(not listed(depot), f"not-listed: {listed(depot)}")
