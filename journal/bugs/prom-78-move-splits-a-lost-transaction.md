@@ -7,6 +7,8 @@ where a tablet got them, and then its folder was put back. So the tablet had a p
 
 The fault run assumes that no half can be lost if that depot's clients keep to one scope. Only seeds that are multiples of 3 lose a depot's folder without a sync, and CI's seed is not one.
 
+Seed 3016 of `record.py` ended with heads of the same shape: a restored depot had forwarded the erasures of a moved row from a place that it then lost. The client's transaction was not identified there.
+
 **What was done.** Nothing in the node, since to go on unasked would show half a transaction. The fault run is unchanged too: to release whatever is held would hide the needless waits of PROM-4 and SYNC-52.
 
 **Test.** `control_lost_transaction_of_one_scope_is_split_by_a_move` shows the wait, the release and the entry.
