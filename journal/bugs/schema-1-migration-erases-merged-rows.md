@@ -36,6 +36,6 @@ what counts as a copy, and for how long.
 them; and a client reads a table for a report, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever deleted. The same goes for
 a DELETE that follows other writes or comes from another session, and for a copy on another depot. PostgreSQL loses other sessions' writes in all of these too.
 A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups: an application that saves each row to a history table before it edits it sends the same statements.
-Batches count as one copy only within one session. Counting more was tried, and made the false entries of SCHEMA-60. So a copy is also not remembered for over a day.
+Batches count as one copy only within one session. Counting more was tried, and made the false entries of SCHEMA-60. So a copy is also not remembered for over 30 days (SCHEMA-76).
 One that a function makes row by row is not noticed, since an application's functions query and write all day. Nor is one by the `USING` of another column. Carrying the record to other depots has not been tried.
 The open cases are `drop_destroys_what_an_unknown_copy_missed`, `drop_destroys_what_a_copy_in_small_batches_missed`, `drop_destroys_what_a_function_or_a_using_missed` and `drop_destroys_what_another_depots_copy_missed`.

@@ -10,12 +10,12 @@
 **Cause.** Whatever a writing statement read counted as copied, and for ever. Any value that came from a slot of the plan counted as coming from a copy.
 
 **Fix.** `query/src/copying.rs` traces the values that are written or shown back to their columns. For later transactions, only those count as copied: not a filter's or a mere key.
-At first a summary's did not count either, which lost writes (SCHEMA-66). A copy counts for a day, and one in a temporary table only in its session, so a READ ONLY transaction stores nothing. A DELETE goes by an earlier transaction's copy
+At first a summary's did not count either, which lost writes (SCHEMA-66). A copy counts for 30 days (at first for one, which lost writes too: SCHEMA-76), and one in a temporary table only in its session, so a READ ONLY transaction stores nothing. A DELETE goes by an earlier transaction's copy
 only if it takes at least half as many rows, and does not return their values. A late write that a query has shown is seen, as it already was after `FOR UPDATE`.
 
-**Tests.** The cases of these three numbers. None moves the clock, so the day has no test.
+**Tests.** The cases of these three numbers.
 
 **Cost.** Once a merge has changed a table that a READ COMMITTED transaction has queried, each further query of it is planned anew, and looks up each row that it returns twice more.
 
-**What is left.** For a day after a real copy, a DROP lists what the copy lacks even if the copy was only a backup. A transaction that queries values, writes and deletes
+**What is left.** For 30 days after a real copy, a DROP lists what the copy lacks even if the copy was only a backup. A transaction that queries values, writes and deletes
 lists an update that arrived after its first query and that it has not read. In both the node cannot know whether the copy matters, and listing is the safe side.

@@ -14,4 +14,4 @@ copies all that it reads. DROP TABLE goes by the oldest of its columns' copies. 
 
 **Tests.** The cases of these three numbers.
 
-**Cost.** For a day after a summary, a DROP of its table lists the peers' writes that the summary lacks.
+**Cost.** For 30 days after a summary, a DROP of its table lists the peers' writes that the summary lacks.

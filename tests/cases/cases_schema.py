@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
+from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, skewed, until
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
 VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
@@ -1599,6 +1599,31 @@ def copy_in_a_temporary_table_concerns_other_sessions(f):
         f.sync()
         admin.execute("DROP TABLE readings")
     f.expect(not listed(depot), f"listed-unless-seen: {listed(depot)}")
+
+
+def listed_by_drops_after(f, days):
+    """A depot copies a table and a column, a tablet updates both, and so many days later the depot drops them. Gives the tables with an entry."""
+    tables = ("readings", "gauges")
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i" for table in tables])
+    depot.run(["CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE gauges ADD cm numeric", "UPDATE gauges SET cm = mm / 10.0"])
+    tablet.run([f"UPDATE {table} SET mm = 7002 WHERE id = 1" for table in tables])
+    f.sync()
+    depot.stop()
+    depot.env = skewed(days * 86400)
+    depot.start().run(["DROP TABLE readings", "ALTER TABLE gauges DROP mm"])
+    return depot.rows("SELECT table_name::text FROM siding.conflicts WHERE row_data->>'mm' = '7002' ORDER BY 1")
+
+
+@case("loss", "SCHEMA-76")
+def drop_weeks_after_a_copy_erases_what_it_missed(f):
+    """A migration waits for the crews before it drops the original. What they wrote meanwhile is in no copy, and must be listed."""
+    f.expect((named := listed_by_drops_after(f, 29)) == [("gauges",), ("readings",)], f"kept-or-listed: there are entries for {named}")
+
+
+@case("wrong", "SCHEMA-60")
+def copy_counts_for_ever(f):
+    """A copy that is over 30 days old was a backup or a report, so a drop does not go by it."""
+    f.expect(not (named := listed_by_drops_after(f, 31)), f"listed-unless-seen: there are entries for {named}")
 
 
 @case("wrong", "SCHEMA-61")
