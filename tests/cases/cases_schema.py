@@ -1203,6 +1203,44 @@ def dropped_type_blocks_inserts(f):
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
 
 
+SPARES = ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE SEQUENCE numbers", "CREATE FUNCTION three() RETURNS int LANGUAGE sql AS 'SELECT 3'"]
+TAGGED = "CREATE FUNCTION tagged(a text DEFAULT 'high'::sev::text, b bigint DEFAULT nextval('numbers'), c int DEFAULT three()) RETURNS text LANGUAGE sql AS 'SELECT a || c'"
+TAG_TRIGGER = ["CREATE FUNCTION tag() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.tag = 'tagged'; RETURN NEW; END $$",
+               "CREATE TRIGGER tag BEFORE INSERT ON jobs FOR EACH ROW WHEN (NEW.tag::sev IS NULL AND NEW.id < three() AND nextval('numbers') > 0) EXECUTE FUNCTION tag()"]
+DROP_SPARES = ["DROP TYPE sev", "DROP SEQUENCE numbers", "DROP FUNCTION three"]
+
+
+def spares_stay_while_used(f, uses, row, removal, schema=(), drops=()):
+    """One depot drops a type, a sequence and a function, while another `uses` them for a table. They go once `removal` has run."""
+    nodes = apart(f, [*SPARES, "CREATE TABLE jobs (id int, tag text)", *schema], [*drops, *DROP_SPARES], uses)
+    f.sync()
+    for node in nodes:
+        got = answer(node, "INSERT INTO jobs (id) VALUES (1) RETURNING *")
+        f.expect(got == [row], f"usable: an insert on {node.name} gives {got}")
+    nodes[0].rows(removal)
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT to_regtype('sev'), to_regclass('numbers'), to_regproc('three')", [(None, None, None)])
+
+
+@case("stuck", "SCHEMA-77")
+def drop_breaks_the_default_of_a_parameter(f):
+    """A column's default calls a function, whose parameters' defaults use what another depot drops. The table still takes rows."""
+    spares_stay_while_used(f, [TAGGED, "ALTER TABLE jobs ALTER tag SET DEFAULT tagged()"], ("1", "high3"), "DROP FUNCTION tagged CASCADE")
+
+
+@case("stuck", "SCHEMA-77")
+def drop_breaks_the_default_of_a_kept_functions_parameter(f):
+    """The same where that function is dropped too."""
+    spares_stay_while_used(f, ["ALTER TABLE jobs ALTER tag SET DEFAULT tagged()"], ("1", "high3"), "ALTER TABLE jobs ALTER tag DROP DEFAULT", [TAGGED], ["DROP FUNCTION tagged"])
+
+
+@case("stuck", "SCHEMA-77")
+def drop_breaks_the_condition_of_a_trigger(f):
+    """The same where a trigger's WHEN uses them."""
+    spares_stay_while_used(f, TAG_TRIGGER, ("1", "tagged"), "DROP TRIGGER tag ON jobs")
+
+
 @case("held", "SCHEMA-80")
 def name_of_a_column_brings_no_type_back(f):
     """One depot drops a type, while another adds a CHECK and a default that only have a column and a string of its name."""

@@ -8,7 +8,7 @@
 use super::stored::{self, Cells};
 use super::*;
 
-/// A default, a check or the body of a kept function.
+/// A default, a check, a trigger's condition or the body of a kept function.
 struct Text<'a> {
     owner: Oid,
     sql: &'a str,
@@ -99,46 +99,66 @@ fn is_namesake(one: &Definition, other: &Definition) -> bool {
 }
 
 impl Catalog {
-    /// The defaults and checks of the tables and domains that are not dropped.
+    /// The defaults and checks of the tables, domains and functions that are not dropped, and the triggers' conditions.
     fn defaults_and_checks(&self) -> Vec<Text<'_>> {
         let parts = self.objects.roots().flat_map(|root| {
             let parts = self.objects.parts(root.oid());
             parts.filter_map(|part| part.live())
         });
+        let definitions = self.objects.roots().chain(parts);
+        definitions.flat_map(|it| self.expressions_of(it)).collect()
+    }
+
+    fn expressions_of<'a>(&self, definition: &'a Definition) -> Vec<Text<'a>> {
         let mut texts = Vec::new();
-        for definition in self.objects.roots().chain(parts) {
-            let mut sql = Vec::new();
-            match definition {
-                Definition::Column(column) => {
-                    sql.extend(column.default.iter().map(|it| (38, it)));
-                    sql.extend(column.generated.iter().map(|it| (40, &it.sql)));
-                }
-                Definition::Constraint(Constraint {
-                    kind: ConstraintKind::Check(check),
-                    ..
-                }) => sql.push((34, &check.sql)),
-                Definition::Domain(domain) => {
-                    sql.extend(domain.default.iter().map(|it| (36, &it.sql)));
-                    sql.extend(domain.checks.iter().map(|it| (37, &it.condition.sql)));
-                }
-                _ => {}
+        let mut sql = Vec::new();
+        match definition {
+            Definition::Column(column) => {
+                sql.extend(column.default.iter().map(|it| (38, it)));
+                sql.extend(column.generated.iter().map(|it| (40, &it.sql)));
             }
-            let oid = definition.oid();
-            for (cell, sql) in sql {
-                let mut oids = self.mentioned_in(oid, siding_store::ColumnId(cell), sql);
-                // A sequence is stored as a string with its OID.
-                let takes_sequences = ["nextval", "currval", "setval", "regclass"];
-                if takes_sequences.iter().any(|word| sql.contains(word)) {
-                    oids.extend(sql.split('\'').filter_map(|it| it.parse::<Oid>().ok()));
-                }
-                texts.push(Text {
-                    owner: oid,
-                    sql,
-                    oids,
-                    is_body: false,
-                });
+            Definition::Constraint(Constraint {
+                kind: ConstraintKind::Check(check),
+                ..
+            }) => sql.push((34, &check.sql)),
+            Definition::Domain(domain) => {
+                sql.extend(domain.default.iter().map(|it| (36, &it.sql)));
+                sql.extend(domain.checks.iter().map(|it| (37, &it.condition.sql)));
             }
+            Definition::Function(function) => {
+                let parameters = function.routine.parameters.iter();
+                sql.extend(parameters.filter_map(|it| Some((34, it.default.as_ref()?))));
+            }
+            Definition::Trigger(trigger) => {
+                sql.extend(trigger.condition.iter().map(|it| (35, it)));
+            }
+            _ => {}
         }
+        let oid = definition.oid();
+        for (cell, sql) in sql {
+            let mut oids = self.mentioned_in(oid, siding_store::ColumnId(cell), sql);
+            // A sequence is stored as a string with its OID.
+            let takes_sequences = ["nextval", "currval", "setval", "regclass"];
+            if takes_sequences.iter().any(|word| sql.contains(word)) {
+                oids.extend(sql.split('\'').filter_map(|it| it.parse::<Oid>().ok()));
+            }
+            texts.push(Text {
+                owner: oid,
+                sql,
+                oids,
+                is_body: false,
+            });
+        }
+        texts
+    }
+
+    /// A kept function's body, and the defaults of its parameters.
+    fn texts_of_kept<'a>(&self, definition: &'a Definition) -> Vec<Text<'a>> {
+        let Definition::Function(function) = definition else {
+            return Vec::new();
+        };
+        let mut texts = self.expressions_of(definition);
+        texts.push(Text::body(function));
         texts
     }
 
@@ -147,7 +167,9 @@ impl Catalog {
         let functions = Vec::from_iter(functions.iter().map(|it| (*it).to_owned()));
         let mut texts = self.defaults_and_checks();
         let is_kept = |it: &&Arc<Function>| self.objects.live(it.oid).is_none();
-        texts.extend(self.functions().filter(is_kept).map(|it| Text::body(it)));
+        let kept = self.functions().filter(is_kept);
+        let kept = kept.filter_map(|it| self.objects.any(it.oid));
+        texts.extend(kept.flat_map(|it| self.texts_of_kept(it)));
         texts.retain(|text| text.mentions(definition, &functions));
         let known = Vec::from_iter(texts.iter().map(Text::hash));
         let mut cells = Cells::from([(stored::DROPPED, stored::to_bytes(&known))]);
@@ -168,7 +190,7 @@ impl Catalog {
         let extensions = Vec::from_iter(extensions.map(|it| it.definition.oid()));
 
         let mut texts = self.defaults_and_checks();
-        texts.extend(kept.iter().filter_map(|it| body_of(it)));
+        texts.extend(kept.iter().flat_map(|it| self.texts_of_kept(it)));
         while let Some(text) = texts.pop() {
             let mut candidates: Vec<&Dropped> = if text.is_body {
                 dropped.values().collect()
@@ -187,7 +209,7 @@ impl Catalog {
                     || !present.any(|other| is_namesake(definition, other));
                 if is_meant && dropped.remove(&definition.oid()).is_some() {
                     kept.push(definition);
-                    texts.extend(body_of(definition));
+                    texts.extend(self.texts_of_kept(definition));
                 }
             }
         }
@@ -230,11 +252,4 @@ fn dropped_and_revived(objects: &Objects) -> (BTreeMap<Oid, Dropped<'_>>, Vec<&D
         }
     }
     (dropped, revived)
-}
-
-fn body_of(definition: &Definition) -> Option<Text<'_>> {
-    match definition {
-        Definition::Function(function) => Some(Text::body(function)),
-        _ => None,
-    }
 }
