@@ -1241,6 +1241,22 @@ def drop_breaks_the_condition_of_a_trigger(f):
     spares_stay_while_used(f, TAG_TRIGGER, ("1", "tagged"), "DROP TRIGGER tag ON jobs")
 
 
+@case("stuck", "SCHEMA-78")
+def drop_ignores_parameters_triggers_and_domains(f):
+    """On one node, a drop of what they use asks for CASCADE, which takes the function, the trigger, the domain's check or the domain along."""
+    depot = f.add("depot")
+    depot.run([*SPARES, "CREATE TABLE jobs (id int, tag text)"])
+    users = {"SELECT count(*) FROM pg_proc WHERE proname = 'tagged'": [TAGGED], "SELECT count(*) FROM pg_trigger": TAG_TRIGGER,
+             "SELECT count(*) FROM pg_constraint WHERE conname = 'fits'":
+             ["CREATE DOMAIN code AS text CONSTRAINT fits CHECK (VALUE::sev IS NULL AND three() = 3 AND nextval('numbers') > 0)", "ALTER TABLE jobs ADD code code"],
+             "SELECT count(*) FROM pg_type WHERE typname = 'code'": ["CREATE DOMAIN code AS text DEFAULT 'low'::sev::text || three() || nextval('numbers')"]}
+    with connect(depot.port) as conn:
+        for (count, uses), drop in itertools.product(users.items(), DROP_SPARES):
+            conn.execute(";".join(["BEGIN", *uses, "SAVEPOINT used"]))
+            got = [ask(conn, sql) for sql in (drop, "ROLLBACK TO used", f"{drop} CASCADE", count, "INSERT INTO jobs VALUES (1)", "ROLLBACK")]
+            f.expect((got[0], got[3], got[4]) == ("ERROR 2BP01", [("0",)], "INSERT 0 1"), f"as-postgresql: {drop} gives {got}")
+
+
 @case("held", "SCHEMA-80")
 def name_of_a_column_brings_no_type_back(f):
     """One depot drops a type, while another adds a CHECK and a default that only have a column and a string of its name."""

@@ -22,6 +22,8 @@ enum Target {
     Object(Oid),
     /// The default of this column.
     Default(Oid),
+    /// Of this domain, that check.
+    Check(Oid, Oid),
 }
 
 /// What depends on one object.
@@ -73,7 +75,7 @@ fn whole(definition: &Definition) -> Option<Oid> {
 
 impl Target {
     fn oid(self) -> Oid {
-        let (Self::Object(oid) | Self::Default(oid)) = self;
+        let (Self::Object(oid) | Self::Default(oid) | Self::Check(oid, _)) = self;
         oid
     }
 
@@ -104,7 +106,13 @@ impl Target {
             Definition::View(view) => format!("view {}", view.name),
             Definition::Enum(ty) => format!("type {}", ty.name),
             Definition::Composite(ty) => format!("type {}", ty.name),
-            Definition::Domain(ty) => format!("type {}", ty.name),
+            Definition::Domain(ty) => {
+                let mut checks = ty.checks.iter();
+                match checks.find(|it| self == Self::Check(ty.oid, it.oid)) {
+                    Some(check) => format!("constraint {}", check.name),
+                    None => format!("type {}", ty.name),
+                }
+            }
             Definition::Function(function) => {
                 format!(
                     "function {}",
@@ -259,6 +267,34 @@ impl Dependents {
                 );
             }
         }
+
+        let is_used = |sql: &Option<String>, table| {
+            let sql = sql.as_ref().filter(|sql| sql.contains(spelling));
+            let binds_it = |expr| runner.used_by_expression(&expr, table).contains(&oid);
+            // A sequence is stored as a string with its OID.
+            sql.is_some_and(|sql| {
+                sql.contains(&format!("'{oid}'")) || parse_expression(sql).is_ok_and(binds_it)
+            })
+        };
+        let relations = catalog.relations();
+        let triggers = relations.flat_map(|it| catalog.triggers(it.oid()));
+        let triggers = triggers.filter(|it| is_used(&it.condition, Some(it.table)));
+        self.add_others(triggers.map(|it| it.oid));
+        for function in catalog.functions() {
+            let mut parameters = function.routine.parameters.iter();
+            let has_use = parameters.any(|it| is_used(&it.default, None));
+            self.add_others(has_use.then_some(function.oid));
+        }
+        for ty in catalog.types() {
+            let UserType::Domain(domain) = ty else {
+                continue;
+            };
+            let used = |it: &Expression| uses(&it.bound, oid);
+            self.add_others(domain.default.iter().any(used).then_some(domain.oid));
+            let checks = domain.checks.iter().filter(|it| used(&it.condition));
+            let checks = checks.map(|it| Target::Check(domain.oid, it.oid));
+            self.others.extend(checks);
+        }
     }
 }
 
@@ -284,6 +320,10 @@ impl Runner {
         if let Some(table) = catalog.table(oid) {
             found.add_parts(table.columns.iter().map(|column| column.oid));
             found.add_parts(table.constraints.iter().map(|constraint| constraint.oid));
+        }
+        if let Some(UserType::Domain(domain)) = catalog.user_type(oid) {
+            let checks = domain.checks.iter().map(|it| Target::Check(oid, it.oid));
+            found.parts.extend(checks);
         }
         match catalog.definition(oid) {
             Some(Definition::Schema(_)) => found.add_others(contents_of_schema(catalog, oid)),
@@ -426,6 +466,12 @@ impl Runner {
                 (_, Some(definition)) if whole(&definition).is_some_and(goes) => {}
                 (Target::Default(oid), Some(Definition::Column(column))) if !goes(oid) => {
                     self.change_column(column.table, &column.name, |column| column.default = None)?;
+                }
+                (Target::Check(oid, check), _) if !goes(oid) => {
+                    if let Some(Definition::Domain(mut domain)) = self.catalog().definition(oid) {
+                        domain.checks.retain(|it| it.oid != check);
+                        self.store(Definition::Domain(domain))?;
+                    }
                 }
                 (Target::Object(oid), Some(Definition::Extension(_))) => {
                     let functions = functions_of_extension(catalog, oid);

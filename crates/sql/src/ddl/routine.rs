@@ -125,26 +125,28 @@ impl Runner {
                 .triggers(table.oid)
                 .iter()
                 .filter_map(|trigger| parsed(&trigger.condition));
-            let row_type = || siding_query::row_type(&catalog, table.oid).unwrap_or(Type::RECORD);
             for expr in defaults.chain(conditions) {
-                let variables = (0..).zip(["new", "old"]).map(|(index, name)| Variable {
-                    label: None,
-                    name: name.into(),
-                    index,
-                });
-                let parameters = Parameters {
-                    types: vec![row_type(); 2],
-                    variables: variables.collect(),
-                    ..Parameters::default()
-                };
-                called.extend(
-                    Prepared::expression(self, &expr, &parameters, None)
-                        .iter()
-                        .flat_map(Prepared::dependencies),
-                );
+                called.extend(self.used_by_expression(&expr, Some(table.oid)));
             }
         }
         called
+    }
+
+    /// What a default uses, or the condition of a trigger on `table`. Nothing if it cannot be bound.
+    pub(super) fn used_by_expression(&self, expr: &ast::Expr, table: Option<Oid>) -> Vec<Oid> {
+        let row_type = table.and_then(|it| siding_query::row_type(&self.catalog(), it));
+        let variables = (0..).zip(["new", "old"]).map(|(index, name)| Variable {
+            label: None,
+            name: name.into(),
+            index,
+        });
+        let parameters = Parameters {
+            types: vec![row_type.unwrap_or(Type::RECORD); 2],
+            variables: variables.collect(),
+            ..Parameters::default()
+        };
+        let prepared = Prepared::expression(self, expr, &parameters, None);
+        prepared.iter().flat_map(Prepared::dependencies).collect()
     }
 
     fn routine(&self, create: &ast::CreateFunction) -> Result<Routine> {
