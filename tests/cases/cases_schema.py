@@ -1674,6 +1674,18 @@ def drop_weeks_after_a_copy_erases_what_it_missed(f):
     f.expect((named := listed_by_drops_after(f, 29)) == [("gauges",), ("readings",)], f"kept-or-listed: there are entries for {named}")
 
 
+@case("loss", "SCHEMA-79")
+def report_after_a_restart_replaces_a_whole_copy(f):
+    """Between a copy and the drop, an update arrives, the depot restarts, and a report stores a summary. The update must still be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i")
+    depot.rows("CREATE TABLE rebuilt AS TABLE readings")
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    f.sync()
+    depot.stop()
+    depot.start().run(["CREATE TABLE report AS SELECT min(id), avg(mm) FROM readings", "DROP TABLE readings"])
+    f.expect("7002" in str(listed(depot)), f"kept-or-listed: {listed(depot)}")
+
+
 @case("wrong", "SCHEMA-60")
 def copy_counts_for_ever(f):
     """A copy that is over 30 days old was a backup or a report, so a drop does not go by it."""
