@@ -1306,18 +1306,24 @@ def default_of_a_parameter_ignores_renames(f):
 
 
 @case("promise", "SCHEMA-83")
-def default_by_a_function_repeats_keys(f):
+def default_by_a_function_repeats_keys(f, name="next_job"):
     """A depot has a key's default call a function that counts in a new sequence. A tablet must not be given the keys that it took offline."""
     depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
     tablet.rows("INSERT INTO jobs DEFAULT VALUES")
     f.sync()
     tablet.cut()
     tablet.rows("INSERT INTO jobs SELECT FROM generate_series(1, 500)")
-    depot.run(["CREATE SEQUENCE numbers AS int", "CREATE FUNCTION next_job() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
-               "ALTER TABLE jobs ALTER id SET DEFAULT next_job()", "SELECT setval('numbers', max(id)) FROM jobs"])
+    depot.run(["CREATE SEQUENCE numbers AS int", f"CREATE FUNCTION {name}() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
+               f"ALTER TABLE jobs ALTER id SET DEFAULT {name}()", "SELECT setval('numbers', max(id)) FROM jobs"])
     tablet.heal()
     f.sync()
     f.expect(not (state := tablet.state("INSERT INTO jobs SELECT FROM generate_series(1, 20)")), f"unique-keys: an insert gets {state}")
+
+
+@case("stuck", "SCHEMA-90")
+def default_by_a_quoted_function_repeats_keys(f):
+    """The same where the function's name needs quotes."""
+    default_by_a_function_repeats_keys(f, '"NextJob"')
 
 
 @case("stuck", "SCHEMA-15")

@@ -66,6 +66,7 @@ impl<'a> Columns<'a> {
         for table in self.catalog.tables().filter(|table| !table.is_temporary()) {
             for (position, column) in table.columns.iter().enumerate() {
                 let default = column.default.as_deref().unwrap_or_default();
+                let default = default.replace("\"(", "(");
                 let is_known =
                     |(known, at): &(&Arc<Table>, usize)| (known.oid, *at) == (table.oid, position);
                 if calls.iter().any(|call| default.contains(call))
