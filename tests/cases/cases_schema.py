@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, until
+from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, skewed, until
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
 VISITS = ["CREATE TABLE visits (id int PRIMARY KEY, seen int)", "CREATE TABLE notes (body text)"]
@@ -1203,6 +1203,60 @@ def dropped_type_blocks_inserts(f):
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
 
 
+SPARES = ["CREATE TYPE sev AS ENUM ('low', 'high')", "CREATE SEQUENCE numbers", "CREATE FUNCTION three() RETURNS int LANGUAGE sql AS 'SELECT 3'"]
+TAGGED = "CREATE FUNCTION tagged(a text DEFAULT 'high'::sev::text, b bigint DEFAULT nextval('numbers'), c int DEFAULT three()) RETURNS text LANGUAGE sql AS 'SELECT a || c'"
+TAG_TRIGGER = ["CREATE FUNCTION tag() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.tag = 'tagged'; RETURN NEW; END $$",
+               "CREATE TRIGGER tag BEFORE INSERT ON jobs FOR EACH ROW WHEN (NEW.tag::sev IS NULL AND NEW.id < three() AND nextval('numbers') > 0) EXECUTE FUNCTION tag()"]
+DROP_SPARES = ["DROP TYPE sev", "DROP SEQUENCE numbers", "DROP FUNCTION three"]
+
+
+def spares_stay_while_used(f, uses, row, removal, schema=(), drops=()):
+    """One depot drops a type, a sequence and a function, while another `uses` them for a table. They go once `removal` has run."""
+    nodes = apart(f, [*SPARES, "CREATE TABLE jobs (id int, tag text)", *schema], [*drops, *DROP_SPARES], uses)
+    f.sync()
+    for node in nodes:
+        got = answer(node, "INSERT INTO jobs (id) VALUES (1) RETURNING *")
+        f.expect(got == [row], f"usable: an insert on {node.name} gives {got}")
+    nodes[0].rows(removal)
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT to_regtype('sev'), to_regclass('numbers'), to_regproc('three')", [(None, None, None)])
+
+
+@case("stuck", "SCHEMA-77")
+def drop_breaks_the_default_of_a_parameter(f):
+    """A column's default calls a function, whose parameters' defaults use what another depot drops. The table still takes rows."""
+    spares_stay_while_used(f, [TAGGED, "ALTER TABLE jobs ALTER tag SET DEFAULT tagged()"], ("1", "high3"), "DROP FUNCTION tagged CASCADE")
+
+
+@case("stuck", "SCHEMA-77")
+def drop_breaks_the_default_of_a_kept_functions_parameter(f):
+    """The same where that function is dropped too."""
+    spares_stay_while_used(f, ["ALTER TABLE jobs ALTER tag SET DEFAULT tagged()"], ("1", "high3"), "ALTER TABLE jobs ALTER tag DROP DEFAULT", [TAGGED], ["DROP FUNCTION tagged"])
+
+
+@case("stuck", "SCHEMA-77")
+def drop_breaks_the_condition_of_a_trigger(f):
+    """The same where a trigger's WHEN uses them."""
+    spares_stay_while_used(f, TAG_TRIGGER, ("1", "tagged"), "DROP TRIGGER tag ON jobs")
+
+
+@case("stuck", "SCHEMA-78")
+def drop_ignores_parameters_triggers_and_domains(f):
+    """On one node, a drop of what they use asks for CASCADE, which takes the function, the trigger, the domain's check or the domain along."""
+    depot = f.add("depot")
+    depot.run([*SPARES, "CREATE TABLE jobs (id int, tag text)"])
+    users = {"SELECT count(*) FROM pg_proc WHERE proname = 'tagged'": [TAGGED], "SELECT count(*) FROM pg_trigger": TAG_TRIGGER,
+             "SELECT count(*) FROM pg_constraint WHERE conname = 'fits'":
+             ["CREATE DOMAIN code AS text CONSTRAINT fits CHECK (VALUE::sev IS NULL AND three() = 3 AND nextval('numbers') > 0)", "ALTER TABLE jobs ADD code code"],
+             "SELECT count(*) FROM pg_type WHERE typname = 'code'": ["CREATE DOMAIN code AS text DEFAULT 'low'::sev::text || three() || nextval('numbers')"]}
+    with connect(depot.port) as conn:
+        for (count, uses), drop in itertools.product(users.items(), DROP_SPARES):
+            conn.execute(";".join(["BEGIN", *uses, "SAVEPOINT used"]))
+            got = [ask(conn, sql) for sql in (drop, "ROLLBACK TO used", f"{drop} CASCADE", count, "INSERT INTO jobs VALUES (1)", "ROLLBACK")]
+            f.expect((got[0], got[3], got[4]) == ("ERROR 2BP01", [("0",)], "INSERT 0 1"), f"as-postgresql: {drop} gives {got}")
+
+
 @case("held", "SCHEMA-80")
 def name_of_a_column_brings_no_type_back(f):
     """One depot drops a type, while another adds a CHECK and a default that only have a column and a string of its name."""
@@ -1252,18 +1306,24 @@ def default_of_a_parameter_ignores_renames(f):
 
 
 @case("promise", "SCHEMA-83")
-def default_by_a_function_repeats_keys(f):
+def default_by_a_function_repeats_keys(f, name="next_job"):
     """A depot has a key's default call a function that counts in a new sequence. A tablet must not be given the keys that it took offline."""
     depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
     tablet.rows("INSERT INTO jobs DEFAULT VALUES")
     f.sync()
     tablet.cut()
     tablet.rows("INSERT INTO jobs SELECT FROM generate_series(1, 500)")
-    depot.run(["CREATE SEQUENCE numbers AS int", "CREATE FUNCTION next_job() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
-               "ALTER TABLE jobs ALTER id SET DEFAULT next_job()", "SELECT setval('numbers', max(id)) FROM jobs"])
+    depot.run(["CREATE SEQUENCE numbers AS int", f"CREATE FUNCTION {name}() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
+               f"ALTER TABLE jobs ALTER id SET DEFAULT {name}()", "SELECT setval('numbers', max(id)) FROM jobs"])
     tablet.heal()
     f.sync()
     f.expect(not (state := tablet.state("INSERT INTO jobs SELECT FROM generate_series(1, 20)")), f"unique-keys: an insert gets {state}")
+
+
+@case("stuck", "SCHEMA-90")
+def default_by_a_quoted_function_repeats_keys(f):
+    """The same where the function's name needs quotes."""
+    default_by_a_function_repeats_keys(f, '"NextJob"')
 
 
 @case("stuck", "SCHEMA-15")
@@ -1599,6 +1659,43 @@ def copy_in_a_temporary_table_concerns_other_sessions(f):
         f.sync()
         admin.execute("DROP TABLE readings")
     f.expect(not listed(depot), f"listed-unless-seen: {listed(depot)}")
+
+
+def listed_by_drops_after(f, days):
+    """A depot copies a table and a column, a tablet updates both, and so many days later the depot drops them. Gives the tables with an entry."""
+    tables = ("readings", "gauges")
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i" for table in tables])
+    depot.run(["CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE gauges ADD cm numeric", "UPDATE gauges SET cm = mm / 10.0"])
+    tablet.run([f"UPDATE {table} SET mm = 7002 WHERE id = 1" for table in tables])
+    f.sync()
+    depot.stop()
+    depot.env = skewed(days * 86400)
+    depot.start().run(["DROP TABLE readings", "ALTER TABLE gauges DROP mm"])
+    return depot.rows("SELECT table_name::text FROM siding.conflicts WHERE row_data->>'mm' = '7002' ORDER BY 1")
+
+
+@case("loss", "SCHEMA-76")
+def drop_weeks_after_a_copy_erases_what_it_missed(f):
+    """A migration waits for the crews before it drops the original. What they wrote meanwhile is in no copy, and must be listed."""
+    f.expect((named := listed_by_drops_after(f, 29)) == [("gauges",), ("readings",)], f"kept-or-listed: there are entries for {named}")
+
+
+@case("loss", "SCHEMA-79")
+def report_after_a_restart_replaces_a_whole_copy(f):
+    """Between a copy and the drop, an update arrives, the depot restarts, and a report stores a summary. The update must still be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i")
+    depot.rows("CREATE TABLE rebuilt AS TABLE readings")
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    f.sync()
+    depot.stop()
+    depot.start().run(["CREATE TABLE report AS SELECT min(id), avg(mm) FROM readings", "DROP TABLE readings"])
+    f.expect("7002" in str(listed(depot)), f"kept-or-listed: {listed(depot)}")
+
+
+@case("wrong", "SCHEMA-60")
+def copy_counts_for_ever(f):
+    """A copy that is over 30 days old was a backup or a report, so a drop does not go by it."""
+    f.expect(not (named := listed_by_drops_after(f, 31)), f"listed-unless-seen: there are entries for {named}")
 
 
 @case("wrong", "SCHEMA-61")
