@@ -11,13 +11,13 @@
 //! A false hole can bring a collected row back. So only cells in the scope itself count, which nobody can write who could not
 //! insert the row there anyway. That is why these are not in the list of losses, which is global.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::{
-    ColumnId, Document, DotSet, Location, Publication, Result, RowId, RowKey, ScopeId, Seq,
-    Snapshot, Store,
+    ColumnId, Document, DotSet, LiveSet, Location, Result, RowId, RowKey, ScopeId, Seq, Snapshot,
+    Store,
 };
 
 /// The columns before this are those of the list of losses, whose table the rows share.
@@ -26,9 +26,6 @@ const COLUMNS: u128 = 1 << 30;
 /// So many ranges and places of one scope count, since they come from peers and each live set has them.
 const RANGES_MAX: usize = 100_000;
 const PLACES_MAX: u64 = 1 << 28;
-
-/// The holes of one scope, by the column of the salvage that left them.
-type Columns = BTreeMap<ColumnId, DotSet>;
 
 fn row_of(scope: ScopeId) -> RowKey {
     RowKey::new(LOSSES, RowId::named(&[b"holes", &scope.0.to_be_bytes()]))
@@ -49,20 +46,20 @@ fn remove_collected(holes: &mut DotSet, collected: &CollectedPlaces) {
     }
 }
 
-/// Takes out of `holes` the places that `others` lacks.
-fn keep_only(holes: &mut DotSet, others: &DotSet) {
-    let mut surplus = holes.clone();
-    for (lane, from, to) in others.ranges() {
-        surplus.remove_range(lane, from, to);
-    }
-    for (lane, from, to) in surplus.ranges() {
-        holes.remove_range(lane, from, to);
-    }
-}
-
 impl Snapshot {
     /// The holes in `scope`.
     pub(crate) fn holes(&self, scope: ScopeId) -> Result<DotSet> {
+        let mut holes = self.written_holes(scope)?;
+        // This node may have collected a row before it heard that another had lost it.
+        if !holes.is_empty() {
+            let note = CollectedPlaces::read(&self.engine().folder.rows());
+            remove_collected(&mut holes, &note);
+        }
+        Ok(holes)
+    }
+
+    /// The holes in `scope` as its row has them.
+    fn written_holes(&self, scope: ScopeId) -> Result<DotSet> {
         let (mut holes, mut room) = (DotSet::default(), PLACES_MAX);
         for (_, places) in columns_of(&self.row_of_holes(scope)?) {
             for (lane, from, to) in places.ranges() {
@@ -71,11 +68,6 @@ impl Snapshot {
                     room -= to - from;
                 }
             }
-        }
-        // This node may have collected a row before it heard that another had lost it.
-        if !holes.is_empty() {
-            let note = CollectedPlaces::read(&self.engine().folder.rows());
-            remove_collected(&mut holes, &note);
         }
         Ok(holes)
     }
@@ -107,60 +99,47 @@ impl Store {
 
     /// Takes in that `places` are about to be collected in `scope`, and so are no holes any more.
     pub(crate) fn close_holes(&self, scope: ScopeId, places: &CollectedPlaces) -> Result<()> {
-        self.shrink_holes(scope, |_, holes| remove_collected(holes, places))
+        self.shrink_holes(scope, |holes| remove_collected(holes, places))
     }
 
-    /// Closes the holes whose rows the sender of `publication` has collected, which it may have done before it heard of them.
-    /// Gives what is then left in each scope of the publication.
-    pub(crate) fn prepare_holes(
+    /// Takes in what the makers of `live_sets` have collected, which they may have done before they heard of the holes.
+    pub(crate) fn close_holes_by(&self, live_sets: &[LiveSet]) -> Result<()> {
+        for live_set in live_sets {
+            self.shrink_holes(live_set.scope(), |holes| live_set.remove_collected(holes))?;
+        }
+        Ok(())
+    }
+
+    /// A merge into `scopes` may have brought holes at places that this node took for collected `before` it: new ones, or
+    /// the column of a node that closed other holes at the same time as this one, and whose write won.
+    pub(crate) fn close_merged_holes(
         &self,
-        publication: &Publication,
-    ) -> Result<BTreeMap<ScopeId, Columns>> {
-        let scopes = publication.heads.keys().map(|(scope, _)| *scope);
-        let mut left = BTreeMap::from_iter(scopes.map(|scope| (scope, Columns::new())));
-        if !self.snapshot().has_had_losses() {
-            return Ok(left);
-        }
-        for live_set in &publication.live_sets {
-            self.shrink_holes(live_set.scope(), |_, holes| {
-                live_set.remove_collected(holes)
-            })?;
-        }
-        let snapshot = self.snapshot();
-        for (scope, columns) in &mut left {
-            columns.extend(columns_of(&snapshot.row_of_holes(*scope)?));
-        }
-        Ok(left)
-    }
-
-    /// A merge may have brought holes that this node knows to be closed: new ones whose rows it has collected, or the column
-    /// of a node that closed other holes at the same time, and whose write won. `before` is what [`Self::prepare_holes`] gave.
-    pub(crate) fn close_merged_holes(&self, before: BTreeMap<ScopeId, Columns>) -> Result<()> {
+        before: &Snapshot,
+        scopes: BTreeSet<ScopeId>,
+    ) -> Result<()> {
         let now = self.snapshot();
         if !now.has_had_losses() {
             return Ok(());
         }
-        for (scope, earlier) in before {
-            if earlier == Columns::from_iter(columns_of(&now.row_of_holes(scope)?)) {
-                continue;
+        let shown = before.shown_scopes();
+        for scope in scopes.into_iter().filter(|scope| shown.contains(*scope)) {
+            let mut new = now.written_holes(scope)?;
+            for (lane, from, to) in before.written_holes(scope)?.ranges() {
+                new.remove_range(lane, from, to);
             }
-            let note = CollectedPlaces::read(&now.engine().folder.rows());
-            self.shrink_holes(scope, |column, holes| {
-                if let Some(earlier) = earlier.get(&column) {
-                    keep_only(holes, earlier);
-                }
-                remove_collected(holes, &note);
-            })?;
+            if !new.is_empty() {
+                self.close_holes_by(&[before.live_set(scope)?])?;
+            }
         }
         Ok(())
     }
 
     /// Writes anew each column of `scope` from which `shrink` takes anything.
-    fn shrink_holes(&self, scope: ScopeId, shrink: impl Fn(ColumnId, &mut DotSet)) -> Result<()> {
+    fn shrink_holes(&self, scope: ScopeId, shrink: impl Fn(&mut DotSet)) -> Result<()> {
         let (snapshot, mut changed) = (self.snapshot(), Vec::new());
         for (column, holes) in columns_of(&snapshot.row_of_holes(scope)?) {
             let mut left = holes.clone();
-            shrink(column, &mut left);
+            shrink(&mut left);
             if left != holes {
                 changed.push((column, left));
             }
