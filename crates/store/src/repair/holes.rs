@@ -11,10 +11,13 @@
 //! A false hole can bring a collected row back. So only cells in the scope itself count, which nobody can write who could not
 //! insert the row there anyway. That is why these are not in the list of losses, which is global.
 
+use std::collections::BTreeSet;
+
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::{
-    ColumnId, Document, DotSet, Location, Result, RowId, RowKey, ScopeId, Seq, Snapshot, Store,
+    ColumnId, Document, DotSet, LiveSet, Location, Result, RowId, RowKey, ScopeId, Seq, Snapshot,
+    Store,
 };
 
 /// The columns before this are those of the list of losses, whose table the rows share.
@@ -46,6 +49,17 @@ fn remove_collected(holes: &mut DotSet, collected: &CollectedPlaces) {
 impl Snapshot {
     /// The holes in `scope`.
     pub(crate) fn holes(&self, scope: ScopeId) -> Result<DotSet> {
+        let mut holes = self.written_holes(scope)?;
+        // This node may have collected a row before it heard that another had lost it.
+        if !holes.is_empty() {
+            let note = CollectedPlaces::read(&self.engine().folder.rows());
+            remove_collected(&mut holes, &note);
+        }
+        Ok(holes)
+    }
+
+    /// The holes in `scope` as its row has them.
+    fn written_holes(&self, scope: ScopeId) -> Result<DotSet> {
         let (mut holes, mut room) = (DotSet::default(), PLACES_MAX);
         for (_, places) in columns_of(&self.row_of_holes(scope)?) {
             for (lane, from, to) in places.ranges() {
@@ -54,11 +68,6 @@ impl Snapshot {
                     room -= to - from;
                 }
             }
-        }
-        // This node may have collected a row before it heard that another had lost it.
-        if !holes.is_empty() {
-            let note = CollectedPlaces::read(&self.engine().folder.rows());
-            remove_collected(&mut holes, &note);
         }
         Ok(holes)
     }
@@ -90,10 +99,47 @@ impl Store {
 
     /// Takes in that `places` are about to be collected in `scope`, and so are no holes any more.
     pub(crate) fn close_holes(&self, scope: ScopeId, places: &CollectedPlaces) -> Result<()> {
+        self.shrink_holes(scope, |holes| remove_collected(holes, places))
+    }
+
+    /// Takes in what the makers of `live_sets` have collected, which they may have done before they heard of the holes.
+    pub(crate) fn close_holes_by(&self, live_sets: &[LiveSet]) -> Result<()> {
+        for live_set in live_sets {
+            self.shrink_holes(live_set.scope(), |holes| live_set.remove_collected(holes))?;
+        }
+        Ok(())
+    }
+
+    /// A merge into `scopes` may have brought holes at places that this node took for collected `before` it: new ones, or
+    /// the column of a node that closed other holes at the same time as this one, and whose write won.
+    pub(crate) fn close_merged_holes(
+        &self,
+        before: &Snapshot,
+        scopes: BTreeSet<ScopeId>,
+    ) -> Result<()> {
+        let now = self.snapshot();
+        if !now.has_had_losses() {
+            return Ok(());
+        }
+        let shown = before.shown_scopes();
+        for scope in scopes.into_iter().filter(|scope| shown.contains(*scope)) {
+            let mut new = now.written_holes(scope)?;
+            for (lane, from, to) in before.written_holes(scope)?.ranges() {
+                new.remove_range(lane, from, to);
+            }
+            if !new.is_empty() {
+                self.close_holes_by(&[before.live_set(scope)?])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes anew each column of `scope` from which `shrink` takes anything.
+    fn shrink_holes(&self, scope: ScopeId, shrink: impl Fn(&mut DotSet)) -> Result<()> {
         let (snapshot, mut changed) = (self.snapshot(), Vec::new());
         for (column, holes) in columns_of(&snapshot.row_of_holes(scope)?) {
             let mut left = holes.clone();
-            remove_collected(&mut left, places);
+            shrink(&mut left);
             if left != holes {
                 changed.push((column, left));
             }
