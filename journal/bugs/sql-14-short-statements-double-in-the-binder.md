@@ -15,8 +15,11 @@ the statement fails with 54001. That also bounds the time.
 A row of some hundred parts IN a list of thousands was refused, since the row was copied for each item. A large row is now kept once, and compared field by
 field. See the case `long_list_for_a_large_row_is_refused` and the script `queries/large_row_in_a_list`.
 
-**Cost.** A statement that copies more than the allowance is refused, though it may be harmless: one that reads a view of thousands of parts hundreds of times,
-say. A large row in a long list uses no index.
-
-**Still open.** The case `wide_view_that_is_read_often_is_refused` shows that refusal, and is expected to fail. Its statement ran before this fix.
 Keeping the row once caused SQL-71.
+
+A view of a thousand columns could not be read two hundred times, which it could before this fix. The expressions and columns of a view that is read again
+are small, and now have 2,000,000 parts of their own. Its queries and relations still draw on the first allowance. See the cases
+`wide_view_that_is_read_often_is_refused` and `wide_views_cannot_double_without_end`.
+
+**Cost.** A statement that copies more than the allowances is refused, though it may be harmless: one that reads such a view six hundred times, say.
+A large row in a long list uses no index.

@@ -592,7 +592,6 @@ def large_view_column_that_is_used_often_is_computed_early(f):
             (f"SELECT CASE WHEN kind = 0 THEN {total} END FROM numbers", "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-14")
 def wide_view_that_is_read_often_is_refused(f):
     """A view of a thousand computed columns can be read two hundred times in one statement."""
@@ -647,3 +646,16 @@ def hstore_operators_ignore_statement_timeout(f):
         f.expect(found == ["t|t|t"], f"answer: {found} after {node.usage()[0] - cpu:.0f} s of CPU time")
         node.kill()
         thread.join()
+
+
+def doubling_views(first, step, levels):
+    """Views v0, v1 and so on, each of which names the one before twice."""
+    return [f"CREATE VIEW v0 AS {first}"] + [f"CREATE VIEW v{i + 1} AS " + step.format(f"v{i}") for i in range(levels)]
+
+
+@case("crash", "SQL-14")
+def wide_views_cannot_double_without_end(f):
+    """What lets a wide view be read often does not let views that double take all memory."""
+    columns = ", ".join(f"n + {i} AS c{i}" for i in range(1000))
+    views = doubling_views(f"SELECT {columns} FROM t", "SELECT c1 FROM {0} UNION ALL SELECT c1 FROM {0}", 7)
+    stays_small(f, "wide", " UNION ALL ".join(["SELECT c1 FROM v7"] * 100), ["CREATE TABLE t (n int)"] + views)

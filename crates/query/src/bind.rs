@@ -51,7 +51,11 @@ const HEIGHT_LIMIT: usize = 2000;
 /// How many expressions and slots any statement may gain by copying: from views, named windows and row comparisons.
 const COPY_ALLOWANCE: usize = 300_000;
 
-/// How many more it may gain for each expression that it spells out.
+/// How many expressions and columns it may gain besides by reading views again. These are small, so a wide view can be
+/// read often. The queries and relations of such a view, which are large, draw on [`COPY_ALLOWANCE`].
+const REREAD_ALLOWANCE: usize = 2_000_000;
+
+/// How many more copies it may gain for each expression that it spells out.
 const COPIES_PER_EXPRESSION: usize = 32;
 
 /// What a part of a named window counts as, since the window's syntax tree is copied too.
@@ -109,6 +113,8 @@ pub struct Binder<'a> {
     uses: Uses,
     /// What is left of [`COPY_ALLOWANCE`].
     copies_left: Cell<usize>,
+    /// How much of [`REREAD_ALLOWANCE`] is used.
+    reread: Cell<usize>,
     /// Whether a named window's definition is being bound, which happens anew for each call over it.
     in_named_window: bool,
     /// The views that have been bound at least once.
@@ -163,6 +169,7 @@ impl<'a> Binder<'a> {
             used: parameters.used.as_deref(),
             uses: Uses::default(),
             copies_left: Cell::new(COPY_ALLOWANCE),
+            reread: Cell::new(0),
             in_named_window: false,
             known_views: BTreeSet::new(),
             in_repeated_view: false,
@@ -313,10 +320,20 @@ impl<'a> Binder<'a> {
             return self.count_copies(count * NAMED_WINDOW_WEIGHT);
         }
         if self.in_repeated_view {
-            return self.count_copies(count);
+            let allowed = count.min(REREAD_ALLOWANCE - self.reread.get());
+            self.reread.set(self.reread.get() + allowed);
+            return self.count_copies(count - allowed);
         }
         self.copies_left
             .set(self.copies_left.get() + count * COPIES_PER_EXPRESSION);
+        Ok(())
+    }
+
+    /// Counts a query or a relation, which becomes steps of the plan, if it is in a view that was bound before.
+    fn count_steps(&self) -> Result<()> {
+        if self.in_repeated_view {
+            self.count_copies(1)?;
+        }
         Ok(())
     }
 

@@ -309,7 +309,7 @@ impl Binder<'_> {
         };
         named.references += 1;
         // Such queries may double at each level. Rather than be refused for that, the statement shares their rows.
-        let has_room = self.copies_left.get() > COPY_ALLOWANCE / 10 * 9;
+        let has_room = self.copies_left.get() > COPY_ALLOWANCE / 10 * 9 + self.reread.get();
         if let Some(table) = named.repeatable.clone()
             && named.references > 1
             && has_room
