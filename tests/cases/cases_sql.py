@@ -659,3 +659,12 @@ def wide_views_cannot_double_without_end(f):
     columns = ", ".join(f"n + {i} AS c{i}" for i in range(1000))
     views = doubling_views(f"SELECT {columns} FROM t", "SELECT c1 FROM {0} UNION ALL SELECT c1 FROM {0}", 7)
     stays_small(f, "wide", " UNION ALL ".join(["SELECT c1 FROM v7"] * 100), ["CREATE TABLE t (n int)"] + views)
+
+
+@case("crash", "SQL-86")
+def long_literals_double_in_the_binder(f):
+    """A long literal is not copied thousands of times, in a view or in a query that is NOT MATERIALIZED."""
+    first, step = f"SELECT '{'x' * 2_000_000}' AS x", "SELECT x FROM {0} UNION ALL SELECT x FROM {0}"
+    queries = "".join(f", q{i + 1} AS NOT MATERIALIZED ({step.format(f'q{i}')})" for i in range(11))
+    stays_small(f, "with", f"WITH q0 AS NOT MATERIALIZED ({first}){queries} SELECT length(x) FROM q11 LIMIT 1")
+    stays_small(f, "views", " UNION ALL ".join(["SELECT length(x) FROM v4"] * 100), doubling_views(first, step, 4))

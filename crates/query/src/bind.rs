@@ -61,6 +61,9 @@ const COPIES_PER_EXPRESSION: usize = 32;
 /// What a part of a named window counts as, since the window's syntax tree is copied too.
 const NAMED_WINDOW_WEIGHT: usize = 4;
 
+/// How many bytes of a literal that is bound again count as one part.
+const BYTES_PER_PART: usize = 64;
+
 /// PostgreSQL's limit, which the wire protocol's counts rely on.
 const PARAMETER_LIMIT: usize = 65_535;
 
@@ -333,6 +336,16 @@ impl<'a> Binder<'a> {
     fn count_steps(&self) -> Result<()> {
         if self.in_repeated_view {
             self.count_copies(1)?;
+        }
+        Ok(())
+    }
+
+    /// Counts a literal by its length, if it is being bound again.
+    fn count_literal(&self, literal: &Expr) -> Result<()> {
+        if let Some(value) = literal.as_constant()
+            && (self.in_repeated_view || self.in_named_window)
+        {
+            self.count_parts(value.memory_size() / BYTES_PER_PART)?;
         }
         Ok(())
     }

@@ -71,7 +71,11 @@ impl Binder<'_> {
         self.count_parts(1)?;
         super::collation::check_agreement(expr)?;
         match expr {
-            Ast::Literal(literal, position) => self.literal(literal).map_err(at(*position)),
+            Ast::Literal(literal, position) => {
+                let literal = self.literal(literal).map_err(at(*position))?;
+                self.count_literal(&literal)?;
+                Ok(literal)
+            }
             Ast::Parameter(number, position) => self.parameter(*number).map_err(at(*position)),
             Ast::Column(names, position) => Ok(self.column(names).map_err(at(*position))?.expr),
             Ast::Star(qualifiers, position) => self.star_as_row(qualifiers).map_err(at(*position)),
