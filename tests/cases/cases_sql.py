@@ -668,3 +668,13 @@ def long_literals_double_in_the_binder(f):
     queries = "".join(f", q{i + 1} AS NOT MATERIALIZED ({step.format(f'q{i}')})" for i in range(11))
     stays_small(f, "with", f"WITH q0 AS NOT MATERIALIZED ({first}){queries} SELECT length(x) FROM q11 LIMIT 1")
     stays_small(f, "views", " UNION ALL ".join(["SELECT length(x) FROM v4"] * 100), doubling_views(first, step, 4))
+
+
+@case("crash", "SQL-87")
+def frames_of_with_queries_escape_the_memory_limit(f):
+    """Hundreds of queries of WITH over a wide table stay within the limit, whether or not they are read to their ends."""
+    table = ["CREATE TABLE t (" + ", ".join(f"c{i} int" for i in range(1000)) + ")", "INSERT INTO t (c1) VALUES (1)"]
+    queries = ", ".join(f"q{i} AS MATERIALIZED (SELECT c1 FROM t)" for i in range(400))
+    for name, limit in [("whole", ""), ("begun", " LIMIT 1")]:
+        reads = " UNION ALL ".join(f"(SELECT c1 FROM q{i}{limit})" for i in range(400))
+        stays_small(f, name, f"WITH {queries} SELECT count(*) FROM ({reads}) s", table)

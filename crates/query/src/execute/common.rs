@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use siding_values::{Context, Error, Result, Value, load_row};
 
-use super::buffer::{Buffer, KeyTable, Memory, is_unchanged, restore, saved};
+use super::buffer::{
+    Buffer, KeyTable, Memory, Reservation, is_unchanged, restore, saved, size_of_row,
+};
 use super::{Input, Operator, Run};
 use crate::plan::{CommonScan, Slot};
 
@@ -13,7 +15,9 @@ use crate::plan::{CommonScan, Slot};
 pub struct Produced<'p> {
     slots: &'p [Slot],
     operator: Option<Input<'p>>,
+    /// It has all of the plan's slots, so it is charged for, and given up when the rows end.
     frame: Vec<Value>,
+    reservation: Reservation,
     outer: Vec<Value>,
     rows: Buffer,
     /// The error that ended the rows. One reader may put it off, and the next must meet it at the same place.
@@ -43,6 +47,8 @@ fn rows_of<'p>(
         .ok_or_else(|| Error::internal("a WITH query was not planned"))?;
     let outer: Vec<Value> = saved(frame, outer_slots).collect();
     let (mut operator, mut frame) = (run.shared.operator(&table.node), run.shared.new_frame());
+    let mut reservation = run.shared.memory.reserve();
+    reservation.grow(size_of_row(&frame))?;
     restore(&mut frame, outer_slots, &outer);
     operator.open(run, &mut frame)?;
     let rows = Buffer::new(table.slots.len(), &run.shared.memory);
@@ -50,6 +56,7 @@ fn rows_of<'p>(
         slots: &table.slots,
         operator: Some(operator),
         frame,
+        reservation,
         outer,
         rows,
         failure: None,
@@ -69,6 +76,8 @@ impl<'p> Produced<'p> {
         let outcome = operator.next(run, &mut self.frame);
         if !outcome.inspect_err(|error| self.failure = Some(error.clone()))? {
             self.operator = None;
+            self.frame = Vec::new();
+            self.reservation.release();
             return Ok(false);
         }
         self.rows
