@@ -217,9 +217,22 @@ impl Prepared {
         let Some(planned) = latest else {
             return true;
         };
+        let never_holds = |it: &Expr| it.as_constant().is_some_and(|value| !value.is_true());
         let mut is_read = false;
+        // The walk is depth first, so the nodes under a gate that never opens are the very next ones.
+        let mut left_to_skip = 0;
         planned.plan.walk(&mut |node| {
-            is_read |= matches!(&node.step, Step::Scan(scan) if scan.slots.table.oid == table)
+            if left_to_skip > 0 {
+                left_to_skip -= 1;
+                return;
+            }
+            match &node.step {
+                Step::Gate(conditions) if conditions.iter().any(never_holds) => {
+                    node.inputs[0].walk(&mut |_| left_to_skip += 1)
+                }
+                Step::Scan(scan) => is_read |= scan.slots.table.oid == table,
+                _ => {}
+            }
         });
         is_read
     }
