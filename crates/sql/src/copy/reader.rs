@@ -115,6 +115,14 @@ impl<'a> Reader<'a> {
             self.finished = true;
         } else if self.options.format == CopyFormat::Csv {
             split_csv(line, self.options, record);
+        } else if let Some(marker) = find_end_marker(line) {
+            if marker + 2 < line.len() {
+                bail!(BAD_COPY_FILE_FORMAT, "end-of-copy marker corrupt");
+            }
+            // As in PostgreSQL 15, what comes before the marker is the last row.
+            split_text(&line[..marker], self.options, record);
+            self.finished = true;
+            return Ok(true);
         } else {
             split_text(line, self.options, record);
         }
@@ -278,6 +286,18 @@ fn split_text(line: &[u8], options: &Options, record: &mut Record) {
             return;
         }
         (raw_start, start) = (at, record.bytes.len());
+    }
+}
+
+/// Where a line of the text format has `\.`, whose backslash is not itself escaped.
+fn find_end_marker(line: &[u8]) -> Option<usize> {
+    let mut at = 0;
+    loop {
+        at += memchr::memchr(b'\\', line.get(at..)?)?;
+        if line.get(at + 1) == Some(&b'.') {
+            return Some(at);
+        }
+        at += 2;
     }
 }
 
