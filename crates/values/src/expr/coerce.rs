@@ -139,7 +139,9 @@ impl Expr {
                 (item.ty.base().is_integer() && wanted.is_integer()) || item.ty.base().is(&wanted);
             converted.push(if is_alike {
                 item
-            } else if can_coerce(&item.ty, &wanted, Coercion::Implicit) {
+            } else if can_coerce(&item.ty, &wanted, Coercion::Implicit)
+                && (!wanted.is(&Type::FLOAT4) || item.is_exact_as_real(context)?)
+            {
                 item.coerce_to_compare(&wanted, context)?
             } else {
                 bail!(
@@ -151,6 +153,19 @@ impl Expr {
             });
         }
         Ok(Self::new(ExprKind::Row(converted), ty.base().clone()))
+    }
+
+    /// Whether a cast to `real` is sure not to round this. An operator would compare the two as `double precision`.
+    fn is_exact_as_real(&self, context: &dyn Context) -> Result<bool> {
+        if self.ty.is_unknown() || self.ty.base().is(&Type::INT2) {
+            return Ok(true);
+        }
+        let cast = |expr: Self, ty: &Type| expr.coerce(ty, Coercion::Implicit, context);
+        let mut direct = cast(self.clone(), &Type::FLOAT8)?;
+        let mut rounded = cast(cast(self.clone(), &Type::FLOAT4)?, &Type::FLOAT8)?;
+        direct.fold_constants(context);
+        rounded.fold_constants(context);
+        Ok(direct.as_constant().is_some() && direct.as_constant() == rounded.as_constant())
     }
 
     /// Converts all to their [`common_type`].
