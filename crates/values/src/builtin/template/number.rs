@@ -336,7 +336,11 @@ pub(super) fn to_number(text: &str, template: &str) -> Result<Option<Numeric>> {
     }
     let number: Numeric = format!("{}{digits}", if negative { '-' } else { ' ' }).parse()?;
     if layout.shift > 0 {
-        layout.shifted(&number, "-")
+        // PostgreSQL multiplies by a power of ten that has sixteen decimals.
+        let padding = "0".repeat(16_usize.saturating_sub(layout.shift));
+        layout
+            .shifted(&number, "-")?
+            .multiply(&format!("1.{padding}").parse()?)
     } else {
         Ok(number)
     }
