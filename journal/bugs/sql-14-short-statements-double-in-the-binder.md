@@ -18,8 +18,8 @@ field. See the case `long_list_for_a_large_row_is_refused` and the script `queri
 Keeping the row once caused SQL-71.
 
 A view of a thousand columns could not be read two hundred times, which it could before this fix. The expressions and columns of a view that is read again
-are small, and now have 2,000,000 parts of their own. Its queries and relations still draw on the first allowance. See the cases
+are small, and now have 700,000 parts of their own. Its queries and relations still draw on the first allowance. See the cases
 `wide_view_that_is_read_often_is_refused` and `wide_views_cannot_double_without_end`.
 
-**Cost.** A statement that copies more than the allowances is refused, though it may be harmless: one that reads such a view six hundred times, say.
+**Cost.** A statement that copies more than the allowances is refused, though it may be harmless: one that reads such a view three hundred times, say.
 A large row in a long list uses no index.

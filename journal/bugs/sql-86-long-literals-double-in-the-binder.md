@@ -9,4 +9,4 @@ that are NOT MATERIALIZED.
 
 **Test.** The case `long_literals_double_in_the_binder`.
 
-**Cost.** A statement that copies more than about 150 MB of literals from views fails with 54001.
+**Cost.** A statement that copies more than about 60 MB of literals from views fails with 54001.

@@ -657,8 +657,8 @@ def doubling_views(first, step, levels):
 def wide_views_cannot_double_without_end(f):
     """What lets a wide view be read often does not let views that double take all memory."""
     columns = ", ".join(f"n + {i} AS c{i}" for i in range(1000))
-    views = doubling_views(f"SELECT {columns} FROM t", "SELECT c1 FROM {0} UNION ALL SELECT c1 FROM {0}", 7)
-    stays_small(f, "wide", " UNION ALL ".join(["SELECT c1 FROM v7"] * 100), ["CREATE TABLE t (n int)"] + views)
+    views = doubling_views(f"SELECT {columns} FROM t", "SELECT c1 FROM {0} UNION ALL SELECT c1 FROM {0}", 5)
+    stays_small(f, "wide", " UNION ALL ".join(["SELECT c1 FROM v5"] * 100), ["CREATE TABLE t (n int)"] + views)
 
 
 @case("crash", "SQL-86")

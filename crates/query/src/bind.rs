@@ -53,7 +53,7 @@ const COPY_ALLOWANCE: usize = 300_000;
 
 /// How many expressions and columns it may gain besides by reading views again. These are small, so a wide view can be
 /// read often. The queries and relations of such a view, which are large, draw on [`COPY_ALLOWANCE`].
-const REREAD_ALLOWANCE: usize = 2_000_000;
+const REREAD_ALLOWANCE: usize = 700_000;
 
 /// How many more copies it may gain for each expression that it spells out.
 const COPIES_PER_EXPRESSION: usize = 32;
@@ -332,7 +332,7 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Counts a query or a relation, which becomes steps of the plan, if it is in a view that was bound before.
+    /// Counts a query or an item of FROM, which becomes steps of the plan, if it is in a view that was bound before.
     fn count_steps(&self) -> Result<()> {
         if self.in_repeated_view {
             self.count_copies(1)?;

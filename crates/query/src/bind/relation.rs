@@ -66,7 +66,6 @@ impl Binder<'_> {
     ) -> Result<(Node, Item)> {
         let (oid, name) = (relation.oid(), alias.unwrap_or(relation.name()));
         self.need_lock(oid, TableLock::AccessShare);
-        self.count_steps()?;
         if let Relation::Table(table) = relation {
             self.count_parts(1 + table.columns.len())?;
         }
