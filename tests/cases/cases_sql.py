@@ -678,3 +678,12 @@ def frames_of_with_queries_escape_the_memory_limit(f):
     for name, limit in [("whole", ""), ("begun", " LIMIT 1")]:
         reads = " UNION ALL ".join(f"(SELECT c1 FROM q{i}{limit})" for i in range(400))
         stays_small(f, name, f"WITH {queries} SELECT count(*) FROM ({reads}) s", table)
+
+
+@case("crash", "SQL-92")
+def cubes_escape_the_memory_limit(f):
+    """The thousands of grouping sets that each short CUBE stands for are counted."""
+    table = ["CREATE TABLE t (" + ", ".join(f"{name} int" for name in "abcdefghijkl") + ")"]
+    cube = f"CUBE ({','.join('abcdefghijkl')})"
+    stays_small(f, "queries", " UNION ALL ".join([f"SELECT 1 FROM t GROUP BY {cube}"] * 1000), table)
+    stays_small(f, "sets", f"SELECT 1 FROM t GROUP BY GROUPING SETS ({', '.join([cube] * 10000)})", table)

@@ -48,12 +48,9 @@ impl Binder<'_> {
             let more = self.placed(Place::GROUP_BY, |binder| {
                 binder.grouping_sets(entry, &mut keys, columns)
             })?;
-            if sets.len() * more.len() > SET_LIMIT {
-                bail!(
-                    STATEMENT_TOO_COMPLEX,
-                    "too many grouping sets present (maximum {SET_LIMIT})"
-                );
-            }
+            check_set_count(sets.len() * more.len())?;
+            // A short CUBE stands for thousands of sets.
+            self.count_copies(sets.len() * more.len().saturating_sub(1))?;
             sets = sets
                 .iter()
                 .flat_map(|set| more.iter().map(move |more| [set.as_slice(), more].concat()))
@@ -107,10 +104,12 @@ impl Binder<'_> {
                     }))
             }
             ast::GroupBy::Sets(entries) => {
-                let sets = entries
-                    .iter()
-                    .map(|entry| self.grouping_sets(entry, keys, columns));
-                Ok(sets.collect::<Result<Vec<_>>>()?.concat())
+                let mut sets = Sets::new();
+                for entry in entries {
+                    sets.extend(self.grouping_sets(entry, keys, columns)?);
+                    check_set_count(sets.len())?;
+                }
+                Ok(sets)
             }
         }
     }
@@ -315,4 +314,14 @@ impl Binder<'_> {
             "column \"{relation}.{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
         )
     }
+}
+
+fn check_set_count(count: usize) -> Result<()> {
+    if count > SET_LIMIT {
+        bail!(
+            STATEMENT_TOO_COMPLEX,
+            "too many grouping sets present (maximum {SET_LIMIT})"
+        );
+    }
+    Ok(())
 }
