@@ -659,6 +659,9 @@ def wide_views_cannot_double_without_end(f):
     columns = ", ".join(f"n + {i} AS c{i}" for i in range(1000))
     views = doubling_views(f"SELECT {columns} FROM t", "SELECT c1 FROM {0} UNION ALL SELECT c1 FROM {0}", 5)
     stays_small(f, "wide", " UNION ALL ".join(["SELECT c1 FROM v5"] * 100), ["CREATE TABLE t (n int)"] + views)
+    ranks = ", ".join(f"rank() OVER (ORDER BY n + {i}) AS c{i}" for i in range(100))
+    stays_small(f, "windows", " UNION ALL ".join(["SELECT c1 FROM ranks"] * 2500),
+                ["CREATE TABLE t (n int)", f"CREATE VIEW ranks AS SELECT {ranks} FROM t"])
 
 
 @case("crash", "SQL-86")

@@ -332,10 +332,10 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    /// Counts a query or an item of FROM, which becomes steps of the plan, if it is in a view that was bound before.
-    fn count_steps(&self) -> Result<()> {
+    /// Counts the steps that a query, an item of FROM or a window adds to the plan, if it is in a view that was bound before.
+    fn count_steps(&self, count: usize) -> Result<()> {
         if self.in_repeated_view {
-            self.count_copies(1)?;
+            self.count_copies(count)?;
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ impl Binder<'_> {
     /// Binds an entry of FROM. The last item that this adds to the level has the entry's columns.
     pub(super) fn source(&mut self, source: &FromItem) -> Result<Node> {
         crate::check_stack()?;
-        self.count_steps()?;
+        self.count_steps(1)?;
         let first_slot = self.slots.len();
         let (node, mut item, alias) = match source {
             FromItem::Join(join) => return self.join(join),

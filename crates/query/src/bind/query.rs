@@ -12,7 +12,7 @@ use crate::plan::{Limit, Node, Slot, SortKey, Step, Values, reads_any};
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Output> {
-        self.count_steps()?;
+        self.count_steps(1)?;
         self.within(&query.with, |binder| match &query.body {
             QueryBody::Select(select) => binder.select(select, query),
             QueryBody::Values(rows) => {

@@ -77,6 +77,8 @@ impl Binder<'_> {
         function: Aggregate,
         filter: Option<Expr>,
     ) -> Result<Expr> {
+        // A window may take a sort and a step of its own, which are twice as large as most.
+        self.count_steps(4)?;
         let level = self.level();
         if !level.place.windows {
             bail!(
