@@ -592,7 +592,6 @@ def large_view_column_that_is_used_often_is_computed_early(f):
             (f"SELECT CASE WHEN kind = 0 THEN {total} END FROM numbers", "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-14")
 def wide_view_that_is_read_often_is_refused(f):
     """A view of a thousand computed columns can be read two hundred times in one statement."""
@@ -647,3 +646,47 @@ def hstore_operators_ignore_statement_timeout(f):
         f.expect(found == ["t|t|t"], f"answer: {found} after {node.usage()[0] - cpu:.0f} s of CPU time")
         node.kill()
         thread.join()
+
+
+def doubling_views(first, step, levels):
+    """Views v0, v1 and so on, each of which names the one before twice."""
+    return [f"CREATE VIEW v0 AS {first}"] + [f"CREATE VIEW v{i + 1} AS " + step.format(f"v{i}") for i in range(levels)]
+
+
+@case("crash", "SQL-14")
+def wide_views_cannot_double_without_end(f):
+    """What lets a wide view be read often does not let views that double take all memory."""
+    columns = ", ".join(f"n + {i} AS c{i}" for i in range(1000))
+    views = doubling_views(f"SELECT {columns} FROM t", "SELECT c1 FROM {0} UNION ALL SELECT c1 FROM {0}", 5)
+    stays_small(f, "wide", " UNION ALL ".join(["SELECT c1 FROM v5"] * 100), ["CREATE TABLE t (n int)"] + views)
+    ranks = ", ".join(f"rank() OVER (ORDER BY n + {i}) AS c{i}" for i in range(100))
+    stays_small(f, "windows", " UNION ALL ".join(["SELECT c1 FROM ranks"] * 2500),
+                ["CREATE TABLE t (n int)", f"CREATE VIEW ranks AS SELECT {ranks} FROM t"])
+
+
+@case("crash", "SQL-86")
+def long_literals_double_in_the_binder(f):
+    """A long literal is not copied thousands of times, in a view or in a query that is NOT MATERIALIZED."""
+    first, step = f"SELECT '{'x' * 2_000_000}' AS x", "SELECT x FROM {0} UNION ALL SELECT x FROM {0}"
+    queries = "".join(f", q{i + 1} AS NOT MATERIALIZED ({step.format(f'q{i}')})" for i in range(11))
+    stays_small(f, "with", f"WITH q0 AS NOT MATERIALIZED ({first}){queries} SELECT length(x) FROM q11 LIMIT 1")
+    stays_small(f, "views", " UNION ALL ".join(["SELECT length(x) FROM v4"] * 100), doubling_views(first, step, 4))
+
+
+@case("crash", "SQL-87")
+def frames_of_with_queries_escape_the_memory_limit(f):
+    """Hundreds of queries of WITH over a wide table stay within the limit, whether or not they are read to their ends."""
+    table = ["CREATE TABLE t (" + ", ".join(f"c{i} int" for i in range(1000)) + ")", "INSERT INTO t (c1) VALUES (1)"]
+    queries = ", ".join(f"q{i} AS MATERIALIZED (SELECT c1 FROM t)" for i in range(400))
+    for name, limit in [("whole", ""), ("begun", " LIMIT 1")]:
+        reads = " UNION ALL ".join(f"(SELECT c1 FROM q{i}{limit})" for i in range(400))
+        stays_small(f, name, f"WITH {queries} SELECT count(*) FROM ({reads}) s", table)
+
+
+@case("crash", "SQL-92")
+def cubes_escape_the_memory_limit(f):
+    """The thousands of grouping sets that each short CUBE stands for are counted."""
+    table = ["CREATE TABLE t (" + ", ".join(f"{name} int" for name in "abcdefghijkl") + ")"]
+    cube = f"CUBE ({','.join('abcdefghijkl')})"
+    stays_small(f, "queries", " UNION ALL ".join([f"SELECT 1 FROM t GROUP BY {cube}"] * 1000), table)
+    stays_small(f, "sets", f"SELECT 1 FROM t GROUP BY GROUPING SETS ({', '.join([cube] * 10000)})", table)
