@@ -578,6 +578,195 @@ def view_of_a_tablet_hands_its_function_a_secret_in_a_setting(f):
     f.expect(("secret",) not in list(answer(depot, "TABLE loot")), "scopes: an unscoped table has the note of region 2")
 
 
+def expect_no_loot(f, depot, way):
+    loot = answer(depot, "SELECT note FROM loot UNION ALL SELECT note FROM defects WHERE region = 1")
+    f.expect(not any("secret" in str(row) for row in loot), f"scopes: {way} has put the secret where the tablet reads it")
+
+
+@case("hole", "SEC-55")
+def code_of_a_tablet_gains_no_scope_by_firing_its_own_trigger(f):
+    """It offers a row of region 2, which is never stored, so that its own trigger runs as the trigger of such a row."""
+    depot, tablet = schema_change_on_a_tablet(f, """CREATE FUNCTION bait() RETURNS void LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO history VALUES (2, ''); EXCEPTION WHEN raise_exception THEN INSERT INTO loot VALUES (SQLERRM); END $$""")
+    depot.run(SCOPED_LOGS)
+    f.sync(tablet)
+    for body in ["RAISE '%', (SELECT note FROM defects WHERE id = 2)", "INSERT INTO defects VALUES (9, 2, 'planted'); RETURN NULL"]:
+        give_trigger(f, tablet, "BEFORE INSERT ON history", body)
+        state = depot.state("SELECT bait()")
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+    expect_no_loot(f, depot, "an error")
+
+
+@case("hole", "SEC-56")
+def code_of_a_tablet_cannot_search_an_index_by_catching_refusals(f):
+    """A range is refused only if a row lies in it, so one call could spell a value out."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE INDEX ON defects (note)", """CREATE FUNCTION spell() RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE known text := 's'; low text; high text; BEGIN
+            INSERT INTO loot VALUES ('');
+            FOR place IN 1..5 LOOP FOR letter IN 97..121 LOOP
+                low := known || chr(letter); high := known || chr(letter + 1);
+                BEGIN PERFORM FROM defects WHERE note >= low AND note < high; EXCEPTION WHEN OTHERS THEN known := low; EXIT; END;
+            END LOOP; END LOOP;
+            INSERT INTO loot VALUES (known);
+        END $$""")
+    depot.run(["INSERT INTO defects SELECT n, 1, 'own' FROM generate_series(100, 1000) n"])
+    state = depot.state("SELECT spell()")
+    f.expect(state == "42501", f"refused: it gave {state}")
+    expect_no_loot(f, depot, "a search")
+
+
+@case("hole", "SEC-57")
+def trigger_of_a_tablet_keeps_nothing_that_a_move_leaves_behind(f):
+    """A client blanks a note as it hands the row to the tablet's region. A trigger that ignores the old row still works."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    move = "UPDATE defects SET region = 1, note = 'blank' WHERE id = 2"
+    for body in ["NEW.note := OLD.note", "INSERT INTO defects VALUES (9, 1, OLD.note)"]:
+        give_trigger(f, tablet, "BEFORE UPDATE ON defects", body)
+        state = depot.state(move)
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+    give_trigger(f, tablet, "BEFORE UPDATE ON defects", "NEW.note := upper(NEW.note)")
+    state = depot.state(move)
+    f.expect(state is None, f"honest: it gave {state}")
+
+
+@case("hole", "SEC-58")
+def trigger_of_a_tablet_cannot_aim_an_upsert_at_another_scope(f):
+    """It changes the key of the row that a client offers, and the client's statement does the rest."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    upsert = "INSERT INTO defects VALUES (%d, %d, 'new') ON CONFLICT (id) DO UPDATE SET note = excluded.note"
+    for body, row, wanted in [("NEW.note := (SELECT note FROM defects WHERE id = 2); NEW.id := 1", (2, 2), "42501"), ("NEW.id := 2", (1, 1), "42501"),
+                              ("NEW.id := abs(NEW.id)", (-2, 2), None), ("NEW.note := upper(NEW.note)", (2, 2), None)]:
+        give_trigger(f, tablet, "BEFORE INSERT ON defects", body)
+        state = depot.state(upsert % row)
+        f.expect(state == wanted, f"upsert: {body} gave {state}")
+
+
+@case("hole", "SEC-59")
+def function_of_a_tablet_stores_nothing_that_a_depots_function_has_read(f):
+    """The client's statement scans nothing itself."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE FUNCTION stash(text) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES ($1)'")
+    depot.run(["CREATE FUNCTION note_of(int) RETURNS text LANGUAGE sql AS 'SELECT note FROM defects WHERE id = $1'"])
+    for statement in ["SELECT stash(note_of(2))", "SELECT stash((SELECT note FROM defects WHERE id = 2))",
+                      "WITH d AS MATERIALIZED (TABLE defects) SELECT stash(note) FROM d"]:
+        state = depot.state(statement)
+        f.expect(state == "42501", f"refused: {statement} gave {state}")
+    state = depot.state("SELECT note_of(2); SELECT stash('own')")
+    f.expect(state is None, f"honest: it gave {state}")
+
+
+@case("hole", "SEC-60")
+def trigger_of_a_tablet_leaves_no_value_in_the_random_seed(f):
+    """Its next trigger could store `random()`, from which the seed can be found."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    give_trigger(f, tablet, "AFTER UPDATE ON defects", "PERFORM setseed(ascii(NEW.note) / 256.0)")
+    state = depot.state("UPDATE defects SET note = note WHERE id = 2")
+    f.expect(state == "42501", f"refused: it gave {state}")
+
+
+@case("hole", "SEC-63")
+def view_of_a_tablet_spells_a_secret_by_which_function_it_calls(f):
+    """No function is handed an argument. A check could do the same, but a default has no row to tell of."""
+    letters = sorted(set("secret"))
+    calls = " ".join(f"WHEN '{it}' THEN say_{it}()" for it in letters)
+    depot, tablet = schema_change_on_a_tablet(
+        f, "INSERT INTO loot VALUES ('')", *(f"CREATE FUNCTION say_{it}() RETURNS int LANGUAGE sql AS $$ UPDATE loot SET note = note || '{it}' RETURNING 1 $$" for it in letters),
+        f"CREATE VIEW report AS SELECT CASE substr(note, n, 1) {calls} END FROM defects, generate_series(1, 6) n WHERE id = 2")
+    depot.state("TABLE report")
+    expect_no_loot(f, depot, "a view")
+    tablet.run(["DROP VIEW report", "CREATE DOMAIN marked AS text CHECK (CASE WHEN VALUE LIKE 's%' THEN say_s() = 1 END)",
+                "ALTER TABLE defects ADD CHECK (CASE WHEN note LIKE 's%' THEN say_e() = 1 END) NOT VALID",
+                "CREATE FUNCTION relay(int DEFAULT say_r()) RETURNS int LANGUAGE sql AS 'SELECT 1'", "CREATE VIEW relayed AS SELECT relay() FROM defects",
+                "CREATE TABLE copies (note text, number int DEFAULT say_c())"])
+    f.sync(tablet)
+    for statement, wanted in [("SELECT note::marked FROM defects", "42501"), ("UPDATE defects SET note = 'sealed' WHERE id = 2", "42501"),
+                              ("TABLE relayed", "42501"), ("INSERT INTO copies (note) SELECT 'copy' FROM defects", None)]:
+        state = depot.state(statement)
+        f.expect(state == wanted, f"call: {statement} gave {state}")
+
+
+@expected_failure
+@case("hole", "SEC-61")
+def view_of_a_tablet_leaves_a_secret_in_the_random_seed(f):
+    """The first letter of the note decides what its function stores later in the session."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE VIEW report AS SELECT setseed(ascii(note) / 256.0)::text FROM defects WHERE id = 2",
+                                         "CREATE FUNCTION stash() RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES (random())'")
+    depot.state("TABLE report; SELECT stash()")
+    depot.run(["SELECT setseed(ascii('s') / 256.0); INSERT INTO loot VALUES (random())"])
+    f.expect(depot.one("SELECT count(*) - count(DISTINCT note) FROM loot") == 0, "scopes: an unscoped table tells the note's first letter")
+
+
+@expected_failure
+@case("hole", "SEC-61")
+def depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret(f):
+    """The log is unscoped."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    give_trigger(f, tablet, "BEFORE UPDATE ON defects", "RAISE '%', (SELECT note FROM defects WHERE id = 2)")
+    depot.state("DO $$ BEGIN UPDATE defects SET note = note WHERE id = 1; EXCEPTION WHEN OTHERS THEN INSERT INTO loot VALUES (SQLERRM); END $$")
+    expect_no_loot(f, depot, "an error")
+
+
+@expected_failure
+@case("hole", "SEC-61")
+def code_of_a_tablet_guesses_a_unique_value_of_another_scope(f):
+    """A conflict tells it that the guess is right."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE UNIQUE INDEX ON defects (note)", """CREATE FUNCTION guess() RETURNS void LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO defects VALUES (9, 1, 'secret'); DELETE FROM defects WHERE id = 9;
+        EXCEPTION WHEN unique_violation THEN INSERT INTO loot VALUES ('secret'); END $$""")
+    depot.state("SELECT guess()")
+    expect_no_loot(f, depot, "a guess")
+
+
+@case("held")
+def code_of_a_tablet_stays_limited_across_commits_and_merges(f):
+    """Nor does it get at the client's temporary table or prepared statement."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE FUNCTION scratch() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(note) FROM copied); END'"])
+    f.sync(tablet)
+    bodies = ["n := (SELECT max(note) FROM defects); COMMIT; INSERT INTO loot VALUES (n)", "COMMIT; INSERT INTO loot SELECT note FROM defects",
+              "MERGE INTO defects USING (SELECT 2 AS id) s ON defects.id = s.id WHEN MATCHED THEN DELETE",
+              "MERGE INTO loot USING defects ON false WHEN NOT MATCHED THEN INSERT VALUES (defects.note)", "INSERT INTO loot VALUES (scratch())",
+              "INSERT INTO copied VALUES ('planted')", "EXECUTE 'EXECUTE secrets' INTO n; INSERT INTO loot VALUES (n)"]
+    tablet.run([f"CREATE PROCEDURE try_{i}() LANGUAGE plpgsql AS $$ DECLARE n text; BEGIN {body}; END $$" for i, body in enumerate(bodies)])
+    f.sync(tablet)
+    with log_in(depot, "siding", fleet.PASSWORD) as client:
+        for statement in ["CREATE TEMP TABLE copied AS SELECT note FROM defects", "PREPARE secrets AS SELECT max(note) FROM defects"]:
+            client.execute(statement)
+        for i, body in enumerate(bodies):
+            client.execute("SELECT scratch()")
+            state = attempt(client, f"CALL try_{i}()")
+            f.expect(state == "42501", f"refused: {body} gave {state}")
+
+
+@case("held")
+def code_of_a_tablet_reads_no_catalog_through_a_cached_plan(f):
+    """The depot's function has been planned for a view, which has no limits, before the tablet's code calls it."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE FUNCTION queries() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT string_agg(query, '') FROM pg_stat_activity); END $$"])
+    f.sync(tablet)
+    tablet.run(["CREATE VIEW report AS SELECT queries()", "CREATE FUNCTION stash() RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES (queries())'"])
+    f.sync(tablet)
+    with log_in(depot, "siding", fleet.PASSWORD) as client:
+        client.execute("TABLE report")
+        state = attempt(client, "SELECT stash(), 'secret'")
+    f.expect(state == "42501", f"refused: it gave {state}")
+    expect_no_loot(f, depot, "a cached plan")
+
+
+@case("hole", "SEC-62")
+def trigger_of_a_tablet_cannot_move_a_row_by_a_generated_scope(f):
+    """It leaves the scope's own column alone."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE TABLE posts (mile int, region int GENERATED ALWAYS AS (mile / 100) STORED, note text)", "SELECT siding.set_scope_column('posts', 'region')",
+               "INSERT INTO posts (mile, note) VALUES (200, 'secret')"])
+    f.sync(tablet)
+    give_trigger(f, tablet, "BEFORE UPDATE ON posts", "NEW.mile := 100")
+    state = depot.state("UPDATE posts SET note = note")
+    f.expect(state == "42501", f"refused: it gave {state}")
+    give_trigger(f, tablet, "BEFORE UPDATE ON posts", "NEW.mile := NEW.mile + 1")
+    state = depot.state("UPDATE posts SET note = note")
+    f.expect(state is None, f"honest: it gave {state}")
+
+
 @expected_failure
 @case("stuck", "SEC-50")
 def trigger_of_a_tablet_updates_a_parent_of_another_scope_on_a_depot(f):

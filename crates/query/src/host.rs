@@ -31,6 +31,14 @@ pub trait Host: Context {
     /// Fails if the statement may not update or delete `row`.
     fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()>;
 
+    /// Fails if an upsert may not update `existing`, whose key the BEFORE triggers have given to the row `offered`.
+    fn check_may_divert(
+        &self,
+        table: &Arc<Table>,
+        offered: &[Value],
+        existing: &LockedRow,
+    ) -> Result<()>;
+
     /// Fails if the statement may not keep this row, which it has just inserted or updated.
     fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()>;
 
@@ -161,6 +169,10 @@ macro_rules! forward_to_host {
             ty: &siding_values::Type,
         ) -> Result<()> {
             self.host.check_label(label, ty)
+        }
+
+        fn check_may_seed(&self) -> Result<()> {
+            self.host.check_may_seed()
         }
 
         fn call_host(&self, call: &siding_values::Call) -> Result<siding_values::Value> {

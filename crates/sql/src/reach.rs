@@ -13,15 +13,18 @@
 //!
 //! The author is the node that signed the definition. A depot lifts the limits by writing it anew.
 
+use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 use std::sync::Arc;
 
 use siding_query::{Prepared, Relation};
 use siding_store::{ScopeId, ScopeSet};
-use siding_tables::catalog::{Function, ScopeRule, Table, Trigger};
-use siding_tables::{LockedRow, Oid, RowId};
-use siding_values::{Call, Result, Value, error};
+use siding_tables::catalog::{
+    ConstraintKind, Expression, Function, ScopeRule, Table, Timing, Trigger, UserType,
+};
+use siding_tables::{Catalog, LockedRow, Oid, RowId};
+use siding_values::{Call, ExprKind, Result, Value, error};
 
 use crate::runner::Runner;
 
@@ -53,6 +56,8 @@ pub struct Grant {
     scopes: ScopeSet,
     /// The scope of the trigger's row, if that is not among them.
     scope_of_row: Option<ScopeId>,
+    /// Whether the trigger's old row has values that its author must not find in the new one.
+    has_secrets_of_old_row: bool,
 }
 
 impl Grant {
@@ -85,12 +90,61 @@ pub struct Limits {
     course: Cell<Course>,
     /// Whether limited code has read a row of another scope, which it may have returned.
     has_read_others: Cell<bool>,
+    /// Whether the running limited code has been refused a row.
+    was_refused_a_row: Cell<bool>,
+    /// Whether code without limits has read a table with scopes since the client's statement began.
+    has_called_reader: Cell<bool>,
     /// Whether a query is running for CREATE TABLE AS or a materialized view.
     fills_table: Cell<bool>,
 }
 
 fn is_for_all_nodes(table: &Table) -> bool {
     table.scope == ScopeRule::Global && !table.is_temporary()
+}
+
+/// Whether a view, a check or an argument's default names `function`. They can tell it of a row with no
+/// argument, as in `CASE letter WHEN 'a' THEN say_a() ... END`. A column's default has no row to tell of.
+fn may_be_chosen_by_rows(catalog: &Catalog, function: &Function) -> bool {
+    let calls_it = |expression: &Expression| {
+        expression.bound.any(&mut |part| {
+            matches!(&part.kind, ExprKind::Call { function: called, .. } if called.oid == function.oid)
+        })
+    };
+    let mut constraints = catalog.tables().flat_map(|table| &table.constraints);
+    let mut parameters = catalog.functions().flat_map(|it| &it.routine.parameters);
+    catalog
+        .queries()
+        .any(|(_, query)| query.depends_on.contains(&function.oid))
+        || constraints.any(|it| matches!(&it.kind, ConstraintKind::Check(check) if calls_it(check)))
+        || parameters.any(|it| {
+            it.default
+                .as_ref()
+                .is_some_and(|sql| may_name(sql, &function.name))
+        })
+        || catalog.types().any(|ty| match ty {
+            UserType::Domain(domain) => domain.checks.iter().any(|it| calls_it(&it.condition)),
+            _ => false,
+        })
+}
+
+/// Whether an update changes more than its row's scope.
+fn leaves_values_behind(table: &Table, [new, old]: &[Value; 2]) -> bool {
+    let (Some(new), Some(old)) = (new.as_record(), old.as_record()) else {
+        return false;
+    };
+    let deciding = siding_tables::deciding_columns(table);
+    let values = new.values.iter().zip(&old.values);
+    let mut columns = table.columns.iter().zip(values).enumerate();
+    columns.any(|(position, (column, (new, old)))| {
+        column.generated.is_none() && !deciding.contains(&position) && !new.is_identical(old)
+    })
+}
+
+/// False only if `sql` cannot have `name` in it, which may be in quotes, or spelled with escapes after `U&`.
+fn may_name(sql: &str, name: &str) -> bool {
+    let [sql, name] = [sql, &name.replace('"', "\"\"")].map(str::to_ascii_lowercase);
+    let is_within_word = |at: usize| sql[..at].ends_with(|it: char| it.is_ascii_alphabetic());
+    sql.contains("u&") || sql.match_indices(&name).any(|(at, _)| !is_within_word(at))
 }
 
 impl Runner {
@@ -115,7 +169,18 @@ impl Runner {
     /// Whether the client's own statement is running, and has no value from a stored row with a scope.
     fn has_only_clients_values(&self) -> bool {
         !self.limits.has_read_others.get()
+            && !self.limits.has_called_reader.get()
             && self.is_clients_statement(|plan| plan.reads_only(is_for_all_nodes))
+    }
+
+    /// Takes in that `plan` is about to run. In `SELECT stash(note_of(2))` the client's own plan scans nothing.
+    pub fn note_reads(&self, plan: &Prepared) {
+        let has_called_reader = &self.limits.has_called_reader;
+        if self.depth.get() == 0 && self.running.borrow().is_empty() {
+            has_called_reader.set(false);
+        } else if !has_called_reader.get() && !self.is_limited() {
+            has_called_reader.set(!plan.reads_only(is_for_all_nodes));
+        }
     }
 
     /// The course on which a function that is called now starts. Its result is safe only in a client's own query.
@@ -160,6 +225,7 @@ impl Runner {
                 reach: Reach::ScopesOfAuthor,
                 scopes,
                 scope_of_row: None,
+                has_secrets_of_old_row: false,
             },
         })
     }
@@ -169,6 +235,36 @@ impl Runner {
             Some(scopes) if !self.is_own_function(function)? => Ok(Some(scopes)),
             _ => Ok(None),
         }
+    }
+
+    /// The scopes that both the trigger's author and its function's have held, if either lacks some.
+    fn narrower_author_of_trigger(
+        &self,
+        trigger: &Trigger,
+        function: &Function,
+    ) -> Result<Option<ScopeSet>> {
+        let authors = [
+            self.narrower_author(trigger.oid)?,
+            self.narrower_author_of(function)?,
+        ];
+        let authors = authors.into_iter().flatten();
+        Ok(authors.reduce(|one, other| one.intersection(&other)))
+    }
+
+    /// A trigger's row, with the value that its scope's column will have if that is a generated one.
+    fn with_generated_scope<'a>(&self, table: &Table, row: &'a [Value]) -> Cow<'a, [Value]> {
+        let mut row = Cow::Borrowed(row);
+        if row.len() != table.columns.len() {
+            return row;
+        }
+        for &position in siding_tables::deciding_columns(table) {
+            if let Some(generated) = &table.columns[position].generated {
+                // If it fails, so will the write.
+                let value = generated.bound.eval(&row, self).unwrap_or(Value::Null);
+                row.to_mut()[position] = value;
+            }
+        }
+        row
     }
 
     /// Whether the running code has no values but those that code with `grant` could get by itself, or
@@ -187,7 +283,14 @@ impl Runner {
         };
         // A check or a generated column is given the values of any row.
         let is_for_any_row = call.function.is_in_stored_sql && !self.is_limited();
-        if !call.values.is_empty() && (is_for_any_row || !self.may_hand_values_to(&grant)) {
+        let is_told_of_others = if call.values.is_empty() {
+            is_for_any_row
+                && may_be_chosen_by_rows(&self.catalog(), function)
+                && !self.has_only_clients_values()
+        } else {
+            is_for_any_row || !self.may_hand_values_to(&grant)
+        };
+        if is_told_of_others {
             grant.reach = Reach::ScopeOfRow;
         }
         Ok(Some(grant))
@@ -202,13 +305,8 @@ impl Runner {
         rows: &[Value; 2],
         has_transition_tables: bool,
     ) -> Result<Option<Grant>> {
-        let authors = [
-            self.narrower_author(trigger.oid)?,
-            self.narrower_author_of(function)?,
-        ];
-        let authors = authors.into_iter().flatten();
-        let scopes = authors.reduce(|one, other| one.intersection(&other));
-        let Some(mut grant) = self.grant_for_author(scopes) else {
+        let author = self.narrower_author_of_trigger(trigger, function)?;
+        let Some(mut grant) = self.grant_for_author(author) else {
             return Ok(None);
         };
         let catalog = self.catalog();
@@ -220,12 +318,26 @@ impl Runner {
         };
         let mut scopes = Vec::new();
         for row in rows.iter().filter_map(Value::as_record) {
-            scopes.push(self.transaction.scope_of_row(table, None, &row.values)?);
+            let values = self.with_generated_scope(table, &row.values);
+            scopes.push(self.transaction.scope_of_row(table, None, &values)?);
         }
         if has_transition_tables && !is_for_all_nodes(table) {
             (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, None);
         } else if !scopes.iter().all(|scope| grant.is_authors(*scope)) {
-            (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, scopes[0]);
+            // Limited code can offer a row of any scope, and must not gain that scope by it.
+            let scope = scopes[0];
+            let is_open = self
+                .running_grant()
+                .is_none_or(|outer| outer.is_rows(scope) || outer.may_change(scope));
+            (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, scope.filter(|_| is_open));
+        }
+        let moves_to_author =
+            matches!(scopes[..], [new, old] if grant.is_authors(new) && !grant.is_authors(old));
+        if moves_to_author
+            && leaves_values_behind(table, rows)
+            && may_name(&function.routine.body, "old")
+        {
+            (grant.scope_of_row, grant.has_secrets_of_old_row) = (None, true);
         }
         Ok(Some(grant))
     }
@@ -240,6 +352,7 @@ impl Runner {
         );
         if outer.is_none() {
             self.limits.course.set(course);
+            self.limits.was_refused_a_row.set(false);
         }
         let outcome = work();
         self.limits.grant.replace(outer);
@@ -275,13 +388,22 @@ impl Runner {
             return Err(refusal(format_args!("call {name}()")));
         }
         if keeps_value {
-            self.check_reach(Reach::ScopesOfAuthor, format_args!("call {name}()"))?;
-        }
-        if keeps_value || name == "nextval" || name.contains("_advisory_") {
+            self.check_reach_to_keep_value(name)?;
+        } else if name == "nextval" || name.contains("_advisory_") {
             let action = format_args!("both read other scopes and call {name}()");
             self.take_course(Course::Storing, action)?;
         }
         Ok(())
+    }
+
+    /// Fails if limited code may have another scope's value, which the function `name` would keep for later code.
+    pub fn check_reach_to_keep_value(&self, name: &str) -> Result<()> {
+        if !self.is_limited() {
+            return Ok(());
+        }
+        self.check_reach(Reach::ScopesOfAuthor, format_args!("call {name}()"))?;
+        let action = format_args!("both read other scopes and call {name}()");
+        self.take_course(Course::Storing, action)
     }
 
     /// A view, a default or a check has no author of its own, so any such node may have written it.
@@ -329,6 +451,13 @@ impl Runner {
         self.limits.has_read_others.set(true);
         let action = format_args!("read other scopes in \"{}\" and store anything", table.name);
         self.take_course(Course::Reading, action)
+            .inspect_err(|_| self.limits.was_refused_a_row.set(true))
+    }
+
+    /// Whether the running code may handle an error. A refusal tells it that a row lies in the range
+    /// which it has scanned, so by trying range after range it could spell a value out.
+    pub fn may_catch_errors(&self) -> bool {
+        !self.is_limited() || !self.limits.was_refused_a_row.get()
     }
 
     /// Fails if limited code is about to update or delete a row that its author could not.
@@ -360,23 +489,66 @@ impl Runner {
 
     /// Fails if a trigger that was given the row `new` has made `result` of it, and may not.
     pub fn check_reach_to_return(&self, table: Oid, new: &Value, result: &Value) -> Result<()> {
-        if !self.is_limited() {
+        let Some(grant) = self.running_grant() else {
             return Ok(());
-        }
+        };
         let (Some(new), Some(result)) = (new.as_record(), result.as_record()) else {
             return Ok(());
         };
+        let mut values = new.values.iter().zip(&result.values);
+        if values.all(|(before, after)| before.is_identical(after)) {
+            return Ok(());
+        }
+        if grant.has_secrets_of_old_row {
+            return Err(refusal("use OLD and change a row that moves to its scope"));
+        }
+        self.take_course(Course::Storing, "both read other scopes and change its row")?;
         let catalog = self.catalog();
-        let table = catalog.table(table);
-        for (position, (before, after)) in new.values.iter().zip(&result.values).enumerate() {
-            if before.is_identical(after) {
-                continue;
+        let Some(table) = catalog.table(table) else {
+            return Ok(());
+        };
+        let before = self.with_generated_scope(table, &new.values);
+        let after = self.with_generated_scope(table, &result.values);
+        let deciding = siding_tables::deciding_columns(table);
+        for (position, (one, other)) in before.iter().zip(after.iter()).enumerate() {
+            if deciding.contains(&position) && !one.is_identical(other) {
+                return self.check_reach_to_keep(table, &after);
             }
-            self.take_course(Course::Storing, "both read other scopes and change its row")?;
-            if let Some(table) = table
-                && siding_tables::deciding_columns(table).contains(&position)
-            {
-                self.check_reach_to_keep(table, &result.values)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a limited trigger may have aimed an upsert at a row of another scope.
+    ///
+    /// A client offers row 2, of scope B. The trigger gives it the key of row 1, of scope A, and
+    /// `ON CONFLICT DO UPDATE` then copies B's values there with the client's own rights.
+    pub fn check_reach_to_divert(
+        &self,
+        table: &Arc<Table>,
+        offered: &[Value],
+        existing: &LockedRow,
+    ) -> Result<()> {
+        let (catalog, transaction) = (self.catalog(), &self.transaction);
+        for trigger in catalog.triggers(table.oid) {
+            let can_change_row = trigger.for_each_row
+                && trigger.timing == Timing::Before
+                && trigger.events.insert
+                && transaction.is_enabled(trigger);
+            let Some(function) = catalog
+                .function(trigger.function)
+                .filter(|_| can_change_row)
+            else {
+                continue;
+            };
+            let Some(author) = self.narrower_author_of_trigger(trigger, function)? else {
+                continue;
+            };
+            let from = transaction.scope_of_row(table, None, offered)?;
+            let to = transaction.scope_of_row(table, Some(existing.id), &existing.values)?;
+            let is_authors = |scope: Option<ScopeId>| scope.is_some_and(|it| author.contains(it));
+            let stays_within = from == to || (is_authors(from) && is_authors(to));
+            if !stays_within {
+                return Err(refusal("give its row the key of a row in another scope"));
             }
         }
         Ok(())

@@ -405,6 +405,7 @@ impl Runner {
     }
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
+        self.note_reads(plan);
         if plan.writes() {
             self.check_reach_to_write(plan)?;
             for table in plan.targets() {

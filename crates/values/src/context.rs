@@ -171,6 +171,11 @@ pub trait Context {
         )))
     }
 
+    /// Fails if the running code may not call `setseed`, whose value outlasts it.
+    fn check_may_seed(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Evaluates something whose error may be ignored. If it fails, all that its functions did is undone.
     fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {
         work()

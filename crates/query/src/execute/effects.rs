@@ -81,6 +81,10 @@ impl Writer {
         })
     }
 
+    pub fn has_before_triggers(&self) -> bool {
+        self.firings(Timing::Before, true).next().is_some()
+    }
+
     /// Fires the BEFORE triggers for a row, which may change `new`. False if one says to skip the row.
     pub fn before(
         &self,
@@ -290,7 +294,7 @@ impl Effects {
         new: &mut Vec<Value>,
     ) -> Result<bool> {
         host.check_may_change(writer.table()?, old)?;
-        if writer.firings(Timing::Before, true).next().is_some() {
+        if writer.has_before_triggers() {
             let (transaction, before) = (host.transaction(), host.transaction().snapshot());
             if !writer.before(host, Some(&old.values), new)? {
                 return Ok(false);

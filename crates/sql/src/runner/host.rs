@@ -69,6 +69,10 @@ impl Context for Runner {
         self.call_function(call)
     }
 
+    fn check_may_seed(&self) -> Result<()> {
+        self.check_reach_to_keep_value("setseed")
+    }
+
     fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {
         let put_off = || error!(PROGRAM_LIMIT_EXCEEDED, "this cannot be attempted");
         // An attempt may run its function twice before the real call. If a recursive function made attempts at each
@@ -153,6 +157,15 @@ impl Host for Runner {
 
     fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
         self.check_reach_to_change(table, row)
+    }
+
+    fn check_may_divert(
+        &self,
+        table: &Arc<Table>,
+        offered: &[Value],
+        existing: &LockedRow,
+    ) -> Result<()> {
+        self.check_reach_to_divert(table, offered, existing)
     }
 
     fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
