@@ -799,6 +799,37 @@ def key_overtakes_its_collected_delete(f):
         node.kill()
 
 
+@case("wrong", "SYNC-12")
+def only_work_that_rests_on_a_collected_delete_waits(f):
+    """The same for a row that had moved, another unique key and a parent's delete, and after the depot has started again. A new key passes."""
+    flags = ["--collect-every-ms", "100"]
+    depot = founder(f, *DEFECTS, TWO_DEFECTS, "INSERT INTO defects VALUES (3, 3, 'a')", "UPDATE defects SET region = 1 WHERE id = 3",
+                    "CREATE TABLE assets (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('assets', 'region')",
+                    "CREATE TABLE parts (id int PRIMARY KEY, region int NOT NULL, tag text UNIQUE, asset int REFERENCES assets)",
+                    "SELECT siding.set_scope_column('parts', 'region')", "INSERT INTO assets VALUES (1, 1)", "INSERT INTO parts VALUES (1, 1, 'x', 1)", flags=flags)
+    tablet, other = f.add("tablet", [depot], (1,), flags), f.add("other", [depot], (2,), flags)
+    f.settle()
+    back_up(f, depot)
+    depot.run(["BEGIN", "DELETE FROM defects", "DELETE FROM parts", "COMMIT"])
+    f.settle()
+    f.require(until(lambda: not any(node.rows("SELECT * FROM siding.collection") for node in f.nodes), 90), "set-up: the rows were not collected")
+    leave(other, depot)
+    leave(tablet, depot)
+    restore(f, depot)
+    tablet.heal()
+    for key in (10, 11):
+        tablet.run([f"INSERT INTO defects VALUES ({key}, 1, 'new')"])
+        comes_to(f, "passes", depot, f"SELECT note FROM defects WHERE id = {key}", [("new",)], 90)
+        if key == 10:
+            leave(tablet, depot)
+            depot.stop(), depot.start()
+            tablet.run(["INSERT INTO defects VALUES (3, 1, 'again')", "INSERT INTO parts VALUES (2, 1, 'x')", "DELETE FROM assets"])
+            tablet.heal()
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
+    other.heal()
+    f.agree([depot, tablet], [f"SELECT * FROM {table} WHERE region = 1 ORDER BY id" for table in ("defects", "parts", "assets")], 90)
+
+
 @case("loss", "SYNC-61")
 def release_of_a_lost_scoping_erases_other_regions(f):
     """A depot gives a table its scopes and is lost, and only a tablet of region 1 has heard. The other depot has every row, and must keep them."""
