@@ -522,3 +522,83 @@ fn a_mate_that_is_gaining_a_scope_sends_no_half_of_a_forwarded_transaction_ahead
         fleet.pass(Duration::from_secs(1));
     }
 }
+
+/// The first depot's batch is staged, as it is while it waits for large values, when the second brings the other scope.
+#[test]
+fn a_depots_staged_batch_brings_no_half_to_a_node_that_gains_the_other_scope_elsewhere() {
+    for is_first_lost in [false, true] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "c"]);
+        let keys = fleet.insert(FIRST, "a", 2);
+        fleet.sync(WRITER, FIRST);
+        scatter(&fleet, FIRST, &[(keys[0], 'c'), (keys[1], 'd')]);
+        for node in [SECOND, READER] {
+            fleet.sync(node, FIRST);
+        }
+        fleet.restart(FIRST);
+        fleet.update(WRITER, &keys, b"late");
+        fleet.sync(WRITER, FIRST);
+        fleet.insert(FIRST, "c", 3000);
+        let link = fleet.connect(READER, FIRST);
+        while fleet.exchange().unwrap() {}
+        fleet.links.remove(&link);
+
+        fleet.set_scopes(READER, "cd");
+        for node in [FIRST, SECOND, READER] {
+            fleet.inform(node);
+        }
+        fleet.connect(READER, SECOND);
+        while fleet.exchange().unwrap() {}
+        fleet.settle();
+        let shown = |fleet: &Fleet| [0, 1].map(|index| shows(fleet, READER, keys[index], b"late"));
+        assert_eq!(shown(&fleet), [false; 2]);
+
+        if !is_first_lost {
+            fleet.sync(READER, FIRST);
+            assert_eq!(shown(&fleet), [true; 2]);
+        }
+        fleet.sync(WRITER, SECOND);
+        assert_eq!(shown(&fleet), [true; 2], "{is_first_lost}");
+        let status = fleet.sync(READER, SECOND).ends[0].session.status();
+        assert!(status.in_sync, "{is_first_lost}");
+    }
+}
+
+/// The mate's other batches wait for scope e, so it sends scope c ahead.
+#[test]
+fn a_staged_batch_that_overtakes_brings_no_half_to_a_node_that_gains_the_other_scope() {
+    let mate = 4;
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "cef", "cdf"]);
+    let keys = fleet.insert(FIRST, "a", 2);
+    fleet.sync(WRITER, FIRST);
+    scatter(&fleet, FIRST, &[(keys[0], 'c'), (keys[1], 'd')]);
+    for node in [SECOND, READER] {
+        fleet.sync(node, FIRST);
+    }
+    fleet.restart(FIRST);
+    fleet.insert(FIRST, "ef", 1);
+    fleet.restart(FIRST);
+    fleet.update(WRITER, &keys, b"late");
+    fleet.sync(WRITER, FIRST);
+    fleet.sync(mate, FIRST);
+    let link = fleet.connect(READER, mate);
+    fleet.flights_until(|fleet| fleet.status(link, 0).holding_back);
+    let received = fleet.status(link, 0).rows_received;
+    for _ in 0..10 {
+        fleet.pass(Duration::from_secs(1));
+        while fleet.exchange().unwrap() {}
+    }
+    assert!(fleet.status(link, 0).rows_received > received);
+    fleet.links.remove(&link);
+
+    fleet.set_scopes(READER, "cdef");
+    for node in [FIRST, SECOND, READER, mate] {
+        fleet.inform(node);
+    }
+    fleet.connect(READER, SECOND);
+    while fleet.exchange().unwrap() {}
+    fleet.settle();
+    let shown = |fleet: &Fleet| [0, 1].map(|index| shows(fleet, READER, keys[index], b"late"));
+    assert_eq!(shown(&fleet), [false; 2]);
+    fleet.sync(READER, FIRST);
+    assert_eq!(shown(&fleet), [true; 2]);
+}
