@@ -1,8 +1,16 @@
-# SYNC-67: the simulation finds a question that is answered too soon (open)
+# SYNC-67: `wait_for_sync` was true while a scope was left out
 
-**How it showed.** In two of about 15,800 new runs, the question behind `siding.wait_for_sync` was answered while one of the two nodes lacked a head that one had when it was asked.
+**How it showed.** In two of about 15,800 new runs of the simulation, a question was answered while one of the two nodes lacked a head that the other had when it was asked.
 
     SIDING_SEEDS=73000209..73000210 cargo test --release -p siding-sync a_thief_gets
     SIDING_SEEDS=73000555..73000556 cargo test --release -p siding-sync transfers_that_resume_inside
 
-**Cause.** Not known, nor whether the fault is the node's or the check's. Both seeds fail without the fixes of SYNC-52 and SYNC-62 to 66 too. No fix has been tried, and there is no test but those seeds.
+**Cause.** A tablet had lost a scope, hidden it, and been given it back. It fetches nothing of such a scope until a depot has taken what it has there. A round with a mate left the scope out,
+and its answer counted all the same, on either node.
+
+**Fix.** An answer counts only if its round covers every scope that both nodes have the right to (`covers_shared_scopes`). Otherwise each later round asks again.
+Strict mode, and the rounds with a peer that is not followed, go on with the narrower answer.
+
+**Test.** `a_question_is_not_answered_while_a_scope_that_was_given_back_is_hidden`, and those seeds.
+
+**Cost.** Between such a tablet and its mates, `wait_for_sync` is false until the tablet has reached a depot. No format changed.

@@ -43,6 +43,8 @@ pub(crate) struct Permissions {
     pub scopes: ScopeSet,
     reads: ScopeSet,
     pub peer_reads: ScopeSet,
+    /// The scopes that both nodes have the right to, even if one of them does not fetch them now.
+    shared: ScopeSet,
     /// Whether this node holds more than it is to, and may give it to this peer.
     may_hand_over: bool,
     /// When this ends, a new round finds out what the peer has for good.
@@ -57,6 +59,7 @@ impl Permissions {
                 .ok_or_else(|| Error::Forbidden(format!("{who} is not a member")))
         };
         let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
+        let shared = ours.read.intersection(&theirs.read);
         let snapshot = store.snapshot();
         // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
         let hidden = snapshot.hidden_scopes();
@@ -77,6 +80,7 @@ impl Permissions {
             scopes,
             reads: ours.read,
             peer_reads: theirs.read,
+            shared,
             may_hand_over,
             peer_may_go_back,
         })
@@ -460,6 +464,14 @@ impl Round {
         self.scopes
             .intersection(&self.setting.permissions.reads)
             .intersection(&self.setting.permissions.peer_reads)
+    }
+
+    /// Whether each node fetches every scope that both have the right to. One that has been given a hidden scope
+    /// back does not, until a depot has taken what it has there.
+    pub(crate) fn covers_shared_scopes(&self) -> bool {
+        let Permissions { reads, shared, .. } = &self.setting.permissions;
+        let is_sent = |sender: &Sender| is_within(shared, &sender.scopes);
+        is_within(shared, reads) && self.sender.as_ref().is_some_and(is_sent)
     }
 
     /// Besides the regular ones there is an audit when the round first settles, since then the

@@ -345,7 +345,7 @@ impl Participant {
                 }
                 // The scope has been taken from this node, which will never apply the transaction.
                 Wait::Reach(needs) if needs.iter().any(is_lost) => ended.push(id),
-                Wait::Sync(ticket, needs) if session.is_answered(*ticket) => {
+                Wait::Sync(ticket, needs) if session.has_exchanged(*ticket) => {
                     let kept = Vec::from_iter(
                         needs
                             .iter()
@@ -356,7 +356,7 @@ impl Participant {
                         ended.push(id);
                     }
                 }
-                Wait::Forgotten(ticket) if session.is_answered(*ticket) => {
+                Wait::Forgotten(ticket) if session.has_exchanged(*ticket) => {
                     let writer = self.channel.peer;
                     if prepared::is_worth_keeping(&snapshot, PreparedKey { writer, id })? {
                         let forgotten = &self.channel.coordinator.forgotten;

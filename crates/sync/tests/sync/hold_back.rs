@@ -330,3 +330,38 @@ fn a_lost_scope_that_nobody_takes_is_hidden_and_delivered_later() {
         assert!(fleet.agree(depot, tablet, scopes_in_the_end));
     }
 }
+
+/// The tablet fetches nothing of that scope until a depot has taken what it has there.
+#[test]
+fn a_question_is_not_answered_while_a_scope_that_was_given_back_is_hidden() {
+    for (asker, follows) in [(0, true), (1, true), (0, false), (1, false)] {
+        let (depot, hub, tablet, mate) = (0, 1, 2, 3);
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "ab", "ab"]);
+        let keys = fleet.insert(depot, "ab", 1);
+        fleet.sync(tablet, depot);
+        fleet.update(depot, &keys, b"both");
+        fleet.sync(hub, depot);
+        fleet.sync(mate, depot);
+        for scopes in ["a", "ab"] {
+            fleet.set_scopes(tablet, scopes);
+            (0..4).for_each(|node| fleet.inform(node));
+            fleet.sync(tablet, hub);
+        }
+        fleet.insert(mate, "b", 1);
+
+        let link = fleet.connect(tablet, mate);
+        for end in &fleet.links[&link].ends {
+            end.session.follow(follows);
+        }
+        let ticket = fleet.links[&link].ends[asker].session.ask();
+        let is_answered =
+            |fleet: &Fleet| fleet.links[&link].ends[asker].session.is_answered(ticket);
+        fleet.settle();
+        assert_eq!(fleet.rows(tablet), 1);
+        assert!(!is_answered(&fleet), "{asker}, {follows}");
+
+        fleet.sync(tablet, depot);
+        assert!(is_answered(&fleet), "{asker}, {follows}");
+        assert_eq!(fleet.rows(tablet), 3);
+    }
+}
