@@ -917,6 +917,59 @@ def release_of_a_lost_move_out_of_the_global_scope_hides_the_row(f):
     comes_to(f, "kept", second, "TABLE defects", [("1", "2", "open")])
 
 
+@case("held", "SYNC-61")
+def released_half_of_a_scoping_turns_up_after_all(f):
+    """The tablet of region 2 had the other half, and has worked on those rows. The depot has parked them meanwhile, and must take that work."""
+    depot = founder(f, DEFECTS[0], "INSERT INTO defects SELECT id, 2, 'open' FROM generate_series(1, 4) id", "INSERT INTO defects VALUES (5, 1, 'open')")
+    lost = f.add("lost", [depot])
+    first, second = f.add("first", [lost, depot], (1,)), f.add("second", [lost, depot], (2,))
+    f.settle()
+    lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
+    lost.rows(DEFECTS[1])
+    for tablet, count in ((first, 1), (second, 4)):
+        f.require(until(lambda: len(tablet.rows("TABLE defects")) == count, 60), "set-up: the rule did not arrive")
+    lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()
+    second.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'done' WHERE id = 2", "UPDATE defects SET note = NULL WHERE id = 3"])
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    first.rows("INSERT INTO defects VALUES (6, 1, 'later')")
+    comes_to(f, "kept", depot, "SELECT count(*) FROM defects", [("6",)], 60)
+    second.links["depot"].heal()
+    rows = [("2", "2", "done"), ("3", "2", None), ("4", "2", "open")]
+    comes_to(f, "merged", depot, "SELECT * FROM defects WHERE region = 2 ORDER BY id", rows, 60)
+    depot.rows("UPDATE defects SET note = 'seen' WHERE id = 4")
+    comes_to(f, "merged", second, "SELECT * FROM defects ORDER BY id", [*rows[:2], ("4", "2", "seen")], 60)
+
+
+@case("held", "SYNC-62")
+def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
+    """The same for rows that had no region, which stay parked until the other half brings one."""
+    depot = founder(f, "CREATE TABLE defects (id int PRIMARY KEY, region int, note text)")
+    lost = f.add("lost", [depot])
+    first, second = f.add("first", [lost, depot], (1,)), f.add("second", [lost, depot], (2,))
+    f.settle()
+    second.cut()
+    second.rows("INSERT INTO defects SELECT id, NULL, 'open' FROM generate_series(1, 3) id")
+    depot.run(["ALTER TABLE defects ALTER region SET NOT NULL", DEFECTS[1]])
+    second.heal()
+    f.settle()
+    lost.cut(), first.links["depot"].cut(), second.links["depot"].cut()
+    lost.rows("UPDATE defects SET region = 2")
+    f.require(until(lambda: not first.rows("TABLE defects") and second.rows("SELECT FROM defects WHERE region = 2"), 60), "set-up: the move did not arrive")
+    lost.kill(), first.links["lost"].cut(), second.links["lost"].cut()
+    second.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'done' WHERE id = 2"])
+    first.links["depot"].heal()
+    f.require(until(lambda: "siding.release" in str(errors(depot)), 90), "set-up: nothing is held back")
+    depot.rows("SELECT siding.release('first')")
+    first.rows("INSERT INTO defects VALUES (6, 1, 'later')")
+    comes_to(f, "kept", depot, "SELECT count(*) FROM defects", [("4",)], 60)
+    second.links["depot"].heal()
+    comes_to(f, "merged", depot, "SELECT * FROM defects WHERE id < 6 ORDER BY id", [("2", "2", "done"), ("3", "2", "open")], 60)
+    depot.rows("UPDATE defects SET note = 'seen' WHERE id = 3")
+    comes_to(f, "merged", second, "SELECT * FROM defects ORDER BY id", [("2", "2", "done"), ("3", "2", "seen")], 60)
+
+
 @expected_failure
 @case("wrong", "SYNC-63")
 def child_that_changed_parent_before_the_rule_stays_with_the_old_one(f):
