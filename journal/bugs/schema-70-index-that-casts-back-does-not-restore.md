@@ -13,4 +13,4 @@ The rows restore, and only the index is missing.
 cast's place, and restores. The test is `index_that_casts_back_to_text_does_not_restore`.
 
 **What is left.** A unique index or a generated column with such a cast still fails with 42P17. NULL would restore there too, but would silently drop the rule or the values,
-so the error stays. `unique_index_that_casts_back_to_text_does_not_restore` is expected to fail.
+so the error stays. `unique_index_that_casts_back_to_text_does_not_restore` and `generated_column_that_casts_back_to_text_does_not_restore` are expected to fail.

@@ -455,6 +455,35 @@ def lost_tablets_unfinished_batch_keeps_a_deleted_value(f):
     f.expect(until(lambda: not any(path.name.endswith("-200000") for path in files(depot)), 60), "freed: the file is still there")
 
 
+def staged_bytes(node):
+    try:
+        return sum(path.stat().st_size for path in (node.dir / "staging").rglob("*"))
+    except FileNotFoundError:
+        return 0
+
+
+@expected_failure
+@case("promise", "PHOTO-70")
+def restored_tablets_unfinished_batch_keeps_a_deleted_value(f):
+    """A tablet is restored while a depot has the start of its batch, which refers to the depot's photograph. When that is deleted, its file must go."""
+    depot, tablet = f.pair(TABLE, SCOPE, flags=PROMPT)
+    take(depot, [0])
+    f.settle()
+    back_up(f, tablet)
+    tablet.cut()
+    tablet.rows("INSERT INTO photos SELECT n, 1, md5(n::text), CASE n % 1000 WHEN 1 THEN jpeg END FROM photos, generate_series(1, 200000) n")
+    tablet.heal(Profile(8, 20, 0))
+    f.require(until(lambda: staged_bytes(depot) > 1.5 * MB, 60, 0.01), "set-up: no batch came")
+    tablet.cut()
+    restore(f, tablet)
+    f.require(count(depot) == 1, "set-up: the batch was applied")
+    tablet.heal(Profile(1000, 1, 0))
+    f.settle()
+    depot.rows("DELETE FROM photos")
+    f.settle()
+    f.expect(until(lambda: not files(depot), 10), "freed: the file is still there")
+
+
 @case("held", "PHOTO-54")
 def revoked_tablets_unfinished_batch_comes_again_when_it_joins(f):
     """The tablet turns up after all, and gets a new invite. All its rows must arrive, with their values."""

@@ -1144,6 +1144,18 @@ def unique_index_that_casts_back_to_text_does_not_restore(f):
     expect_index_of_text_restores(f, "CREATE UNIQUE INDEX by_year ON visits (left(seen, 4))")
 
 
+@expected_failure
+@case("promise", "SCHEMA-70")
+def generated_column_that_casts_back_to_text_does_not_restore(f):
+    """The same for a generated column, without which its whole table is not restored."""
+    north, _ = apart(f, ["CREATE TABLE visits (seen text)"], ["ALTER TABLE visits ALTER seen TYPE date USING seen::date"],
+                     ["ALTER TABLE visits ADD year text GENERATED ALWAYS AS (left(seen, 4)) STORED"])
+    f.settle()
+    year = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
+    table = f"CREATE TABLE restored (seen date, year text GENERATED ALWAYS AS ({year}) STORED)"
+    f.expect(not (state := north.state(table)), f"restores: {table} gets {state}")
+
+
 @case("wrong", "SCHEMA-65")
 def index_that_casts_back_answers_under_other_settings(f):
     """An index that met a change of type is computed in UTC and ISO. A session with other settings must find what a scan finds."""
@@ -1241,6 +1253,17 @@ def drop_breaks_the_condition_of_a_trigger(f):
     spares_stay_while_used(f, TAG_TRIGGER, ("1", "tagged"), "DROP TRIGGER tag ON jobs")
 
 
+@expected_failure
+@case("promise", "SCHEMA-95")
+def index_that_names_a_dropped_type_does_not_restore(f):
+    """One depot drops a type that another names in an index's expression. What pg_dump would write for the index must be valid."""
+    north, _ = apart(f, ["CREATE DOMAIN code AS text", "CREATE TABLE jobs (id int, tag text)"], ["DROP DOMAIN code"],
+                     ["CREATE UNIQUE INDEX by_tag ON jobs (lower(tag::code))"])
+    f.settle()
+    index = north.one("SELECT pg_get_indexdef('by_tag'::regclass)").replace("by_tag", "again")
+    f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
 @case("stuck", "SCHEMA-78")
 def drop_ignores_parameters_triggers_and_domains(f):
     """On one node, a drop of what they use asks for CASCADE, which takes the function, the trigger, the domain's check or the domain along."""
@@ -1324,6 +1347,33 @@ def default_by_a_function_repeats_keys(f, name="next_job"):
 def default_by_a_quoted_function_repeats_keys(f):
     """The same where the function's name needs quotes."""
     default_by_a_function_repeats_keys(f, '"NextJob"')
+
+
+def expect_new_keys_after(f, *change):
+    """A tablet takes keys offline, while `change` has them come from the sequence `numbers`."""
+    depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
+    tablet.cut()
+    tablet.rows("INSERT INTO jobs SELECT FROM generate_series(1, 500)")
+    depot.run(["CREATE SEQUENCE numbers AS int", *change])
+    tablet.heal()
+    f.settle()
+    f.expect(not (state := tablet.state("INSERT INTO jobs SELECT FROM generate_series(1, 20)")), f"unique-keys: an insert gets {state}")
+
+
+@expected_failure
+@case("stuck", "SCHEMA-93")
+def trigger_with_a_new_sequence_repeats_keys(f):
+    """A depot has a trigger fill a key from a new sequence. A tablet must not be given the keys that it took offline."""
+    expect_new_keys_after(f, "CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id = nextval('numbers'); RETURN NEW; END$$",
+                          "CREATE TRIGGER number BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION number()", "ALTER TABLE jobs ALTER id DROP DEFAULT")
+
+
+@expected_failure
+@case("stuck", "SCHEMA-93")
+def default_by_a_nested_function_repeats_keys(f):
+    """The same where the key's default calls a function, which calls the one that counts."""
+    expect_new_keys_after(f, "CREATE FUNCTION next_number() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
+                          "CREATE FUNCTION next_job() RETURNS bigint LANGUAGE sql AS 'SELECT next_number()'", "ALTER TABLE jobs ALTER id SET DEFAULT next_job()")
 
 
 @case("stuck", "SCHEMA-15")
@@ -1690,6 +1740,29 @@ def report_after_a_restart_replaces_a_whole_copy(f):
     depot.stop()
     depot.start().run(["CREATE TABLE report AS SELECT min(id), avg(mm) FROM readings", "DROP TABLE readings"])
     f.expect("7002" in str(listed(depot)), f"kept-or-listed: {listed(depot)}")
+
+
+def drop_after_two_copies(f, first, second):
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 200) i")
+    depot.rows(f"CREATE TABLE rebuilt AS {first}")
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    f.settle()
+    depot.run([*second, "DROP TABLE readings"])
+    f.expect("7002" in str(listed(depot)), f"kept-or-listed: the rebuilt table lacks the update, and the list has {listed(depot)}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-91")
+def backup_table_replaces_a_migrations_copy(f):
+    """Between a copy and the drop, an update arrives, and the table is copied to a backup, which is soon dropped. The update must be listed."""
+    drop_after_two_copies(f, "TABLE readings", ["CREATE TABLE spare AS TABLE readings", "DROP TABLE spare"])
+
+
+@expected_failure
+@case("loss", "SCHEMA-91")
+def report_replaces_a_copy_of_some_rows(f):
+    """The same where the migration leaves some rows out, and a report then stores a summary."""
+    drop_after_two_copies(f, "SELECT * FROM readings WHERE id <= 150", ["CREATE TABLE report AS SELECT min(id), avg(mm) FROM readings"])
 
 
 @case("wrong", "SCHEMA-60")
@@ -2169,6 +2242,29 @@ def second_create_table_brings_a_dropped_not_null_back(f):
     north, _ = apart(f, [], [create, "ALTER TABLE assets DROP CONSTRAINT assets_pkey", "ALTER TABLE assets ALTER code DROP NOT NULL"], [create])
     f.settle()
     f.expect(not (state := north.state("INSERT INTO assets VALUES (NULL)")), f"stays-dropped: an insert gets {state}")
+
+
+def expect_replacement_stays(f, definition, query):
+    """`definition` follows CREATE, and has a place for the number that `query` gives."""
+    create = f"CREATE {definition.format(60)}"
+    nodes = apart(f, [], [create, f"CREATE OR REPLACE {definition.format(20)}"], [create])
+    f.settle()
+    found = [node.one(query) for node in nodes]
+    f.expect(found == [20, 20], f"stays-replaced: the depots give {found}, and list {listed(nodes[0])}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-92")
+def second_create_function_undoes_a_replacement(f):
+    """One depot creates a function and replaces it. Another runs only the first step, later. The replacement must stand."""
+    expect_replacement_stays(f, "FUNCTION speed_limit() RETURNS int LANGUAGE sql AS 'SELECT {}'", "SELECT speed_limit()")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-92")
+def second_create_view_undoes_a_replacement(f):
+    """The same for a view."""
+    expect_replacement_stays(f, "VIEW speed_limit AS SELECT {} AS mph", "TABLE speed_limit")
 
 
 @case("wrong", "SCHEMA-6")

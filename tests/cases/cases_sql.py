@@ -622,6 +622,64 @@ def locking_the_documents_of_a_view_runs_out_of_memory(f):
                ("SELECT sum(size) FROM (SELECT a.size + b.size AS size FROM sizes a JOIN sizes b USING (id) FOR UPDATE) s", "448000000"))
 
 
+@expected_failure
+@case("wrong", "SQL-93")
+def upsert_does_not_cascade_to_a_child_that_it_inserts(f):
+    """An upsert changes a key, and inserts a child of the old key into the same table. The child follows its parent."""
+    session(f, "CREATE TABLE parts (id int PRIMARY KEY, parent int REFERENCES parts ON UPDATE CASCADE)", "INSERT INTO parts VALUES (1, NULL)",
+            ("INSERT INTO parts VALUES (1, NULL), (2, 1) ON CONFLICT (id) DO UPDATE SET id = 10", "INSERT 0 2"),
+            ("TABLE parts ORDER BY id", "2|10;10|NULL"))
+
+
+@expected_failure
+@case("wrong", "SQL-94")
+def costly_condition_fails_first_under_or_false(f):
+    """A cheaper condition guards a cast also if `OR false` follows them, as query builders write."""
+    session(f, "CREATE TABLE answers AS SELECT 'fine'::text AS v, 1 AS n",
+            ("SELECT count(*) FROM answers WHERE v::int > 5 AND n = 0 OR false", "0"))
+
+
+def parse(conn, sql):
+    """Sends only Parse. Gives the SQLSTATE, or None if it succeeds."""
+    state = conn.pgconn.prepare(b"", sql.encode()).error_field(ord("C"))
+    return state and state.decode()
+
+
+@expected_failure
+@case("wrong", "SQL-95")
+def parse_takes_no_snapshot(f):
+    """Under REPEATABLE READ, the Parse of a first query fixes what the transaction sees."""
+    node = f.add("node")
+    with connect(node.port) as conn:
+        script(f, conn, "CREATE TABLE answers (n int)", "BEGIN ISOLATION LEVEL REPEATABLE READ")
+        f.require(not parse(conn, "SELECT count(*) FROM answers"), "set-up: Parse failed")
+        node.run(["INSERT INTO answers VALUES (1)"])
+        script(f, conn, ("SELECT count(*) FROM answers", "0"))
+
+
+def expect_parse_does_not_wait(f, change, *statements):
+    node = f.add("node")
+    with connect(node.port) as admin, connect(node.port) as conn:
+        script(f, admin, "CREATE TABLE answers (n int)", "CREATE VIEW numbers AS TABLE answers", "BEGIN", change)
+        script(f, conn, "SET lock_timeout = '100ms'")
+        for sql in statements:
+            f.expect(not (state := parse(conn, sql)), f"no wait for {sql}: Parse gets {state}")
+
+
+@expected_failure
+@case("stuck", "SQL-96")
+def parse_waits_for_set_statistics(f):
+    """An open transaction has set a column's statistics target, which keeps no reader out."""
+    expect_parse_does_not_wait(f, "ALTER TABLE answers ALTER n SET STATISTICS 100", "TABLE answers")
+
+
+@expected_failure
+@case("stuck", "SQL-96")
+def parse_of_explain_waits_for_a_views_table(f):
+    """Under EXPLAIN and DECLARE, a view's tables are locked only when the statement runs."""
+    expect_parse_does_not_wait(f, "LOCK answers", "EXPLAIN TABLE numbers", "DECLARE c CURSOR FOR TABLE numbers")
+
+
 @case("crash", "SQL-83")
 def averages_of_long_numbers_escape_the_memory_limit(f):
     """The sums that avg and the variances keep are counted."""

@@ -594,6 +594,24 @@ def new_default_repeats_the_founders_keys(f):
     f.expect(found == [("1002",)], f"serial-keys: {found}")
 
 
+@expected_failure
+@case("promise", "SCHEMA-94")
+def restored_founder_repeats_small_keys_in_a_new_sequence(f):
+    """A founder is restored, and gives a smallserial a new sequence before it has caught up. Its keys must be new."""
+    depot, tablet = f.pair("CREATE TABLE kinds (id smallserial PRIMARY KEY)", "INSERT INTO kinds DEFAULT VALUES")
+    back_up(depot)
+    depot.rows("INSERT INTO kinds SELECT FROM generate_series(1, 100)")
+    f.settle()
+    tablet.cut()
+    restore(depot)
+    depot.run(["CREATE SEQUENCE fresh", "ALTER TABLE kinds ALTER id SET DEFAULT nextval('fresh')",
+               "SELECT setval('fresh', max(id)) FROM kinds", "INSERT INTO kinds SELECT FROM generate_series(1, 10)"])
+    tablet.heal()
+    f.settle()
+    repeated = depot.one("SELECT count(*) - count(DISTINCT id) FROM kinds")
+    f.expect(repeated == 0, f"serial-keys: {repeated} of 10 keys were handed out twice")
+
+
 @case("promise", "SCHEMA-12")
 def redefined_sequence_repeats_a_tablets_keys(f):
     """A sequence is made to start where an offline tablet is counting. The founder must pass over those keys once it has them."""
@@ -644,12 +662,12 @@ def tablet_with_a_distrusted_depots_schema_cannot_deliver(f):
     f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
 
 
-def carry_late_changes(f, *changes, tells_mate=False):
+def carry_late_changes(f, *changes, tells_mate=False, scopes=(1,), meanwhile=lambda founder, tablet: None):
     """A tablet has changes that only its depot knew of, and is pointed at the founder, which distrusts that depot."""
     founder = f.add("founder")
     founder.run(DEFECTS + ["CREATE TABLE limits (id int, speed int)"])
     depot = f.add("depot", [founder])
-    tablet = f.add("tablet", [depot], (1,))
+    tablet = f.add("tablet", [depot], scopes)
     mate = f.add("mate", [depot], (1,))
     f.settle()
     depot.cut()
@@ -657,6 +675,7 @@ def carry_late_changes(f, *changes, tells_mate=False):
     f.sync(tablet, *[mate] * tells_mate)
     depot.kill()
     founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    meanwhile(founder, tablet)
     restart(tablet, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
     f.require(until(lambda: "lapsed" in str(errors(tablet)), 60, 0.2), f"refused: {errors(tablet)}")
     return founder, tablet
@@ -708,6 +727,29 @@ def tablet_with_a_distrusted_depots_move_cannot_deliver(f):
     founder, tablet = carry_late_changes(f, "INSERT INTO defects (region) VALUES (2)", "UPDATE defects SET region = 1")
     tablet.rows(add_defects(10))
     f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
+
+
+@expected_failure
+@case("stuck", "STRICT-80")
+def demoted_depot_cannot_deliver_past_a_late_change(f):
+    """A depot has a table that only a distrusted one knew of, and is made a tablet while it is away. It must deliver its own rows."""
+    def demote(founder, carrier):
+        carrier.rows(add_defects(10))
+        founder.rows("SELECT siding.set_scopes('tablet', ARRAY['1'])")
+
+    founder, carrier = carry_late_changes(f, "CREATE TABLE forged (id int)", scopes=None, meanwhile=demote)
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 10, 0.2), f"delivers: {errors(carrier)}")
+
+
+@expected_failure
+@case("stuck", "STRICT-81")
+def tablets_own_move_cannot_pass_a_late_change(f):
+    """A tablet has such a table, and hands a defect from one of its regions to the other. That must be delivered too."""
+    founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)", scopes=(1, 2))
+    tablet.rows(add_defects(1))
+    f.require(until(lambda: founder.rows("TABLE defects"), 60, 0.2), f"set-up: {errors(tablet)}")
+    tablet.rows("UPDATE defects SET region = 2")
+    f.expect(until(lambda: founder.rows("SELECT region FROM defects") == [(2,)], 10, 0.2), f"delivers: {errors(tablet)}")
 
 
 @case("wrong", "STRICT-22")
