@@ -15,3 +15,5 @@ No fix has been built for these.
 
 **Tests.** `code_of_a_tablet_guesses_a_unique_value_of_another_scope`, `depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret` and
 `view_of_a_tablet_leaves_a_secret_in_the_random_seed`, which are expected to fail.
+
+Values that pass between the functions of two different nodes with scopes have not been tested, and probably leak too.

@@ -15,3 +15,5 @@ And while any file may be missing, a salvage gives its copy no rows but those th
 **What is left.** Nothing tells which files are replaced if the spare list is lost too, if a second compaction has also ended since the last write, or if the deleted input was flushed after that write.
 Old values can then still come back where the copy does not cover them, or if there is no copy. The cure is to copy the list before RocksDB deletes a file, and its Rust binding has no hook for that.
 `files_that_a_compaction_has_replaced_bring_no_old_values_back_without_any_list` is expected to fail.
+
+By reading, the fix could hide a live file if the newest file is really lost and the list is damaged, just after a compaction to the bottom that skipped a file in between. That was not reproduced.

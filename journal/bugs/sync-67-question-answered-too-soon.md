@@ -14,3 +14,5 @@ Strict mode, and the rounds with a peer that is not followed, go on with the nar
 **Test.** `a_question_is_not_answered_while_a_scope_that_was_given_back_is_hidden`, and those seeds.
 
 **Cost.** Between such a tablet and its mates, `wait_for_sync` is false until the tablet has reached a depot. No format changed.
+
+**What is left.** The column `in_sync` of `siding.peers` is still true in that state. That has no test.

@@ -462,6 +462,7 @@ def staged_bytes(node):
         return 0
 
 
+@by_hand("it must cut the link in the midst of a batch")
 @expected_failure
 @case("promise", "PHOTO-70")
 def restored_tablets_unfinished_batch_keeps_a_deleted_value(f):
