@@ -1,7 +1,7 @@
 # PROM-82: rebuilding a table lists values that the depot had already seen (open)
 
 **How it showed.** In seed 3017 of `record.py`. One depot set a column in all rows of a table. Another read that, and then, in one transaction, copied the table's other columns to a new one and dropped it. The six
-values were listed as `schema` on every node. Nothing was lost.
+values were listed as `schema` on every node. Nothing was lost. Seeds 4002 and 4014 ended alike, and in 4014 a column that the rebuild did copy was listed too.
 
 **Cause.** The second depot had copied that column some seconds before. A drop now goes by the oldest recent copy of any column, since the table may be being split in two (`seen_by_last_copies` in
 `tables/src/transaction/copies.rs`). The case passes on 9911b7b7, before that rule.

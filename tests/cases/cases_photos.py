@@ -1525,3 +1525,32 @@ def lost_attachment_of_an_author_behind_a_mate_is_never_listed(f):
     f.expect(until(lambda: listed(depot), 120, 0.5), "listed: the depot lists nothing")
     for node in f.nodes:
         node.kill()
+
+
+@by_hand("nothing shows that the offer has reached the mate, so it waits for a fixed time")
+@expected_failure
+@case("promise", "PROM-83")
+def query_waits_for_an_attachment_that_a_mates_dead_peer_offered(f):
+    """An author offers its attachment through a mate, and dies. Nobody can supply it, so the depot's query must fail at once, as the mate's does."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    mate = f.add("mate", [depot], (1,), start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    author = f.add("author", [mate], (1,), start=False)
+    author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    author.start()
+    f.settle()
+    depot.stop()
+    take(author, [1])
+    f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
+    time.sleep(3)
+    author.kill()
+    f.require(until(lambda: mate.one("SELECT NOT bool_or(connected) FROM siding.peers WHERE name = 'author'"), 120), "set-up: the author seems connected")
+    depot.start()
+    f.require(until(lambda: count(depot), 120), f"converges: {errors(mate)}")
+    try:
+        depot.rows("SELECT md5(jpeg) FROM photos")
+        f.require(False, "set-up: the depot has the attachment")
+    except psycopg.Error as error:
+        f.expect("no connected peer can supply it" in str(error), f"at-once: {error}")
