@@ -13,3 +13,5 @@ quicker index met no error and no wrong sum. The test now adds 400 costly rows t
 **`a_revoked_node_is_unhealthy_even_offline_until_it_joins_again`** asked for `/healthz` as soon as `siding.peers` showed the refusal. The node takes that in a moment later, 3 ms in the failing run. The test now waits for it.
 
 **`nothing_is_listed_for_places_that_have_no_item_by_right`** looked for the largest table file of a node that had just started, and a compaction deleted one between the listing and the look at its size. Such a file is now passed over.
+
+**`drop_destroys_what_a_function_or_a_using_missed`** once broke down in its set-up. The tablet's update ran just as the depot's change of a column's type arrived, and got the documented `40001`. `listed_after` now lets the first statement arrive before that update. No check has changed.

@@ -1634,6 +1634,8 @@ def listed_after(f, steps):
     for table, (before, after) in zip(tables, steps):
         with connect(depot.port) as conn:
             conn.execute(before.format(table))
+            # An update that is under way when a change of type arrives gets 40001.
+            f.sync()
             tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 1")
             f.sync()
             conn.execute(after.format(table))
