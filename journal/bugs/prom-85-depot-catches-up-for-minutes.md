@@ -1,13 +1,21 @@
-# PROM-85: a busy depot that takes its folder for old refuses logins for minutes (open)
+# PROM-85: a busy depot took its folder for old, and refused logins for minutes
 
 **How it showed.** In fault seed 610001, with 20 nodes, on a machine whose load was about 300 for 32 cores. A depot took no logins for 122 s after a power cut, the last 90 s of them with no fault left, and opened
-about 30 s after the clients had stopped. In a second run of that seed, made to see the message, the founder took none for 80 s. Both runs failed `KeepsRunning`, since the faults could not be undone in 90 s. Nothing was lost or wrong.
+about 30 s after the clients had stopped. In a second run of that seed, made to see the message, the founder took none for 80 s, and said that its folder was old. Nothing was lost or wrong.
 
-**Cause.** Not proven. In the second run the depot said that its folder was old, and named the same two peers in turn, for 35 s, mostly with all rows of their batches there. The fleet had a large backlog.
-Since [SYNC-8](sync-8-old-folder-answers-early.md) an old folder waits for every connected peer, and any traffic with one counts as progress, also what is sent to it (`follow_sources` in `net/src/fleet/catching_up.rs`).
-A peer whose first batch is not applied counts as done only while that is held back, and not while it waits for another peer's. So with many peers that go on writing, the wait has no bound. It is not known why the first
-run's depot was waiting, nor whether a fleet with enough CPU can meet this.
+**Cause.** One mistake made a sound folder old, and three let an old one wait without end. They were found by reading, and shown by tests. The two runs kept too little to say which of them they met.
 
-**Fix.** None has been tried. To open sooner would answer from an old folder, which is what SYNC-8 was.
+- A batch had a flag for "some of this is your own", which its *sender* set. A tablet that got the depot's writes from a mate while it was comparing heads with the depot sent them on, with that flag, although
+  the depot had them. That window is a round trip or more, and a fleet with a backlog is always in it. Since [SYNC-8](sync-8-old-folder-answers-early.md) the depot then waited for every peer.
+- It needed a moment when the first batch of every *connection* was applied. Each peer that called again began a new wait.
+- A tablet waited for a hidden scope that it had been given back, which its mate cannot send, and the mate's other work counted as progress.
+- So did what was sent to a peer from which the node takes nothing, because of a quota or a full disk.
 
-**Test.** None but that seed, on a busy machine. It did not show in 108 runs of 9 nodes beside it.
+**Fix.** A manifest names the receiver's writers, and the receiver looks whether it lacks those spans. An old folder catches up with each peer once in a run, and again only if that peer then returns
+writes of its own. So it waits for at most one batch of each member, and for the scopes that it is due. It does not wait for a hidden scope from a peer that cannot take it over, and traffic with a peer from which it takes nothing is no progress.
+
+**Tests.** `a_node_is_not_old_because_its_writes_reach_a_peer_during_their_comparison`, `an_old_folder_catches_up_with_each_peer_only_once` and
+`an_old_folder_does_not_wait_for_a_hidden_scope_that_its_busy_mate_cannot_send`. The last of the four causes has no test.
+
+**Cost.** A manifest, on the wire and in a staging file, has 8 bytes for each of the receiver's own writers in it.
+A folder that really is old still takes no logins until each peer's first batch is merged, however long a busy machine takes over that. That is the promise.

@@ -7,12 +7,12 @@
 //!   already seen, with another run's id.
 //! - Sync finds that a peer has writes of this very node that the folder lacks.
 //!
-//! An old folder catches up first, with every peer that is sending. If nobody answers, or the peers go away again, the node answers from
+//! An old folder catches up first, once with every peer that is sending. If nobody answers, or the peers go away again, the node answers from
 //! what it has, because working offline is its job. Only a strict node waits on for its peers.
 //!
 //! An emptied node has a new key, so nobody remembers it. It knows itself by its name, and waits for strict callers too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -99,6 +99,8 @@ struct State {
     held_more_at: Option<Instant>,
     /// The peers that know of a later state than this folder's, and that it has not caught up with.
     ahead: Vec<NodeId>,
+    /// The peers whose first batch has been applied in this run, on any connection.
+    applied_from: BTreeSet<NodeId>,
 }
 
 impl CatchUp {
@@ -128,6 +130,7 @@ impl CatchUp {
             bytes_moved: BTreeMap::new(),
             held_more_at: None,
             ahead: Vec::new(),
+            applied_from: BTreeSet::new(),
         };
         let run = Run {
             number: saved.runs,
@@ -238,7 +241,11 @@ impl State {
             .any(|it| it.done == it.total);
         // Large values are no rows, one frame can take minutes, and a scope may have to be handed over first.
         let mut has_moved_bytes = false;
-        for source in &sources {
+        for (source, status) in sources.iter().zip(&statuses) {
+            // This node takes nothing from it, so the bytes are other peers' work on its way there.
+            if status.over_quota || status.out_of_room {
+                continue;
+            }
             let reading = source.line.reading();
             let bytes = reading.bytes_received + reading.bytes_sent;
             let known = self.bytes_moved.get(&source.peer);
@@ -358,23 +365,36 @@ impl Node {
             .held_more_at
             .is_some_and(|at| at.elapsed() < SCOPE_CHANGE_PATIENCE);
 
+        let hidden = ScopeSet::Only(self.store.snapshot().hidden_scopes().clone());
+
         let mut suppliers = Suppliers::default();
         for (connection, status) in connections.iter().zip(statuses) {
             if connection.peer_joining {
                 continue;
             }
+            if status.has_applied {
+                state.applied_from.insert(connection.peer);
+            }
+            // What a peer brings when it calls again is new work. To wait for that each time might never end.
+            let has_applied_before = state.has_first_copy
+                && state.applied_from.contains(&connection.peer)
+                && status.returns_own_writes != Some(true);
             let peer = self.authority.member(connection.peer);
             // The peer may itself lack a scope that it was granted. Only a first copy waits until it has it.
-            let settled = match &status.fetched_scopes {
+            let mut settled = match &status.fetched_scopes {
                 Some(fetched) if state.has_first_copy => held.union(fetched),
                 _ => held.clone(),
             };
+            // A hidden scope that was given back is fetched only once it has been handed over.
+            if state.has_first_copy && !self.authority.may_take_over(&connection.peer) {
+                settled = settled.union(&hidden);
+            }
             let has_scope_to_send =
                 peer.is_some_and(|it| settled.union(&due.intersection(&it.holdings)) != settled);
             let is_done = if status.holding_back {
                 !is_handing_over
             } else {
-                status.has_applied && !has_scope_to_send
+                (status.has_applied || has_applied_before) && !has_scope_to_send
             };
             if is_done {
                 suppliers.done.push(connection);

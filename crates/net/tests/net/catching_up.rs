@@ -1,9 +1,10 @@
 //! When a node answers: empty, old and cloned folders.
 
 use siding_fleet::Profile;
+use siding_members::Scopes;
 use siding_net::Strict;
 
-use crate::node::{Node, eventually};
+use crate::node::{Node, Stopped, eventually};
 
 #[test]
 fn a_node_that_reaches_nobody_answers_from_what_it_has() {
@@ -67,6 +68,102 @@ fn an_old_depot_is_told_so_by_a_tablet_that_calls() {
     tablet.sync();
     drop(depot.stop());
     assert!(backup.ready().has(1));
+}
+
+/// A link on which [`write_backlog`] takes minutes.
+const CRAWLING: Profile = Profile {
+    bits_per_second: Some(64_000),
+    ..Profile::PERFECT
+};
+
+fn write_backlog(node: &Node, scope: &str, first_number: u32) {
+    let texts = Vec::from_iter((0..100_000).map(|_| format!("{:x}", rand::random::<u128>())));
+    let numbered = texts.iter().zip(first_number..);
+    let rows = Vec::from_iter(numbered.map(|(text, number)| (number, scope, text.as_str())));
+    crate::node::write(&node.store, &rows).unwrap();
+}
+
+/// A copy of the folder of `node`, which has met its peers again since. It is strict, so that it waits for them however
+/// slow the machine is.
+fn old_copy_of(node: Stopped) -> Stopped {
+    let mut copy = node.copy();
+    let node = node.ready();
+    eventually("it has met its peers", || {
+        let peers = node.network.peers();
+        peers.iter().all(|peer| peer.connected)
+    });
+    drop(node.stop());
+    copy.config.strict = Some(Strict::default());
+    copy
+}
+
+/// Otherwise a depot whose tablets come and go would never find a moment when none is sending.
+#[test]
+fn an_old_folder_catches_up_with_each_peer_only_once() {
+    let depot = Node::founder();
+    let crew = depot.tablet("crew", &["4"]).listening().ready();
+    let (to_depot, to_crew) = (depot.link(), crew.link());
+    let hub = depot.tablet("hub", &["3", "4"]).ready().stop();
+    let old = old_copy_of(hub.peers(&[to_depot.address(), to_crew.address()]));
+    let crew = crew.stop().peers(&[]).ready();
+    write_backlog(&depot, "3", 100_000);
+    to_depot.set_profile(CRAWLING);
+    let old = old.start();
+    let crews_row = || old.network.peers().remove(1);
+    eventually("it is in sync with the crew", || crews_row().in_sync);
+    crew.sync();
+
+    to_crew.set_profile(CRAWLING);
+    let crew = crew.stop();
+    to_crew.cut();
+    let crew = crew.ready();
+    write_backlog(&crew, "4", 200_000);
+    to_crew.heal();
+    eventually("the crew's new work is on its way", || {
+        crews_row().receiving.is_some()
+    });
+    assert!(old.network.readiness().is_err());
+    to_depot.set_profile(Profile::PERFECT);
+    eventually("it answers", || old.network.readiness().is_ok());
+    assert!(old.has(199_999) && !old.has(299_999));
+}
+
+/// The tablet fetches nothing of that scope until a depot has taken what it has there.
+#[test]
+fn an_old_folder_does_not_wait_for_a_hidden_scope_that_its_busy_mate_cannot_send() {
+    let depot = Node::founder();
+    crate::node::write(&depot.store, &[(1, "3", "first"), (2, "4", "first")]).unwrap();
+    let hub = depot.tablet("hub", &["3"]).listening().ready();
+    let mate = depot.tablet("mate", &["3", "4"]).listening().ready();
+    let tablet = depot.tablet("tablet", &["3", "4"]).ready().stop();
+    let set_scopes = |scopes: &[&str]| {
+        let scopes = Scopes::only(scopes.iter().copied());
+        let membership = depot.network.membership();
+        membership.set_scopes("tablet", &scopes).unwrap();
+    };
+    // It calls a depot that is out of reach, and so hands nothing over to a tablet.
+    let to_depot = depot.link();
+    let tablet = tablet.peers(&[to_depot.address()]).ready().stop();
+    to_depot.cut();
+    crate::node::write(&depot.store, &[(1, "3", "second"), (2, "4", "second")]).unwrap();
+    set_scopes(&["3"]);
+    let tablet = tablet.peers(&[hub.address(), to_depot.address()]).ready();
+    eventually("the scope is hidden", || {
+        !tablet.store.snapshot().hidden_scopes().is_empty()
+    });
+    set_scopes(&["3", "4"]);
+    depot.put(3, "3", "after the scope was given back");
+    eventually("all know", || tablet.has(3) && mate.has(3));
+
+    let old = old_copy_of(tablet.stop().peers(&[mate.address()]));
+    let mut old = old.peers(&[mate.address(), to_depot.address()]);
+    old.config.strict.as_mut().unwrap().quorum = Some(1);
+    let old = old.start();
+    eventually("it answers", || {
+        mate.put(4, "3", &format!("{:x}", rand::random::<u128>()).repeat(8));
+        old.network.readiness().is_ok()
+    });
+    assert!(!old.store.snapshot().hidden_scopes().is_empty());
 }
 
 #[test]

@@ -75,9 +75,9 @@ pub(crate) struct Manifest {
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's
     /// heads.
     pub repairs: Option<ScopeSet>,
-    /// Whether some span is of one of the receiver's own writers, which shows that its data
+    /// The writers of the spans that are the receiver's own. If it lacks any of those spans, its data
     /// directory is older than it once was.
-    pub returns_writes: bool,
+    pub returned_writers: BTreeSet<WriterId>,
     /// Whether it is a tablet's batch, which the sender has not applied itself (`fanout/relay.rs`).
     pub is_relayed: bool,
     /// Whether it answers a request to pass the batches that are held back
@@ -251,7 +251,7 @@ impl Manifest {
 
     /// ```text
     /// | flags | whole_in or repairs, if flagged | early, if flagged | passed_on, if flagged |
-    /// | snapshot id: 8, if flagged | count | span ... |
+    /// | snapshot id: 8, if flagged | count | returned writer: 8 ..., if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
     ///
@@ -261,7 +261,7 @@ impl Manifest {
         let flags = [
             self.whole_in.is_some(),
             self.repairs.is_some(),
-            self.returns_writes,
+            !self.returned_writers.is_empty(),
             self.is_relayed,
             self.overtakes,
             self.early.is_some(),
@@ -285,6 +285,12 @@ impl Manifest {
         }
         if let Some(id) = snapshot_id {
             bytes.put_u64(id);
+        }
+        if !self.returned_writers.is_empty() {
+            bytes.put_varint(self.returned_writers.len() as u64);
+            for writer in &self.returned_writers {
+                bytes.put_u64(writer.0);
+            }
         }
         self.encode_spans(bytes);
     }
@@ -319,6 +325,10 @@ impl Manifest {
             passed_on = Some(postcard::from_bytes::<PassedOn>(reader.bytes()?).or(Err(BAD))?);
         }
         let snapshot_id = (flags & 64 != 0).then(|| reader.u64()).transpose()?;
+        let mut returned_writers = BTreeSet::new();
+        if flags & 4 != 0 {
+            returned_writers.extend(reader.list(|reader| reader.u64().map(WriterId))?);
+        }
         let mut scope = ScopeId::GLOBAL;
         let spans = reader.list(|reader| {
             let length = reader.varint()?;
@@ -345,16 +355,16 @@ impl Manifest {
         let is_sound = (passed_on.is_none() || flags == 128 | 8)
             && (snapshot_id.is_none() || (repairs.is_none() && !overtakes))
             && is_sound_answer
+            && returned_writers.len() <= spans.len()
             && spans.is_sorted_by(|one, next| one.lane < next.lane)
             && (repairs.is_none() || (spans.is_empty() && whole_in.is_none()));
-        let (returns_writes, is_relayed) = (flags & 4 != 0, flags & 8 != 0);
         let manifest = Self {
             snapshot_id,
             spans,
             whole_in,
             repairs,
-            returns_writes,
-            is_relayed,
+            returned_writers,
+            is_relayed: flags & 8 != 0,
             overtakes,
             early,
             passed_on,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use siding_store::{Location, Publication, RowKey, WriterId};
 
 use crate::fleet::{Fleet, TABLE, Tuning, VALUE, holdings, scope};
+use crate::link::Step;
 use crate::membership::release;
 
 #[test]
@@ -252,6 +253,26 @@ fn a_restored_node_learns_that_its_peer_has_writes_of_its_own() {
         Some(true)
     );
     assert_eq!((fleet.rows(0), fleet.rows(1)), (3, 3));
+}
+
+/// The tablet gets a write of the depot's from its mate while its first message is on the way, and
+/// cannot know that the depot still has it.
+#[test]
+fn a_node_is_not_old_because_its_writes_reach_a_peer_during_their_comparison() {
+    let (depot, tablet, mate) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "a", "a"]);
+    fleet.insert(depot, "a", 1);
+    fleet.sync(mate, depot);
+    fleet.restart(depot);
+    fleet.insert(tablet, "a", 1);
+
+    let (link, now) = (fleet.connect(tablet, depot), fleet.now);
+    assert!(fleet.link(link).step(0, Step::SendControl, now).unwrap());
+    fleet.link(link).is_silent = true;
+    fleet.sync(tablet, mate);
+    fleet.link(link).is_silent = false;
+    fleet.settle();
+    assert_eq!(fleet.status(link, 1).returns_own_writes, Some(false));
 }
 
 /// With every head needing every other, a thousand scopes made a million needs, and each later commit carried a thousand.
