@@ -10,9 +10,8 @@ and its answer counted all the same, on either node.
 
 **Fix.** An answer counts only if its round covers every scope that both nodes have the right to (`covers_shared_scopes`). Otherwise each later round asks again.
 Strict mode, and the rounds with a peer that is not followed, go on with the narrower answer.
+The column `in_sync` of `siding.peers`, and so the status and the metrics, were at first still true in that state. They now need the same.
 
 **Test.** `a_question_is_not_answered_while_a_scope_that_was_given_back_is_hidden`, and those seeds.
 
-**Cost.** Between such a tablet and its mates, `wait_for_sync` is false until the tablet has reached a depot. No format changed.
-
-**What is left.** The column `in_sync` of `siding.peers` is still true in that state. That has no test.
+**Cost.** Between such a tablet and its mates, `wait_for_sync` and `in_sync` are false until the tablet has reached a depot. No format changed.

@@ -380,9 +380,11 @@ fn a_question_is_not_answered_while_a_scope_that_was_given_back_is_hidden() {
         fleet.settle();
         assert_eq!(fleet.rows(tablet), 1);
         assert!(!is_answered(&fleet), "{asker}, {follows}");
+        assert!(!fleet.status(link, asker).in_sync, "{asker}, {follows}");
 
         fleet.sync(tablet, depot);
         assert!(is_answered(&fleet), "{asker}, {follows}");
+        assert!(fleet.status(link, asker).in_sync, "{asker}, {follows}");
         assert_eq!(fleet.rows(tablet), 3);
     }
 }
