@@ -594,22 +594,39 @@ def new_default_repeats_the_founders_keys(f):
     f.expect(found == [("1002",)], f"serial-keys: {found}")
 
 
-@expected_failure
-@case("promise", "SCHEMA-94")
-def restored_founder_repeats_small_keys_in_a_new_sequence(f):
-    """A founder is restored, and gives a smallserial a new sequence before it has caught up. Its keys must be new."""
+def expect_new_keys_after_a_restore(f, change, lost_change=(), count=10):
+    """A founder is restored, and makes `change` and takes `count` keys before it has caught up. Its original had made `lost_change`."""
     depot, tablet = f.pair("CREATE TABLE kinds (id smallserial PRIMARY KEY)", "INSERT INTO kinds DEFAULT VALUES")
     back_up(depot)
-    depot.rows("INSERT INTO kinds SELECT FROM generate_series(1, 100)")
+    depot.run([*lost_change, "INSERT INTO kinds SELECT FROM generate_series(1, 100)"])
     f.settle()
     tablet.cut()
     restore(depot)
-    depot.run(["CREATE SEQUENCE fresh", "ALTER TABLE kinds ALTER id SET DEFAULT nextval('fresh')",
-               "SELECT setval('fresh', max(id)) FROM kinds", "INSERT INTO kinds SELECT FROM generate_series(1, 10)"])
+    depot.run([*change, f"INSERT INTO kinds SELECT FROM generate_series(1, {count})"])
     tablet.heal()
     f.settle()
     repeated = depot.one("SELECT count(*) - count(DISTINCT id) FROM kinds")
-    f.expect(repeated == 0, f"serial-keys: {repeated} of 10 keys were handed out twice")
+    f.expect(repeated == 0, f"serial-keys: {repeated} of {count} keys were handed out twice")
+
+
+@case("promise", "SCHEMA-94")
+def restored_founder_repeats_small_keys_in_a_new_sequence(f):
+    """A founder is restored, and gives a smallserial a new sequence before it has caught up. Its keys must be new."""
+    expect_new_keys_after_a_restore(f, ["CREATE SEQUENCE fresh", "ALTER TABLE kinds ALTER id SET DEFAULT nextval('fresh')",
+                                        "SELECT setval('fresh', max(id)) FROM kinds"])
+
+
+@case("promise", "SCHEMA-94")
+def restored_founder_repeats_keys_after_widening_them_again(f):
+    """The same where it runs the migration again that had made a smallserial wider."""
+    widen = ["INSERT INTO kinds DEFAULT VALUES", "ALTER TABLE kinds ALTER id TYPE int", "ALTER SEQUENCE kinds_id_seq AS int"]
+    expect_new_keys_after_a_restore(f, widen, lost_change=widen)
+
+
+@case("promise", "SCHEMA-94")
+def restored_founder_repeats_small_keys_at_the_end_of_the_range(f):
+    """The same with no change, where it takes more keys than lie between its jump and the end of the range."""
+    expect_new_keys_after_a_restore(f, [], count=180)
 
 
 @case("promise", "SCHEMA-12")

@@ -566,9 +566,28 @@ impl Running {
         Ok(false)
     }
 
+    /// Keeps a restored founder in the lanes while its original may have gone on in the plain count.
+    ///
+    /// It would come back there at the end of the range, as when a `smallint` column has come to use the sequence,
+    /// or because a floor has put the plain count ahead of it.
+    fn stay_out_of_plain_count(&mut self) {
+        let has_left = self.count.position != self.count.plain.position;
+        if !has_left || self.lineage.generation == 0 || !self.lineage.may_lack_work {
+            return;
+        }
+        let next = self.count.next_stretch(&self.terms);
+        if next.is_some_and(|stretch| !stretch.is_in_lane()) {
+            self.count.position = self.count.plain.position;
+            self.count.move_away(&self.terms);
+            self.owes_leap = true;
+            self.turn();
+        }
+    }
+
     /// Tells whether there is a value left.
     fn find_stretch(&mut self) -> bool {
         if self.stretch.is_none_or(|stretch| stretch.count == 0) {
+            self.stay_out_of_plain_count();
             self.stretch = self.count.next_stretch(&self.terms);
             let layout = self.terms.layout;
             let next = self.count.position.next_rank(&layout);
