@@ -10,4 +10,4 @@
 
 **Cost.** That of SCHEMA-12, for those columns too.
 
-**What is left.** A node cannot tell where a trigger, a client or a deeper function will put a value. `OWNED BY` tells it.
+**What is left.** Triggers and deeper functions were [SCHEMA-93](schema-93-trigger-or-nested-function-repeats-keys.md).

@@ -1,10 +1,17 @@
-# SCHEMA-93: a new sequence behind a trigger or a nested function repeats a tablet's keys (open)
+# SCHEMA-93: a new sequence behind a trigger or a nested function repeated a tablet's keys
 
-**How it shows.** A tablet takes keys offline, while a depot has them come from a new sequence: by a trigger, or by a default whose function calls another. The tablet's next inserts fail with 23505.
+**How it showed.** A tablet took keys offline, while a depot had them come from a new sequence: by a trigger, or by a default whose function calls another. The tablet's next inserts failed with 23505.
 
-**Cause.** What is left of [SCHEMA-83](schema-83-default-by-a-function-repeats-keys.md). `keyed_by` in `tables/src/sequences/columns.rs` follows one call from a default, and no trigger,
-so the node does not look the values up in that column. `OWNED BY` tells it to.
+**Cause.** What was left of [SCHEMA-83](schema-83-default-by-a-function-repeats-keys.md). A node followed one call from a default, and no trigger, so it did not look the values up in that column.
 
-**Fix.** None has been tried.
+**Fix.** It follows calls to any depth, and the sequence's name through arguments (`sequences/counting_code.rs`). A column counts if such code is its default or its domain's, if a trigger with such code assigns to it,
+or if such a function writes its table and it begins a unique index and has no default.
 
-**Tests.** `trigger_with_a_new_sequence_repeats_keys` and `default_by_a_nested_function_repeats_keys` are expected to fail.
+**Tests.** `trigger_with_a_new_sequence_repeats_keys`, `default_by_a_nested_function_repeats_keys`, `trigger_that_is_given_a_new_sequence_repeats_keys`, `function_that_inserts_from_a_new_sequence_repeats_keys` and
+`domain_with_a_new_sequence_repeats_keys`. `trigger_that_numbers_a_log_passes_over_no_keys_of_its_table` is the control.
+
+**Cost.** That of SCHEMA-12, for those columns too. The first `nextval` of a sequence after a change of the schema reads the text of all functions.
+
+**What is left.** A node cannot know where a client will put a value that it has asked for, nor a function that puts the sequence's or the column's name together as it runs. `OWNED BY` tells it.
+To pass over the keys of *every* column without a default was only reasoned about. All of a tablet's sequences have the same lane, so tables that a client numbers from a sequence each would use up each other's values, and
+the tablet would run out offline.

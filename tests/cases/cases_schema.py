@@ -1349,7 +1349,7 @@ def default_by_a_quoted_function_repeats_keys(f):
     default_by_a_function_repeats_keys(f, '"NextJob"')
 
 
-def expect_new_keys_after(f, *change):
+def expect_new_keys_after(f, *change, insert="INSERT INTO jobs SELECT FROM generate_series(1, 20)"):
     """A tablet takes keys offline, while `change` has them come from the sequence `numbers`."""
     depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
     tablet.cut()
@@ -1357,10 +1357,9 @@ def expect_new_keys_after(f, *change):
     depot.run(["CREATE SEQUENCE numbers AS int", *change])
     tablet.heal()
     f.settle()
-    f.expect(not (state := tablet.state("INSERT INTO jobs SELECT FROM generate_series(1, 20)")), f"unique-keys: an insert gets {state}")
+    f.expect(not (state := tablet.state(insert)), f"unique-keys: an insert gets {state}")
 
 
-@expected_failure
 @case("stuck", "SCHEMA-93")
 def trigger_with_a_new_sequence_repeats_keys(f):
     """A depot has a trigger fill a key from a new sequence. A tablet must not be given the keys that it took offline."""
@@ -1368,12 +1367,46 @@ def trigger_with_a_new_sequence_repeats_keys(f):
                           "CREATE TRIGGER number BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION number()", "ALTER TABLE jobs ALTER id DROP DEFAULT")
 
 
-@expected_failure
 @case("stuck", "SCHEMA-93")
 def default_by_a_nested_function_repeats_keys(f):
     """The same where the key's default calls a function, which calls the one that counts."""
     expect_new_keys_after(f, "CREATE FUNCTION next_number() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
                           "CREATE FUNCTION next_job() RETURNS bigint LANGUAGE sql AS 'SELECT next_number()'", "ALTER TABLE jobs ALTER id SET DEFAULT next_job()")
+
+
+@case("stuck", "SCHEMA-93")
+def trigger_that_is_given_a_new_sequence_repeats_keys(f):
+    """The same where a trigger overrules the old default, from the sequence that its argument names."""
+    expect_new_keys_after(f, "CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN SELECT NEXTVAL(TG_ARGV[0]) INTO NEW.id; RETURN NEW; END$$",
+                          "CREATE TRIGGER number BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION number('public.numbers')")
+
+
+@case("stuck", "SCHEMA-93")
+def function_that_inserts_from_a_new_sequence_repeats_keys(f):
+    """The same where a function makes the rows."""
+    expect_new_keys_after(f, "CREATE FUNCTION add_job() RETURNS void LANGUAGE sql AS $$INSERT INTO public.jobs VALUES (nextval('numbers'))$$",
+                          "ALTER TABLE jobs ALTER id DROP DEFAULT", insert="SELECT add_job() FROM generate_series(1, 20)")
+
+
+@case("stuck", "SCHEMA-93")
+def domain_with_a_new_sequence_repeats_keys(f):
+    """The same where the default is that of the key's domain."""
+    expect_new_keys_after(f, "CREATE DOMAIN number AS int DEFAULT nextval('numbers')", "ALTER TABLE jobs ALTER id DROP DEFAULT, ALTER id TYPE number")
+
+
+@case("held", "SCHEMA-93")
+def trigger_that_numbers_a_log_passes_over_no_keys_of_its_table(f):
+    """A trigger on a table counts for another one. The first table's keys must leave no gaps there."""
+    depot = f.add("founder")
+    depot.rows("CREATE TABLE jobs (id int PRIMARY KEY)")
+    other = f.add("other", [depot])
+    other.run(["CREATE SEQUENCE numbers", "CREATE TABLE log (id int PRIMARY KEY, job int)",
+               "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN "
+               "IF NEW.id = NEW.id THEN INSERT INTO log VALUES (nextval('numbers'), NEW.id::int); END IF; RETURN NEW; END$$",
+               "CREATE TRIGGER note AFTER INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION note()"])
+    f.settle()
+    depot.rows("INSERT INTO jobs VALUES (1), (2), (3)")
+    f.expect((found := depot.rows("TABLE log ORDER BY id")) == [(1, 1), (2, 2), (3, 3)], f"serial-keys: {found}")
 
 
 @case("stuck", "SCHEMA-15")

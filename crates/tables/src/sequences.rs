@@ -16,6 +16,7 @@
 mod address_set;
 mod columns;
 mod count;
+mod counting_code;
 mod floors;
 mod held;
 mod inheritance;

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use siding_values::Type;
 
-use crate::catalog::{Catalog, Column, Oid, Table};
+use super::counting_code::CountingCode;
+use crate::catalog::{Catalog, Column, Oid, Sequence, Table};
 
 /// The columns that each sequence is known to fill, each given by its table and its position.
 pub(crate) struct Columns<'a> {
     catalog: &'a Catalog,
     filled: HashMap<Oid, Vec<(&'a Arc<Table>, usize)>>,
-    /// The sequences that have each name.
-    named: HashMap<&'a str, Vec<Oid>>,
 }
 
 impl<'a> Columns<'a> {
@@ -40,11 +39,7 @@ impl<'a> Columns<'a> {
                 }
             }
         }
-        Self {
-            catalog,
-            filled,
-            named,
-        }
+        Self { catalog, filled }
     }
 
     /// The integer columns that own the sequence or have it in their defaults.
@@ -54,25 +49,15 @@ impl<'a> Columns<'a> {
         columns
     }
 
-    /// [`Self::filled_by`], and the integer columns whose defaults call a function that counts in the sequence.
-    pub fn keyed_by(&self, sequence: Oid) -> Vec<(&'a Arc<Table>, usize)> {
-        let mut columns = self.filled_by(sequence);
-        let counts = |body: &str| sequences_in(body, &self.named).contains(&sequence);
-        let functions = self
-            .catalog
-            .functions()
-            .filter(|it| counts(&it.routine.body));
-        let calls = Vec::from_iter(functions.map(|it| format!("{}(", it.name)));
+    /// [`Self::filled_by`], and the integer columns that functions, triggers or a domain fill from the sequence.
+    pub fn keyed_by(&self, sequence: &Sequence) -> Vec<(&'a Arc<Table>, usize)> {
+        let mut columns = self.filled_by(sequence.oid);
+        let code = CountingCode::of(self.catalog, sequence);
         for table in self.catalog.tables().filter(|table| !table.is_temporary()) {
-            for (position, column) in table.columns.iter().enumerate() {
-                let default = column.default.as_deref().unwrap_or_default();
-                let default = default.replace("\"(", "(");
+            for position in code.fills(table) {
                 let is_known =
                     |(known, at): &(&Arc<Table>, usize)| (known.oid, *at) == (table.oid, position);
-                if calls.iter().any(|call| default.contains(call))
-                    && column.data_type.base().is_integer()
-                    && !columns.iter().any(is_known)
-                {
+                if !columns.iter().any(is_known) {
                     columns.push((table, position));
                 }
             }
@@ -122,7 +107,7 @@ impl<'a> Columns<'a> {
 }
 
 /// A default is stored as text. It has the OID of the sequence in quotes, or if it was written
-/// `nextval('s'::text)`, the name. So has a function's body.
+/// `nextval('s'::text)`, the name.
 fn sequences_in(sql: &str, named: &HashMap<&str, Vec<Oid>>) -> Vec<Oid> {
     let mut sequences = Vec::new();
     if !sql.contains("nextval") {

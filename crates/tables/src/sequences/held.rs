@@ -37,7 +37,7 @@ pub(super) struct HeldKeys {
 
 impl HeldKeys {
     pub fn new(subject: Subject) -> Self {
-        let columns = Columns::of(subject.catalog).keyed_by(subject.sequence.oid);
+        let columns = Columns::of(subject.catalog).keyed_by(subject.sequence);
         let owned = |(table, position): (&Arc<Table>, usize)| (Arc::clone(table), position);
         Self {
             columns: columns.into_iter().map(owned).collect(),
