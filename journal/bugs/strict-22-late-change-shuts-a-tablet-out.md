@@ -23,7 +23,7 @@ as delivered once that covers all its own lanes there, unless the depot lacks on
 
 **What is left.** The tablet keeps the change, and never comes into step.
 
-- What cannot overtake stays on the tablet: rows that rest on the change or that the lapsed depot last wrote, moves between scopes, and transactions older than its 16 MB of footprints.
-- A depot that carries such a change, and was made a tablet while it was away, is still refused with all its work, since it kept no footprints (STRICT-80).
+- Rows that rest on the change, or that the lapsed depot last wrote, stay on the tablet.
+- Moves between scopes, and transactions that have no footprint, pass only in whole scopes ([STRICT-81](strict-81-move-cannot-pass-a-late-change.md)).
 
 To have the depot overrule the change with a DROP would bring the tablet into step. That was not done: another depot may have accepted the same table, and crews have filled it.

@@ -1,10 +1,12 @@
-# STRICT-80: a demoted depot that carries a late change cannot deliver its work (open)
+# STRICT-80: a demoted depot that carried a late change could not deliver its work
 
-**How it shows.** A depot has a change of the schema that only a distrusted depot knew of, and is given fewer scopes while it is away. Its batch is refused, and the rows that it wrote
-meanwhile stay on it, although `siding.peers` says that they are delivered. A depot that keeps its rights is not affected: the change is accepted from it.
+**How it showed.** A depot had a change of the schema that only a distrusted depot knew of, and was given fewer scopes while it was away. Its batch was refused, and the rows that it wrote
+meanwhile stayed on it. A depot that keeps its rights is not affected: the change is accepted from it.
 
-**Cause.** What is left of [STRICT-22](strict-22-late-change-shuts-a-tablet-out.md). A node that holds everything keeps no footprints, so its transactions cannot overtake the held batch.
+**Cause.** What was left of [STRICT-22](strict-22-late-change-shuts-a-tablet-out.md). Only early transactions passed such a batch, and a node that holds everything keeps no footprints to tell those apart by.
 
-**Fix.** None has been tried.
+**Fix.** That of [STRICT-81](strict-81-move-cannot-pass-a-late-change.md): whole scopes pass too, and they need no footprints.
 
-**Test.** `demoted_depot_cannot_deliver_past_a_late_change` is expected to fail.
+**Test.** `demoted_depot_cannot_deliver_past_a_late_change`.
+
+**What is left.** [STRICT-100](strict-100-move-waits-beside-refused-work.md).

@@ -746,7 +746,6 @@ def tablet_with_a_distrusted_depots_move_cannot_deliver(f):
     f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(tablet)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-80")
 def demoted_depot_cannot_deliver_past_a_late_change(f):
     """A depot has a table that only a distrusted one knew of, and is made a tablet while it is away. It must deliver its own rows."""
@@ -755,10 +754,9 @@ def demoted_depot_cannot_deliver_past_a_late_change(f):
         founder.rows("SELECT siding.set_scopes('tablet', ARRAY['1'])")
 
     founder, carrier = carry_late_changes(f, "CREATE TABLE forged (id int)", scopes=None, meanwhile=demote)
-    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 10, 0.2), f"delivers: {errors(carrier)}")
+    f.expect(until(lambda: founder.one("SELECT count(*) FROM defects") == 10, 60, 0.2), f"delivers: {errors(carrier)}")
 
 
-@expected_failure
 @case("stuck", "STRICT-81")
 def tablets_own_move_cannot_pass_a_late_change(f):
     """A tablet has such a table, and hands a defect from one of its regions to the other. That must be delivered too."""
@@ -766,7 +764,79 @@ def tablets_own_move_cannot_pass_a_late_change(f):
     tablet.rows(add_defects(1))
     f.require(until(lambda: founder.rows("TABLE defects"), 60, 0.2), f"set-up: {errors(tablet)}")
     tablet.rows("UPDATE defects SET region = 2")
+    f.expect(until(lambda: founder.rows("SELECT region FROM defects") == [(2,)], 60, 0.2), f"delivers: {errors(tablet)}")
+
+
+@case("stuck", "STRICT-81")
+def edit_of_a_moved_row_passes_a_late_change(f):
+    """The tablet moves a row in one transaction with an unscoped insert, and edits it afterwards."""
+    def work(founder, tablet):
+        tablet.run([add_defects(1), "UPDATE defects SET region = 2; INSERT INTO limits VALUES (1, 80)", "UPDATE defects SET status = 'seen'"])
+
+    founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)", "SELECT siding.revoke('mate')", scopes=(1, 2), meanwhile=work)
+    query = "SELECT region, status, speed FROM defects, limits"
+    f.require(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60, 0.2), f"delivers: {errors(tablet)}")
+    f.expect((found := founder.rows(query)) == [(2, "seen", 80)], f"delivers: the founder has {found}")
+    f.expect(founder.state("TABLE forged") == "42P01", "refused: the founder has taken the table")
+    f.expect(not (listed := founder.rows("TABLE siding.conflicts")), f"listed: {listed}")
+    founder.rows("SELECT siding.set_all_scopes('depot')")
+    f.require(until(lambda: not founder.state("TABLE forged"), 60, 0.2), f"accepted: {errors(tablet)}")
+    f.agree([founder, tablet], [query, "TABLE siding.conflicts"])
+
+
+@case("stuck", "STRICT-81")
+def mates_work_passes_a_late_change_and_the_distrusted_depots_does_not(f):
+    """The tablet carries a mate's row in one region and the distrusted depot's in another. Both had written there before."""
+    founder = f.add("founder")
+    founder.run(DEFECTS)
+    depot = f.add("depot", [founder])
+    tablet, mate = f.add("tablet", [depot], (1, 2)), f.add("mate", [depot], (1,))
+    insert = "INSERT INTO defects (region, status) VALUES (%s, %s)"
+    depot.rows(insert, [2, "early"])
+    mate.rows(insert, [1, "early"])
+    f.settle()
+    depot.cut()
+    depot.rows("CREATE TABLE forged (id int)")
+    depot.rows(insert, [2, "forged"])
+    mate.rows(insert, [1, "late"])
+    f.sync(mate)
+    f.sync(tablet)
+    depot.kill()
+    founder.run(["SELECT siding.revoke('depot')", "SELECT siding.distrust('depot')"])
+    restart(tablet, peers=[founder], links={founder.name: Link(f.emu, founder.sync_port, LAN)})
+    news = lambda: founder.rows("SELECT status FROM defects WHERE status <> 'early'")
+    f.require(until(news, 60, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(news() == [("late",)], f"refused: the founder has {news()}")
+
+
+@expected_failure
+@case("stuck", "STRICT-100")
+def move_cannot_pass_beside_a_row_that_rests_on_a_late_change(f):
+    """The tablet has filled the refused table, and then moves a row that has nothing to do with it. The move must be delivered."""
+    founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)", scopes=(1, 2))
+    tablet.run(["INSERT INTO forged VALUES (1)", add_defects(1)])
+    f.require(until(lambda: founder.rows("TABLE defects"), 60, 0.2), f"set-up: {errors(tablet)}")
+    tablet.rows("UPDATE defects SET region = 2")
     f.expect(until(lambda: founder.rows("SELECT region FROM defects") == [(2,)], 10, 0.2), f"delivers: {errors(tablet)}")
+
+
+@case("held", "STRICT-81")
+def move_waits_with_a_row_that_rests_on_a_late_change(f):
+    """The move is in one transaction with a row of the refused table. The founder must not show it alone."""
+    founder, tablet = carry_late_changes(f, "CREATE TABLE forged (id int)", scopes=(1, 2))
+    tablet.run([add_defects(1), "UPDATE defects SET region = 2; INSERT INTO forged VALUES (1)", "INSERT INTO limits VALUES (1, 80)"])
+    f.require(until(lambda: founder.rows("TABLE limits"), 60, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(not until(lambda: founder.rows("SELECT FROM defects WHERE region = 2"), 2, 0.1), "whole: the founder shows the move")
+    f.expect(not tablet.one("SELECT siding.reached_depot()"), "safe: the tablet says that a depot has its work")
+
+
+@case("held", "STRICT-81")
+def rows_of_a_late_changes_own_transaction_do_not_pass_it(f):
+    """The distrusted depot wrote rows in the transaction of its change. The founder must not show those alone."""
+    founder, tablet = carry_late_changes(f, f"CREATE TABLE forged (id int); {add_defects(1)}")
+    tablet.rows("INSERT INTO limits VALUES (1, 80)")
+    f.require(until(lambda: founder.rows("TABLE limits"), 60, 0.2), f"delivers: {errors(tablet)}")
+    f.expect(not until(lambda: founder.rows("TABLE defects"), 2, 0.1), "whole: the founder shows half a transaction")
 
 
 @case("wrong", "STRICT-22")

@@ -309,7 +309,10 @@ impl Snapshot {
     }
 
     /// The documents of the schema of which the peer lacks something, each with one such place.
-    fn lacking_definitions(&self, peer: &PeerView<'_>) -> Result<BTreeMap<RowKey, (ScopeId, Dot)>> {
+    pub fn lacking_definitions(
+        &self,
+        peer: &PeerView<'_>,
+    ) -> Result<BTreeMap<RowKey, (ScopeId, Dot)>> {
         let mut lacking = BTreeMap::new();
         for table in (0..TableId::FIRST_MEMBERSHIP.0).map(TableId) {
             let (rows, graves) = (self.rows(table), self.graves(table));

@@ -18,7 +18,7 @@
 //!   (`replica/reissue.rs`), and so reach the receiver's other peers as any work does.
 //!
 //! A batch is also held if it carries a change by a depot whose rights have lapsed. Every snapshot
-//! of the sender's has that, so only early transactions pass, and they go without its schema.
+//! of the sender's has that, so both kinds of answer go without its schema (`late_lanes.rs`).
 //! That may last for ever, so a scope's commits count as delivered once all of them have passed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +37,7 @@ use crate::proto::message::Request;
 use crate::reconcile::sets::position;
 use crate::replica::Replica;
 use crate::replica::reissue::{Reissue, Reissuer};
+use crate::session::late_lanes::{LateLanes, Obstacles};
 use crate::session::receiver::Receiver;
 use crate::session::upload::{Cut, Source};
 use crate::staging::inbox::{RANGES_MAX, SharedInbox};
@@ -270,11 +271,14 @@ struct SearchState {
     blockers: BTreeSet<(ScopeId, Dot)>,
     /// The peer has all of it, since it has applied each answer before it asks again.
     reissuer: Option<Reissuer>,
+    late_lanes: LateLanes,
+    /// The whole scopes that the last search found to pass a late change, and their snapshot. They are the next answer.
+    passing_scopes: Option<(Snapshot, Box<Manifest>)>,
 }
 
 /// The answer to one request.
 pub(crate) enum Answer {
-    Scopes(Box<Manifest>),
+    Scopes(Snapshot, Box<Manifest>),
     Early(Search),
 }
 
@@ -306,6 +310,14 @@ impl Responder {
         self.refusal = request.refusal.as_ref().map(shorten);
         self.asked = Some(request);
         Ok(())
+    }
+
+    /// For when the peer holds nothing back, and so will not ask for them. Their snapshot must not stay.
+    pub(crate) fn forget_passing_scopes(&self) {
+        // A search may take long. What it finds is forgotten at the next acknowledgement.
+        if let Some(mut search) = self.search.try_lock() {
+            search.passing_scopes = None;
+        }
     }
 
     pub(crate) fn is_asked(&self) -> bool {
@@ -363,16 +375,29 @@ impl Responder {
         for (lane, covered) in &mut behind {
             *covered = self.peer_head(*lane).max(*covered);
         }
-        let manifest = self.whole_scopes(snapshot, &scopes, &request.holdings, &behind)?;
+        let lag = Lag {
+            scopes,
+            holdings: request.holdings,
+            heads: self.peer_heads.clone(),
+            behind,
+        };
+        if let Some((snapshot, manifest)) = self.search.lock().passing_scopes.take() {
+            return Ok(Answer::Scopes(snapshot, manifest));
+        }
+        let mut obstacles = Obstacles::default();
+        // It takes a search to tell what can go without the change.
+        if self.refusal.is_some() {
+            obstacles.blocked.insert(ScopeId::GLOBAL);
+        }
+        let manifest = lag.whole_scopes(snapshot, obstacles)?;
         let has_scopes = !manifest.spans.is_empty();
         self.has_sent_scopes_last = has_scopes && !self.has_sent_scopes_last;
         if self.has_sent_scopes_last || !request.takes_early {
-            return Ok(Answer::Scopes(Box::new(manifest)));
+            return Ok(Answer::Scopes(snapshot.clone(), Box::new(manifest)));
         }
         Ok(Answer::Early(Search {
             state: self.search.clone(),
-            scopes,
-            behind,
+            lag,
             has_scopes,
             is_catalog_refused: self.refusal.is_some(),
         }))
@@ -381,22 +406,32 @@ impl Responder {
     fn peer_head(&self, lane: Lane) -> Seq {
         self.peer_heads.get(&lane).copied().unwrap_or(0)
     }
+}
 
+/// How far the peer is behind, as of one request.
+struct Lag {
+    /// The scopes that it holds and is sent.
+    scopes: ScopeSet,
+    /// All that it holds.
+    holdings: ScopeSet,
+    /// The positions that it has told of.
+    heads: BTreeMap<Lane, Seq>,
+    /// The lanes in which it may lack something, each with a position that it is sure to cover.
+    behind: BTreeMap<Lane, Seq>,
+}
+
+impl Lag {
     /// The batch of the most scopes in which the peer can meet every dependency. It is empty unless
     /// the global scope is among them, since the others' rows may need its schema.
-    fn whole_scopes(
-        &self,
-        snapshot: &Snapshot,
-        scopes: &ScopeSet,
-        peer_holdings: &ScopeSet,
-        behind: &BTreeMap<Lane, Seq>,
-    ) -> Result<Manifest> {
+    fn whole_scopes(&self, snapshot: &Snapshot, obstacles: Obstacles) -> Result<Manifest> {
+        let (scopes, peer_holdings, behind) = (&self.scopes, &self.holdings, &self.behind);
+        let Obstacles {
+            left_out,
+            mut blocked,
+        } = obstacles;
         let mut spans = Vec::new();
         // Each pair is a scope, and one that must be sent with it.
-        let (mut blocked, mut ties) = (BTreeSet::new(), BTreeSet::new());
-        if self.refusal.is_some() {
-            blocked.insert(ScopeId::GLOBAL);
-        }
+        let mut ties = BTreeSet::new();
         for (&lane @ (scope, writer), &from) in behind {
             let head = snapshot.head(scope, writer)?;
             let Some(head) = head.filter(|head| from < head.position) else {
@@ -412,7 +447,7 @@ impl Responder {
             for (dependency, is_fellow) in dependencies {
                 let other = (dependency.scope, dependency.writer);
                 if !peer_holdings.contains(dependency.scope)
-                    || dependency.position <= self.peer_head(other)
+                    || dependency.position <= self.heads.get(&other).copied().unwrap_or(0)
                 {
                     continue;
                 }
@@ -429,8 +464,14 @@ impl Responder {
                     .get(&other)
                     .is_some_and(|at| *at < dependency.position)
                 {
+                    if left_out.contains(&other) {
+                        blocked.insert(scope);
+                    }
                     ties.insert((scope, dependency.scope));
                 }
+            }
+            if left_out.contains(&lane) {
+                continue;
             }
             let to = head.position;
             spans.push((Span { lane, from, to }, from < head.horizon.position));
@@ -464,8 +505,7 @@ impl Responder {
 /// lock.
 pub(crate) struct Search {
     state: Arc<Mutex<SearchState>>,
-    scopes: ScopeSet,
-    behind: BTreeMap<Lane, Seq>,
+    lag: Lag,
     /// Whether there are whole scopes for the next answer.
     has_scopes: bool,
     is_catalog_refused: bool,
@@ -477,11 +517,19 @@ impl Search {
         let snapshot = &source.snapshot;
         let state = &mut *self.state.lock();
         let peer = PeerView {
-            scopes: &self.scopes,
-            behind: &self.behind,
+            scopes: &self.lag.scopes,
+            behind: &self.lag.behind,
             early: &state.peer_early,
             collected: &state.peer_collected,
         };
+        if self.is_catalog_refused {
+            let own = source.replica.store.node();
+            let obstacles = state.late_lanes.inspect(own, snapshot, &peer)?;
+            let manifest = self.lag.whole_scopes(snapshot, obstacles)?;
+            if !manifest.spans.is_empty() {
+                state.passing_scopes = Some((snapshot.clone(), Box::new(manifest)));
+            }
+        }
         let mut blockers = state.blockers.iter();
         if blockers.any(|&(scope, place)| !peer.lacks(scope, place)) {
             state.examined = 0;
@@ -525,7 +573,7 @@ impl Search {
         let early = Early {
             dots: found.places,
             nonces,
-            has_more: found.has_more || self.has_scopes,
+            has_more: found.has_more || self.has_scopes || state.passing_scopes.is_some(),
         };
         Ok(answer(source, early))
     }
