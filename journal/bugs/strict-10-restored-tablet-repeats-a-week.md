@@ -18,5 +18,6 @@ The case `keys_that_a_disk_snapshot_repeats_are_listed` shows the listing, and t
 
 **Why that cannot be fixed.** An offline tablet that starts from a given disk cannot tell what other runs from that same disk have done: nothing, as after a crash, or anything that it might do itself.
 Whichever values it may choose, such a run may have chosen too. Randomness only lowers the chance, and with a share of 262,000 values two runs of 100,000 have little room to miss each other.
+The clock is the one thing that differs between such runs. To start from the time would keep them apart only if a node took no values faster than time gives them, and a share would then have to last its whole life: one value in a few minutes.
 To jump at every start would hide a snapshot more often, but would send a tablet's keys backwards after its third restart.
 To give no value until a depot has been reached would be certain, but would have to apply after every start, since a snapshot looks like a crash. No tablet could then restart in the field.

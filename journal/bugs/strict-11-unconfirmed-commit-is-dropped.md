@@ -25,4 +25,6 @@ Both other answers were weighed:
   since the loss needs a snapshot and a cut link within one round trip and then a return to that very snapshot, and its client was never told of success.
 - *Commit it* is right in both histories, but there is a third with the same disk and the same peer: the writer answers `58000`, and is put back. A refused transaction would then appear.
 
-More rounds of messages only move the moment. Up to its decision the writer's disk has both futures, and the news of that decision can always be lost.
+More rounds of messages only move the moment. Cut the link from the writer at any point, and let the peer's answers still arrive or not. Cut early enough, the client gets `58000`, since the peer is out of reach. Not cut, it succeeds.
+So there is a first message whose arrival at the writer turns `58000` into a commit. While that one is on its way, the writer's disk and all that the peer will ever hear are the same for both outcomes.
+To record a refusal before it is answered does not help, since the snapshot takes that record back too.

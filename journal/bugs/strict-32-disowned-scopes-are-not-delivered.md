@@ -8,5 +8,6 @@ for other scopes, and its work in the old ones stays on its disk. `siding.peers`
 **Why it is open.** No fix is possible. In one history an honest depot enrolled the tablet in scope 1. In the other a thief with that depot's key, who has a tablet of scope 2, writes the same certificate and
 forges rows of scope 1. The receiving depot is sent the same bytes in both, and must take the first and refuse the second. It takes the safe side: nothing is lost, and the tablet says so. An
 administrator has to vouch instead: after `siding.set_scopes` with the old scopes, all is delivered.
+No time or witness on the certificate can help. The thief has the key that dates it, and no node in good standing saw the honest one either.
 
 **Test.** The case `disowned_tablet_delivers_a_scope_that_its_new_invite_lacks`, which is expected to fail.
