@@ -1,9 +1,13 @@
-# SCHEMA-92: a second CREATE undoes the replacement of a function or a view (open)
+# SCHEMA-92: a second CREATE undid the replacement of a function or a view
 
-**How it shows.** One depot creates a function or a view, and replaces it. Another, out of contact, later runs only the plain `CREATE`. Both end with the first definition, and nothing is listed.
+**How it showed.** One depot created a function or a view, and replaced it. Another, out of contact, later ran only the first step. Both ended with the first definition, and nothing was listed.
+A trigger that had been replaced or disabled came back in the same way.
 
-**Cause.** Not traced. The two become one object, and the later definition wins, although it is the earlier step. SCHEMA-6 was the same for tables.
+**Cause.** The fix of [SCHEMA-6](schema-6-second-create-removes-scope.md) left these three kinds out, so their creation counted as a change, and the later change wins.
 
-**Fix.** None has been tried.
+**Fix.** The exception is gone (`creation_cell` in `tables/src/catalog/stored.rs`). A statement that finds no such object creates it, with or without `OR REPLACE`, and a creation loses to any change.
+A function's endorsement has a cell for its creation too, and the author of code is whoever signed the cell that counts.
 
-**Tests.** `second_create_function_undoes_a_replacement` and `second_create_view_undoes_a_replacement` are expected to fail.
+**Tests.** `second_create_function_undoes_a_replacement`, and the two cases after it.
+
+**Cost.** These definitions use other cells, on disk, in backups and between peers. A depot that has never had a function cannot override another's replacement of it until they have met.

@@ -2255,18 +2255,35 @@ def expect_replacement_stays(f, definition, query):
     f.expect(found == [20, 20], f"stays-replaced: the depots give {found}, and list {listed(nodes[0])}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-92")
 def second_create_function_undoes_a_replacement(f):
     """One depot creates a function and replaces it. Another runs only the first step, later. The replacement must stand."""
     expect_replacement_stays(f, "FUNCTION speed_limit() RETURNS int LANGUAGE sql AS 'SELECT {}'", "SELECT speed_limit()")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-92")
 def second_create_view_undoes_a_replacement(f):
     """The same for a view."""
     expect_replacement_stays(f, "VIEW speed_limit AS SELECT {} AS mph", "TABLE speed_limit")
+
+
+@case("wrong", "SCHEMA-92")
+def second_creation_undoes_no_change_of_code(f):
+    """The same where the first step says OR REPLACE too, for a trigger that was replaced or disabled, and for a view's options. Later changes still count."""
+    def add(name, n):
+        return f"CREATE OR REPLACE TRIGGER {name} BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION add({n})"
+    first = ["CREATE OR REPLACE FUNCTION add() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'", add("replaced", 1), add("disabled", 100),
+             "CREATE OR REPLACE VIEW small AS SELECT * FROM jobs WHERE n < 0"]
+    changes = [first[0].replace("RETURN NULL", "NEW.n = NEW.n + TG_ARGV[0]::int; RETURN NEW"), add("replaced", 2), "ALTER TABLE jobs DISABLE TRIGGER disabled",
+               f"{first[3]} WITH CHECK OPTION"]
+    nodes = apart(f, ["CREATE TABLE jobs (n int)"], first + changes, first)
+    f.settle()
+    for node in nodes:
+        got = [answer(node, "INSERT INTO jobs VALUES (0) RETURNING n"), node.state("INSERT INTO small VALUES (0)")]
+        f.expect(got == [[("2",)], "44000"], f"stays-replaced: {node.name} gives {got}")
+    nodes[1].rows(add("replaced", 1))
+    f.settle()
+    f.expect((got := answer(nodes[0], "INSERT INTO jobs VALUES (0) RETURNING n")) == [("1",)], f"replaces: {got}")
 
 
 @case("wrong", "SCHEMA-6")

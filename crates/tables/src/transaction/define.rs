@@ -198,9 +198,8 @@ impl Transaction {
     pub fn is_endorsed(&self, oid: Oid, digest: &[u8]) -> Result<bool> {
         let now = self.database().store().snapshot();
         let definition = now.document(stored::key(oid)).map_err(from_store)?;
-        let cell = definition
-            .cell(stored::ENDORSEMENT)
-            .filter(|cell| cell.value[..] == *digest);
+        let cell = stored::cells_for(&definition, stored::ENDORSEMENT)
+            .find(|cell| cell.value[..] == *digest);
         let Some(seal) = cell.and_then(|cell| cell.seal.as_ref()) else {
             return Ok(false);
         };
