@@ -1,10 +1,10 @@
-# SCHEMA-95: an index that names a dropped type does not restore (open)
+# SCHEMA-95: an index that named a dropped type did not restore
 
-**How it shows.** One depot drops a domain or an enum, while another names it in an index's expression. The index works, also after a restart, and a unique one is enforced.
-But its definition names a type that is gone, and fails with 42704 when a dump is restored.
+**How it showed.** One depot dropped a domain or an enum, while another named it in an index's expression. The index worked, also after a restart, and a unique one was enforced.
+But its definition named a type that was gone, and failed with 42704 when a dump was restored.
 
-**Cause.** An index's expression is not among the texts that keep a dropped type (`catalog/kept.rs`, [SCHEMA-77](schema-77-drop-breaks-a-parameter-or-a-trigger.md)).
+**Cause.** An index's expression was not among the texts that keep a dropped object (`catalog/kept.rs`, [SCHEMA-77](schema-77-drop-breaks-a-parameter-or-a-trigger.md)).
 
-**Fix.** None has been tried.
+**Fix.** Its expressions and its predicate now are. The type or function stays until the index goes. It cost nothing.
 
-**Test.** `index_that_names_a_dropped_type_does_not_restore` is expected to fail.
+**Tests.** `index_that_names_a_dropped_type_does_not_restore` and the case after it.

@@ -1253,7 +1253,6 @@ def drop_breaks_the_condition_of_a_trigger(f):
     spares_stay_while_used(f, TAG_TRIGGER, ("1", "tagged"), "DROP TRIGGER tag ON jobs")
 
 
-@expected_failure
 @case("promise", "SCHEMA-95")
 def index_that_names_a_dropped_type_does_not_restore(f):
     """One depot drops a type that another names in an index's expression. What pg_dump would write for the index must be valid."""
@@ -1262,6 +1261,21 @@ def index_that_names_a_dropped_type_does_not_restore(f):
     f.settle()
     index = north.one("SELECT pg_get_indexdef('by_tag'::regclass)").replace("by_tag", "again")
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
+@case("promise", "SCHEMA-95")
+def what_an_index_names_stays_as_long_as_the_index(f):
+    """The same for an enum in its predicate, and for a function. A drop that knows of the index asks for CASCADE, and they go with the index."""
+    twice = "CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * n'"
+    north, _ = apart(f, [SPARES[0], twice, "CREATE TABLE jobs (id int)"], ["DROP TYPE sev", "DROP FUNCTION twice"],
+                     ["CREATE INDEX by_id ON jobs (twice(id)) WHERE CASE WHEN id > 0 THEN 'high'::sev END > 'low'"])
+    f.settle()
+    index = north.one("SELECT pg_get_indexdef('by_id'::regclass)").replace("by_id", "again")
+    f.require(not (state := north.state(index)), f"restores: {index} gets {state}")
+    states = [north.state(drop) for drop in ("DROP TYPE sev", "DROP FUNCTION twice")]
+    f.require(states == ["2BP01"] * 2, f"in-use: the drops get {states}")
+    north.rows("DROP INDEX by_id, again")
+    arrives(f, north, "SELECT to_regtype('sev'), to_regproc('twice')", [(None, None)])
 
 
 @case("stuck", "SCHEMA-78")

@@ -8,7 +8,7 @@
 use super::stored::{self, Cells};
 use super::*;
 
-/// A default, a check, a trigger's condition or the body of a kept function.
+/// A default, a check, an index's expression, a trigger's condition or the body of a kept function.
 struct Text<'a> {
     owner: Oid,
     sql: &'a str,
@@ -99,7 +99,7 @@ fn is_namesake(one: &Definition, other: &Definition) -> bool {
 }
 
 impl Catalog {
-    /// The defaults and checks of the tables, domains and functions that are not dropped, and the triggers' conditions.
+    /// The defaults and checks of the tables, domains and functions that are not dropped, the indexes' expressions and the triggers' conditions.
     fn defaults_and_checks(&self) -> Vec<Text<'_>> {
         let parts = self.objects.roots().flat_map(|root| {
             let parts = self.objects.parts(root.oid());
@@ -124,6 +124,14 @@ impl Catalog {
             Definition::Domain(domain) => {
                 sql.extend(domain.default.iter().map(|it| (36, &it.sql)));
                 sql.extend(domain.checks.iter().map(|it| (37, &it.condition.sql)));
+            }
+            Definition::Index(index) => {
+                for key in &index.keys {
+                    if let KeySource::Expression(expression, _) = &key.source {
+                        sql.push((34, &expression.sql));
+                    }
+                }
+                sql.extend(index.predicate.iter().map(|it| (34, &it.sql)));
             }
             Definition::Function(function) => {
                 let parameters = function.routine.parameters.iter();
