@@ -32,10 +32,16 @@ A copy through the client, such as Django's `RunPython`, counts if one transacti
 That commit reads all of the node's heads, unless nothing was merged into the table since its last copy. The record is a new kind of key in the node's own space. SCHEMA-60 has narrowed
 what counts as a copy, and for how long.
 
-**What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows in some older place or outside, and later removes
-them; and a client reads a table for a report, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever deleted. The same goes for
-a DELETE that follows other writes or comes from another session, and for a copy on another depot. PostgreSQL loses other sessions' writes in all of these too.
-A copy in batches of under 100 rows, each in its own transaction, is taken for look-ups: an application that saves each row to a history table before it edits it sends the same statements.
-Batches count as one copy only within one session. Counting more was tried, and made the false entries of SCHEMA-60. So a copy is also not remembered for over 30 days (SCHEMA-76).
-One that a function makes row by row is not noticed, since an application's functions query and write all day. Nor is one by the `USING` of another column. Carrying the record to other depots has not been tried.
-The open cases are `drop_destroys_what_an_unknown_copy_missed`, `drop_destroys_what_a_copy_in_small_batches_missed`, `drop_destroys_what_a_function_or_a_using_missed` and `drop_destroys_what_another_depots_copy_missed`.
+**More ways of copying.** With a record for each target ([SCHEMA-91](schema-91-drop-goes-by-the-last-copy.md)), these count too:
+
+- The `USING` of another column.
+- Batches from several sessions, and small batches from one, once they add up to 100 rows or the whole table. Those concern only that session: an application that saves each row to a history table sends the same statements.
+- Any transaction that queries a table and then writes as many rows to another, which covers functions and clients alike. For a table of under 100 rows, that concerns only its own session's DROP.
+
+The tests are `drop_destroys_what_a_function_or_a_using_missed`, `drop_forgets_a_batch_of_another_session`, `drop_destroys_what_a_copy_in_small_batches_missed` and `removal_erases_what_a_clients_copy_to_an_older_table_missed`.
+A session's first small copy of a table now reads the node's heads too, unless nothing was merged into the table since the last one.
+
+**What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows outside or by later transactions in some older place, and later removes
+them; and a client reads a table for a report, goes on with its work, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever dropped. The same goes for
+a DELETE that follows other writes or comes from another session. PostgreSQL loses other sessions' writes in all of these too. A copy is also not remembered for over 30 days (SCHEMA-76).
+Carrying the record to other depots has not been tried. The open cases are `drop_destroys_what_an_unknown_copy_missed` and `drop_destroys_what_another_depots_copy_missed`.

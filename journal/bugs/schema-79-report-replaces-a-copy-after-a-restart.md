@@ -4,7 +4,7 @@
 
 **Cause.** A copy of some rows does not replace the record of a copy of all. But only the node's memory said which kind the record was.
 
-**Fix.** The record says so (`stored_copy` in `tables/src/transaction/copies.rs`).
+**Fix.** The record says so. Since [SCHEMA-91](schema-91-drop-goes-by-the-last-copy.md) a report has a record of its own.
 
 **Test.** `report_after_a_restart_replaces_a_whole_copy`.
 

@@ -933,7 +933,6 @@ def control_lost_delete_of_a_row_that_had_not_moved(f):
     depot_lost_after_delete_met_move(f, 2)
 
 
-@expected_failure
 @case("wrong", "PROM-82")
 def rebuild_lists_a_value_that_the_depot_had_read(f):
     """D26: a depot has once copied a table. A peer sets a column, the depot reads that, and then rebuilds the table without copying that column."""
@@ -943,4 +942,16 @@ def rebuild_lists_a_value_that_the_depot_had_read(f):
     f.sync()
     depot.run(["BEGIN", "SELECT max(edition) FROM limits", "CREATE TABLE rebuilt (id int, speed int, edition int)", "INSERT INTO rebuilt SELECT id, speed, 2 FROM limits",
                "DROP TABLE limits", "COMMIT"])
+    f.expect(not listed(depot), f"not-listed: {listed(depot)}")
+
+
+@case("wrong", "PROM-82")
+def rebuild_lists_a_value_that_an_earlier_migration_had_read(f):
+    """The same as the recorder met it: the earlier copy was only a query before a new column was filled."""
+    depot, tablet = f.pair("CREATE TABLE limits (id int, speed int, edition int)", "INSERT INTO limits VALUES (1, 60, 0), (2, 80, 0)")
+    depot.run(["BEGIN", "ALTER TABLE limits ADD fresh int", "SELECT max(edition) FROM limits", "UPDATE limits SET fresh = speed + id", "COMMIT"])
+    f.sync()
+    tablet.rows("UPDATE limits SET edition = 1, speed = 70")
+    f.sync()
+    depot.run(["BEGIN", "SELECT max(edition) FROM limits", "CREATE TABLE rebuilt AS SELECT id, speed, 2 AS edition FROM limits", "DROP TABLE limits", "COMMIT"])
     f.expect(not listed(depot), f"not-listed: {listed(depot)}")

@@ -1767,18 +1767,66 @@ def drop_after_two_copies(f, first, second):
     f.expect("7002" in str(listed(depot)), f"kept-or-listed: the rebuilt table lacks the update, and the list has {listed(depot)}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-91")
 def backup_table_replaces_a_migrations_copy(f):
     """Between a copy and the drop, an update arrives, and the table is copied to a backup, which is soon dropped. The update must be listed."""
     drop_after_two_copies(f, "TABLE readings", ["CREATE TABLE spare AS TABLE readings", "DROP TABLE spare"])
 
 
-@expected_failure
 @case("loss", "SCHEMA-91")
 def report_replaces_a_copy_of_some_rows(f):
     """The same where the migration leaves some rows out, and a report then stores a summary."""
     drop_after_two_copies(f, "SELECT * FROM readings WHERE id <= 150", ["CREATE TABLE report AS SELECT min(id), avg(mm) FROM readings"])
+
+
+REBUILD = "CREATE TABLE {0}_new (LIKE {0} INCLUDING ALL); INSERT INTO {0}_new TABLE {0}"
+BACK_UP = "CREATE TABLE {0}_spare AS TABLE {0}"
+
+
+@case("loss", "SCHEMA-91")
+def later_copy_elsewhere_hides_what_the_first_missed(f):
+    """The same where the backup stays, is made by the dropping transaction, or is of a column; where the copy went on by way of a table that is gone;
+    and where the second half of a split looks at the first half's column."""
+    drop, drop_column = "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
+    fill = "ALTER TABLE {{0}} ADD {0} int; UPDATE {{0}} SET {0} = mm".format
+    expect_all_listed(f, [("CREATE TABLE {0}_new AS TABLE {0}", f"{BACK_UP}; COMMIT; {drop}"), (REBUILD, f"{BACK_UP}; {drop}"),
+                          ("CREATE TABLE {0}_new AS SELECT * FROM {0} WHERE id < 150", f"{BACK_UP}; COMMIT; {drop}"),
+                          (fill("depth"), f"{BACK_UP}; {drop_column}"), (fill("depth"), f"{fill('spare')}; COMMIT; {drop_column}"),
+                          (BACK_UP + "; CREATE TABLE {0}_new AS TABLE {0}_spare; DROP TABLE {0}_spare", drop),
+                          (fill("depth"), "CREATE TABLE {0}_new AS SELECT id, depth FROM {0}; " + drop),
+                          ("CREATE TABLE {0}_a AS SELECT id, mm FROM {0}", "SELECT sum(mm) FROM {0}; CREATE TABLE {0}_b AS SELECT id, day FROM {0}; " + drop)])
+
+
+@case("held", "SCHEMA-91")
+def migration_supersedes_an_earlier_backup(f):
+    """An update arrives after a backup or a report, and before the migration's copy. It lives on, and is not listed."""
+    drop, report = "DROP TABLE {0}", "INSERT INTO other SELECT id, mm FROM {0} WHERE id < 150"
+    steps = [(BACK_UP, "CREATE TABLE {0}_new AS TABLE {0}; " + drop), (BACK_UP, f"{REBUILD}; COMMIT; {drop}"), (report, f"{REBUILD}; COMMIT; {drop}"),
+             (BACK_UP + "; DROP TABLE {0}_spare", "CREATE TABLE {0}_new AS TABLE {0}; COMMIT; " + drop),
+             (REBUILD, "TRUNCATE {0}_new; INSERT INTO {0}_new TABLE {0}; COMMIT; " + drop),
+             (BACK_UP, "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm; COMMIT; ALTER TABLE {0} DROP mm")]
+    f.expect(not (wrong := listed_after(f, [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)])), f"listed-unless-seen: after {wrong}")
+
+
+@case("loss", "SCHEMA-1")
+def drop_forgets_a_batch_of_another_session(f):
+    """Each batch of a copy has a session of its own. An update that arrives between two must be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 400) i", "CREATE TABLE rebuilt (id int, mm int)")
+    depot.rows("INSERT INTO rebuilt SELECT * FROM readings WHERE id <= 200")
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    f.sync()
+    depot.rows("INSERT INTO rebuilt SELECT * FROM readings WHERE id > 200")
+    depot.rows("DROP TABLE readings")
+    expect_kept(f, depot, ["7002"], "rebuilt")
+
+
+@case("loss", "SCHEMA-1")
+def removal_erases_what_a_clients_copy_to_an_older_table_missed(f):
+    """One transaction reads a table, and writes as many rows to another. Or small batches do. Every kind of removal lists what they missed."""
+    by_client = "BEGIN; TABLE {0}; INSERT INTO other SELECT generate_series(1, 200), 10; COMMIT"
+    in_batches = "; COMMIT; ".join(f"INSERT INTO other SELECT id, mm FROM {{0}} WHERE id % 4 = {batch}" for batch in range(4))
+    removals = ["DROP TABLE {}", "ALTER TABLE {} DROP mm", "TRUNCATE {}", "DELETE FROM {}"]
+    expect_all_listed(f, [*itertools.product([by_client, in_batches], removals)])
 
 
 @case("wrong", "SCHEMA-60")
@@ -1879,7 +1927,6 @@ def drop_destroys_what_another_depots_copy_missed(f):
         expect_late_update_kept(f, north, tablet, admin)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_a_copy_in_small_batches_missed(f):
     """A session copies a table three rows at a time, which looks like look-ups, and drops it. An update arrives before the drop."""
@@ -1890,7 +1937,6 @@ def drop_destroys_what_a_copy_in_small_batches_missed(f):
         expect_late_update_kept(f, depot, tablet, admin)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_a_function_or_a_using_missed(f):
     """A function copies a table row by row to an older one, or a USING copies a column to another. An update arrives before the drop."""

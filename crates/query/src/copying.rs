@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_tables::{Copying, Oid, Showing, Table, TableLock};
+use siding_tables::{Copying, Flow, Oid, Showing, Table, TableLock};
 use siding_values::{Expr, ExprKind};
 
 use crate::Command;
@@ -153,11 +153,14 @@ pub(crate) fn origins_of_result(bound: &Bound) -> BTreeSet<(Oid, Oid)> {
     Origins::new(&bound.plan).of(&bound.plan.outputs)
 }
 
-/// What the statement copies if its result is stored.
-pub(crate) fn of_result(bound: &Bound) -> Copying {
-    let origins = Origins::new(&bound.plan);
+/// What the statement copies if its result is stored in the new table `target`.
+pub(crate) fn of_result(bound: &Bound, target: Oid) -> Copying {
+    let mut copied = origins_of_result(bound);
+    if !copied.is_empty() {
+        copied.extend(inputs(bound));
+    }
     Copying {
-        copied: Vec::from_iter(origins.of(&bound.plan.outputs)),
+        copied: Flow::all(copied, target).collect(),
         ..of_reads(bound)
     }
 }
@@ -275,22 +278,47 @@ pub(crate) fn of_writes(bound: &Bound) -> Option<Copying> {
                 || !bound.plan.common_tables.is_empty();
             let origins = reads_others.then(|| Origins::new(&bound.plan));
             if let Some(origins) = &origins {
-                let mut copied = match &clause.action {
-                    Action::Insert(values) => origins.of(values),
-                    Action::Update { columns, .. } => origins.of(columns.iter().map(|it| &it.1)),
-                    Action::Nothing | Action::Delete => BTreeSet::new(),
-                };
+                match &clause.action {
+                    Action::Insert(values) => {
+                        let flows = Flow::all(origins.of(values), write.target.oid());
+                        copying.copied.extend(flows);
+                    }
+                    Action::Update { columns, .. } => {
+                        for (position, value) in columns {
+                            let flows = Flow::all(origins.of([value]), target_of(write, *position));
+                            copying.copied.extend(flows);
+                        }
+                    }
+                    Action::Nothing | Action::Delete => {}
+                }
                 // A table is no copy of itself.
-                copied.remove(&(write.target.oid(), write.target.oid()));
-                copying.copied.extend(copied);
+                let own = write.target.oid();
+                let is_itself =
+                    |it: &Flow| it.source == own && is_part_of(&write.target, it.target);
+                copying.copied.retain(|it| !is_itself(it));
             }
             if let WriteTarget::Table(table) = &write.target {
                 add_update(copying, write, table, &clause.action, origins.as_ref());
             }
-            copying.is_temporary = !bound.uses.writes;
         }
     });
     copying
+}
+
+/// The [`Flow::target`] of what a statement sets the column at `position` to. An upsert or a MERGE fills the table as a whole.
+fn target_of(write: &Write, position: usize) -> Oid {
+    match &write.target {
+        WriteTarget::Table(table) if write.command == Command::Update => {
+            table.columns[position].oid
+        }
+        target => target.oid(),
+    }
+}
+
+/// Whether `object` is the relation that is written, or a column of it.
+fn is_part_of(target: &WriteTarget, object: Oid) -> bool {
+    object == target.oid()
+        || matches!(target, WriteTarget::Table(table) if table.position_of(object).is_some())
 }
 
 /// Adds what an update copies from one column of its row to another, and what it overwrites.
@@ -317,7 +345,10 @@ fn add_update<'a>(
             if target != Some(position) {
                 let source = (table.columns[position].oid, table.oid);
                 copying.sources.push(source);
-                copying.copied.push(source);
+                // A row of values that is assigned to several columns is taken for the first one's.
+                let set = target.or(columns.first().map(|(it, _)| *it));
+                let set = set.map_or(table.oid, |it| table.columns[it].oid);
+                copying.copied.extend(Flow::all([source], set));
             }
         }
     }

@@ -255,11 +255,7 @@ impl Prepared {
 
     /// Tells the transaction that the result is going to be stored in `table`.
     pub fn note_stored_result(&self, host: &dyn Host, table: &Table) {
-        let mut copying = copying::of_result(&self.bound);
-        copying.is_temporary = table.is_temporary();
-        if !copying.copied.is_empty() {
-            copying.copied.extend(copying::inputs(&self.bound));
-        }
+        let copying = copying::of_result(&self.bound, table.oid);
         host.transaction().note_copying(&copying);
     }
 
@@ -312,7 +308,7 @@ impl Prepared {
                 transaction.note_query(&copying::inputs(&self.bound));
             }
         } else if is_current && self.showing.is_some() && transaction.may_be_migrating() {
-            transaction.note_query(&copying::of_result(&self.bound).copied);
+            transaction.note_query(&Vec::from_iter(copying::origins_of_result(&self.bound)));
         }
         Ok(is_current)
     }

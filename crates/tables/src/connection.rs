@@ -14,6 +14,7 @@ use crate::derive::StoredSchema;
 use crate::interrupt::Interrupt;
 use crate::locks::{AdvisoryKey, Mode, Owner, Subject};
 use crate::sequences::Position;
+use crate::transaction::SessionCopies;
 use crate::transaction::{Isolation, Transaction};
 use crate::writes::{TableWrites, Tick, Writes};
 
@@ -51,6 +52,7 @@ pub(crate) struct State {
     pub last_sequence: Option<Oid>,
     /// The tables and columns that the session has last created, each with its table. It may go on to fill them.
     pub last_created: BTreeMap<Oid, Oid>,
+    pub copies: SessionCopies,
 }
 
 /// The shared count of memory is left alone for changes smaller than this.

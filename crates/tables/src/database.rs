@@ -18,7 +18,7 @@ use crate::sample::Samples;
 use crate::sequences::Sequences;
 use crate::serializable::History;
 use crate::touches::Touches;
-use crate::transaction::{LastCopies, LocalCommits};
+use crate::transaction::{CopiedVectors, LocalCommits};
 
 /// A node's tables.
 pub struct Database {
@@ -27,7 +27,7 @@ pub struct Database {
     pub(crate) history: Arc<History>,
     pub(crate) touches: Arc<Touches>,
     pub(crate) local_commits: LocalCommits,
-    pub(crate) last_copies: LastCopies,
+    pub(crate) copied_vectors: CopiedVectors,
     pub(crate) samples: Samples,
     pub(crate) sequences: Arc<Sequences>,
     pub(crate) checker: Checker,
@@ -57,7 +57,7 @@ impl Database {
             history: Arc::default(),
             touches: Arc::default(),
             local_commits: LocalCommits::default(),
-            last_copies: LastCopies::default(),
+            copied_vectors: CopiedVectors::default(),
             samples: Samples::default(),
             checker: Checker::new(&store, &sequences),
             sequences,

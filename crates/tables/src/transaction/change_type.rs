@@ -12,7 +12,7 @@ use siding_values::{
 };
 
 use super::commit::SweepKind;
-use super::{Transaction, conversions};
+use super::{Copying, Flow, Transaction, conversions};
 use crate::catalog::identity::stable_hash;
 use crate::catalog::{Column, Definition, ScopeRule, Table};
 use crate::large::{ByteUse, Owner};
@@ -93,6 +93,11 @@ impl Transaction {
         self.convert_first_keys(&before, &table, old)?;
         if is_rewrite {
             for input in other_inputs(&table, position, &unchecked) {
+                let source = [(table.columns[input].oid, table.oid)];
+                self.note_copying(&Copying {
+                    copied: Flow::all(source, old.oid).collect(),
+                    ..Copying::default()
+                });
                 self.fence(
                     &table.columns[input],
                     Reliance::Input(new_cell, &before),

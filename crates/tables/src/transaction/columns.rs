@@ -131,7 +131,7 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        let copy = self.seen_by_last_copy(column.oid, table.oid)?;
+        let copy = self.seen_by_copies(column.oid, table.oid)?;
         self.sweep_at_commit(
             table,
             &self.latest(),
