@@ -707,7 +707,6 @@ def scope_comes_back_without_the_tablets_own_write(f):
     f.expect(counter() != [("0",)], "own-write: the tablet had set the counter to 1, and reads 0")
 
 
-@expected_failure
 @case("wrong", "PROM-73")
 def update_is_listed_although_the_deletes_trigger_saw_it(f):
     """D16: a transaction queries the parts, updates their asset and deletes it. A peer's update of a part comes before the delete, whose trigger stores it."""
@@ -723,6 +722,30 @@ def update_is_listed_although_the_deletes_trigger_saw_it(f):
         conn.execute("DELETE FROM assets; COMMIT")
     f.require(depot.rows("TABLE removed") == [("cracked",)], "set-up: the trigger did not see the update")
     f.expect(not listed(depot), f"listed: the delete saw the update, and the depot lists {listed(depot)}")
+
+
+@case("wrong", "PROM-73")
+def delete_has_seen_just_what_its_trigger_passes_on(f):
+    """A late update and a late insert are seen if a trigger stores or reports their values, whenever it fires. Not if it tests them, or stores others."""
+    after, whole = "TRIGGER t AFTER DELETE ON {0} FOR EACH ROW", "INSERT INTO removed VALUES (to_jsonb(OLD))"
+    seen = [(after, "RAISE NOTICE 'gone %', to_jsonb(OLD)"), ("TRIGGER t BEFORE DELETE ON {0} FOR EACH ROW", "INSERT INTO removed SELECT OLD.id || OLD.note"),
+            ("CONSTRAINT TRIGGER t AFTER DELETE ON {0} INITIALLY DEFERRED FOR EACH ROW", "INSERT INTO removed SELECT ROW(OLD.*)::text")]
+    unseen = [(after, "INSERT INTO removed VALUES (OLD.id)"), (after, "INSERT INTO removed SELECT OLD.id WHERE OLD.note <> ''"),
+              (after, "INSERT INTO removed VALUES (to_jsonb(OLD) - 'note')"), (after, f"IF OLD.note = 'sound' THEN {whole}; END IF"),
+              (after, "INSERT INTO removed SELECT OLD::text WHERE false"), (after + " WHEN (OLD.id > 2)", whole),
+              (after, f"BEGIN {whole}; RAISE 'undone'; EXCEPTION WHEN OTHERS THEN NULL; END")]
+    tables = {f"parts{n}": trigger for n, trigger in enumerate(seen + unseen)}
+    depot, tablet = f.pair("CREATE TABLE removed (note text)", *[
+        f"CREATE TABLE {table} (id int PRIMARY KEY, note text); INSERT INTO {table} VALUES (1, 'sound');"
+        f"CREATE FUNCTION {table}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN OLD; END $$; CREATE {trigger.format(table)} EXECUTE FUNCTION {table}()"
+        for table, (trigger, body) in tables.items()])
+    with connect(depot.port) as conn:
+        conn.execute("BEGIN;" + "".join(f"TABLE {table};" for table in tables) + "INSERT INTO removed VALUES ('copied')")
+        tablet.run([f"UPDATE {table} SET note = 'cracked'; INSERT INTO {table} VALUES (2, 'new')" for table in tables])
+        f.sync()
+        conn.execute("".join(f"DELETE FROM {table};" for table in tables) + "COMMIT")
+    counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
+    f.expect(counts == dict.fromkeys([*tables][len(seen):], 2), f"listed-unless-seen: {counts}")
 
 
 @contextmanager

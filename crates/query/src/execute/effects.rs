@@ -4,7 +4,7 @@
 //! order: referential actions (which are writes too, and may set off more), checks, AFTER triggers for each row, and
 //! AFTER triggers for the statement.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -30,6 +30,8 @@ pub struct Effects {
     sequence: Vec<usize>,
     /// For each of those rows and each of its AFTER triggers, whether the WHEN condition held as the row was written.
     conditions_held: Vec<bool>,
+    /// The [`Firing::deleted`] of those rows that have one, by their places in `sequence`.
+    deleted: BTreeMap<usize, LockedRow>,
     actions: VecDeque<Orphans>,
     /// The rows that the statement itself updated or deleted. They move to the set only when one is looked for.
     changed: (Vec<RowId>, BTreeSet<RowId>),
@@ -77,6 +79,7 @@ impl Writer {
                 new: None,
                 old_table: &[],
                 new_table: &[],
+                deleted: None,
             })
         })
     }
@@ -89,10 +92,17 @@ impl Writer {
     pub fn before(
         &self,
         host: &dyn Host,
-        old: Option<&[Value]>,
+        old: Option<&LockedRow>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        self.intercept(host, Timing::Before, old, new)
+        let deleted = old.filter(|row| self.may_show_late_write(host, row));
+        let old = old.map(|row| &row.values[..]);
+        self.intercept(host, Timing::Before, old, deleted, new)
+    }
+
+    /// Whether this row is to be the [`Firing::deleted`] of its triggers.
+    fn may_show_late_write(&self, host: &dyn Host, row: &LockedRow) -> bool {
+        self.event == Event::Delete && host.transaction().may_have_unseen_write(row)
     }
 
     /// As [`Self::before`], for the triggers that stand in for a write to a view.
@@ -102,7 +112,7 @@ impl Writer {
         old: Option<&[Value]>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
-        self.intercept(host, Timing::InsteadOf, old, new)
+        self.intercept(host, Timing::InsteadOf, old, None, new)
     }
 
     fn intercept(
@@ -110,6 +120,7 @@ impl Writer {
         host: &dyn Host,
         timing: Timing,
         old: Option<&[Value]>,
+        deleted: Option<&LockedRow>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
         for firing in self.firings(timing, true) {
@@ -125,6 +136,7 @@ impl Writer {
             match host.fire_trigger(Firing {
                 old,
                 new: has_new.then_some(new),
+                deleted,
                 ..firing
             })? {
                 Some(row) if has_new => *new = row,
@@ -154,6 +166,7 @@ impl Effects {
             written: Vec::new(),
             sequence: Vec::new(),
             conditions_held: Vec::new(),
+            deleted: BTreeMap::new(),
             actions: VecDeque::new(),
             changed: Default::default(),
             reservation: memory.reserve(),
@@ -282,6 +295,11 @@ impl Effects {
         }
         host.transaction().delete(writer.table()?, old)?;
         self.find_orphans(host, writer, old, None)?;
+        if writer.keeps_rows() && writer.may_show_late_write(host, old) {
+            self.reservation
+                .grow(size_of::<LockedRow>() + size_of_row(&old.values))?;
+            self.deleted.insert(self.sequence.len(), old.clone());
+        }
         self.note(host, writer, &old.values, &[]).map(|()| true)
     }
 
@@ -296,7 +314,7 @@ impl Effects {
         host.check_may_change(writer.table()?, old)?;
         if writer.has_before_triggers() {
             let (transaction, before) = (host.transaction(), host.transaction().snapshot());
-            if !writer.before(host, Some(&old.values), new)? {
+            if !writer.before(host, Some(old), new)? {
                 return Ok(false);
             }
             if let Locked::WrittenHere = transaction.lock_row(
@@ -528,7 +546,7 @@ impl Effects {
         host.transaction().check_constraints(self.checks)?;
         let mut fired = vec![0; self.writers.len()];
         let mut conditions_held = self.conditions_held.into_iter();
-        for number in self.sequence {
+        for (place, number) in self.sequence.into_iter().enumerate() {
             let [old_table, new_table] = &self.written[number];
             let [old, new] =
                 [old_table, new_table].map(|rows| rows.get(fired[number]).map(Vec::as_slice));
@@ -541,6 +559,7 @@ impl Effects {
                     new,
                     old_table,
                     new_table,
+                    deleted: self.deleted.get(&place),
                     ..firing
                 })?;
             }

@@ -396,6 +396,7 @@ impl Runner {
                     new: None,
                     old_table: &[],
                     new_table: &[],
+                    deleted: None,
                 };
                 self.fire_as(firing, "TRUNCATE")?;
             }
