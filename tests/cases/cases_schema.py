@@ -1779,7 +1779,7 @@ def report_replaces_a_copy_of_some_rows(f):
     drop_after_two_copies(f, "SELECT * FROM readings WHERE id <= 150", ["CREATE TABLE report AS SELECT min(id), avg(mm) FROM readings"])
 
 
-REBUILD = "CREATE TABLE {0}_new (LIKE {0} INCLUDING ALL); INSERT INTO {0}_new TABLE {0}"
+COPY_WITH_KEY = "CREATE TABLE {0}_new (LIKE {0} INCLUDING ALL); INSERT INTO {0}_new TABLE {0}"
 BACK_UP = "CREATE TABLE {0}_spare AS TABLE {0}"
 
 
@@ -1789,7 +1789,7 @@ def later_copy_elsewhere_hides_what_the_first_missed(f):
     and where the second half of a split looks at the first half's column."""
     drop, drop_column = "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
     fill = "ALTER TABLE {{0}} ADD {0} int; UPDATE {{0}} SET {0} = mm".format
-    expect_all_listed(f, [("CREATE TABLE {0}_new AS TABLE {0}", f"{BACK_UP}; COMMIT; {drop}"), (REBUILD, f"{BACK_UP}; {drop}"),
+    expect_all_listed(f, [("CREATE TABLE {0}_new AS TABLE {0}", f"{BACK_UP}; COMMIT; {drop}"), (COPY_WITH_KEY, f"{BACK_UP}; {drop}"),
                           ("CREATE TABLE {0}_new AS SELECT * FROM {0} WHERE id < 150", f"{BACK_UP}; COMMIT; {drop}"),
                           (fill("depth"), f"{BACK_UP}; {drop_column}"), (fill("depth"), f"{fill('spare')}; COMMIT; {drop_column}"),
                           (BACK_UP + "; CREATE TABLE {0}_new AS TABLE {0}_spare; DROP TABLE {0}_spare", drop),
@@ -1801,9 +1801,9 @@ def later_copy_elsewhere_hides_what_the_first_missed(f):
 def migration_supersedes_an_earlier_backup(f):
     """An update arrives after a backup or a report, and before the migration's copy. It lives on, and is not listed."""
     drop, report = "DROP TABLE {0}", "INSERT INTO other SELECT id, mm FROM {0} WHERE id < 150"
-    steps = [(BACK_UP, "CREATE TABLE {0}_new AS TABLE {0}; " + drop), (BACK_UP, f"{REBUILD}; COMMIT; {drop}"), (report, f"{REBUILD}; COMMIT; {drop}"),
+    steps = [(BACK_UP, "CREATE TABLE {0}_new AS TABLE {0}; " + drop), (BACK_UP, f"{COPY_WITH_KEY}; COMMIT; {drop}"), (report, f"{COPY_WITH_KEY}; COMMIT; {drop}"),
              (BACK_UP + "; DROP TABLE {0}_spare", "CREATE TABLE {0}_new AS TABLE {0}; COMMIT; " + drop),
-             (REBUILD, "TRUNCATE {0}_new; INSERT INTO {0}_new TABLE {0}; COMMIT; " + drop),
+             (COPY_WITH_KEY, "TRUNCATE {0}_new; INSERT INTO {0}_new TABLE {0}; COMMIT; " + drop),
              (BACK_UP, "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm; COMMIT; ALTER TABLE {0} DROP mm")]
     f.expect(not (wrong := listed_after(f, [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)])), f"listed-unless-seen: after {wrong}")
 
