@@ -17,5 +17,10 @@ An update that arrives during such a transaction is listed unless a second query
 that `DELETE ... RETURNING` had shown. So a query for primary keys alone does not count, and nor does any query if a DELETE returns more than keys (`delete_after_a_look_up_lists_nothing`).
 A row that `FOR UPDATE` has returned counts as seen up to then.
 
-**What is left.** A client that only reads and deletes, and keeps the copy outside the database, needs `LOCK TABLE`, `FOR UPDATE` or `DELETE ... RETURNING`, as in PostgreSQL.
-The node gets the same statements from a client that looks at rows and then deletes them, whose DELETE must list nothing. The open case is `delete_destroys_what_an_export_missed`.
+**An export** was still unprotected: a client that only reads and deletes, and keeps the copy in a file. The transaction no longer needs to have written anything, and a query with `FOR UPDATE` counts too,
+for the rows that it did not lock. So within a transaction the rule has no exception: after a query of a table's values, a DELETE erases only what was there then, or has been shown since.
+The tests are `delete_destroys_what_an_export_missed` and the case after it. It costs an entry where a client looks at some rows and then deletes others that a peer has written meanwhile. Nobody there has seen that write.
+
+**What is left, and has no fix.** Two transactions, `SELECT * FROM readings` and later `DELETE FROM readings`, with a tablet's write between them. If the first was an export, the write must be listed. If it was
+a screen that someone opened an hour ago, the write came before the DELETE began, and must not be. The node gets the same statements, and a pooled session has always queried before. PostgreSQL loses such a write too.
+The open case is `delete_destroys_what_an_earlier_transactions_export_missed`.

@@ -1944,11 +1944,44 @@ def drop_destroys_what_a_function_or_a_using_missed(f):
     expect_all_listed(f, [(function + "; SELECT copy_{0}()", "DROP TABLE {}"), ("ALTER TABLE {} ALTER day TYPE bigint USING mm", "ALTER TABLE {} DROP mm")])
 
 
-@expected_failure
 @case("loss", "SCHEMA-28")
 def delete_destroys_what_an_export_missed(f):
     """One transaction reads a table with no lock, for a file, and deletes its rows. What a tablet delivers in between must be kept or listed."""
     expect_kept(f, merged_during(f, ["BEGIN", "TABLE readings"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
+
+
+@case("loss", "SCHEMA-28")
+def delete_destroys_what_any_kind_of_export_missed(f):
+    """The same for COPY, a cursor and a function, and for FOR UPDATE, which cannot lock a row that is yet to come. A second export misses nothing."""
+    exports = ["COPY {} TO STDOUT", "DECLARE c CURSOR FOR TABLE {}; FETCH ALL c; CLOSE c", "SELECT json_agg(r) FROM {} r", "SELECT * FROM {} FOR UPDATE",
+               "DO $$ BEGIN RAISE NOTICE '%', (SELECT mm FROM {}); END $$"]
+    again = ["TABLE {}", "LOCK {0}; TABLE {0}", "COPY {} TO STDOUT"]
+    steps = [(export, "SELECT 1") for export in exports] + [("TABLE {}", export) for export in again]
+    tables = [f"readings{n}" for n in range(len(steps))]
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} AS SELECT 1 AS id, 10 AS mm" for table in tables])
+
+    def run(conn, sql):
+        if not sql.startswith("COPY"):
+            return conn.execute(sql)
+        with conn.cursor().copy(sql) as copy:
+            return [*copy]
+    for table, (before, after) in zip(tables, steps):
+        with connect(depot.port) as conn:
+            conn.execute("BEGIN")
+            run(conn, before.format(table))
+            tablet.rows(f"INSERT INTO {table} VALUES (2, 7001); UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            run(conn, after.format(table))
+            conn.execute(f"DELETE FROM {table}; COMMIT")
+    counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
+    f.expect(counts == dict.fromkeys(tables[:len(exports)], 2), f"listed-unless-seen: {counts}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-28")
+def delete_destroys_what_an_earlier_transactions_export_missed(f):
+    """The same where the export and the DELETE are two transactions."""
+    expect_kept(f, merged_during(f, ["TABLE readings", "BEGIN"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
 
 
 @expected_failure

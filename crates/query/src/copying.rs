@@ -239,7 +239,7 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
             let origins = origins_of_result(bound);
             let locks = bound.uses.locks.iter();
             let read = locks.filter(|(table, mode)| {
-                *mode == TableLock::AccessShare && origins.contains(&(*table, *table))
+                *mode <= TableLock::RowShare && origins.contains(&(*table, *table))
             });
             Some(Showing::Queried {
                 tables: read.map(|(table, _)| *table).collect(),
