@@ -11,10 +11,18 @@ broke, before it reached a depot, and the writes were on no node.
 
 **Cost.** While no depot can be reached that way, such a tablet keeps the old scope on its disk. It gets its new scopes meanwhile.
 
-**What is left.** A statement is of heads. A mate with altered software can relay the heads and leave the rows out, and they are then lost when the scope is dropped.
-`the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head` shows it, and is expected to fail. Two fixes were weighed, and neither was built. Both would have
-an honest tablet keep the scope, and its right to write there, until it meets a depot:
+**A second cause.** A statement is of heads. A mate with altered software can relay the heads and leave the rows out, and they were then lost when the scope was dropped.
 
-- To give a scope up only to a depot does so always.
-- To have the statement cover the rows' fingerprints does so whenever anybody has since changed one of those rows. The tablet no longer receives that scope, so
-  it cannot tell a row that was overwritten from one that was left out.
+**Second fix.** A tablet deletes its copy only on the word of a depot, or of a node that may invite and so could make itself one. On a mate's word it hides the scope,
+and hands it over again when it meets such a node. `siding.fingerprint` and seeds leave a hidden scope out.
+`the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head` shows it.
+
+Fingerprints in the statement would not do. The tablet no longer receives the scope, so it cannot tell a row that was overwritten from one that was left out, and
+deletes are in no fingerprint.
+
+**Its cost.** A tablet that only ever calls such a mate keeps the old scope on its disk, and its right to write there does not lapse without `siding.distrust`.
+
+**What is left.** A hidden scope that is given back is dropped on the mate's word, to make way for a new copy. To wait for a depot would leave an honest crew behind
+a regional depot without its region for good (`a_scope_that_was_given_up_through_a_mate_can_be_given_back_through_it`). To show the old copy again would need a
+merge that catches a hidden scope up and forwards all that it has missed, which was not built. The thief gains nothing that it could not do by deleting those rows, since it holds
+their scope. `the_last_writes_in_a_scope_that_is_given_back_outlive_such_a_mate` shows it, and is expected to fail.

@@ -392,10 +392,15 @@ fn reached_depot(call: &Call) -> Result<Value> {
 /// Of what is committed now, whatever the caller's snapshot.
 fn fingerprint(call: &Call) -> Result<Value> {
     let snapshot = runner(call)?.engine().database.store().snapshot();
-    let summary = match call.has(0) {
-        true => snapshot.summary(ScopeId::named(call.text(0)), Dot::MIN..=Dot::MAX),
-        false => snapshot.fingerprint(),
+    let mut scopes = match call.has(0) {
+        true => vec![ScopeId::named(call.text(0))],
+        false => Vec::from_iter(snapshot.scopes().map_err(from_store)?),
     };
+    scopes.retain(|scope| !snapshot.hidden_scopes().contains(scope));
+    let summary: siding_store::Result<siding_store::Fingerprint> = scopes
+        .into_iter()
+        .map(|scope| snapshot.summary(scope, Dot::MIN..=Dot::MAX))
+        .sum();
     summary
         .map(|summary| format!("{:032x}-{}", summary.sum, summary.count).into())
         .map_err(from_store)

@@ -29,6 +29,12 @@ pub trait Authority: Send + Sync {
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
+    /// Whether that word is good enough for this node to delete its own copy. If not, it only hides
+    /// the scope, until it meets a peer whose word is.
+    fn is_trusted(&self, peer: &NodeId) -> bool {
+        self.may_take_over(peer)
+    }
+
     /// Whether this peer is mending, and may yet go back to its damaged database. It would then
     /// forget what it has applied, so nothing counts as delivered to it.
     fn may_go_back(&self, _peer: &NodeId) -> bool {

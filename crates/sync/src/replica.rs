@@ -75,7 +75,7 @@ pub(crate) struct Schedule {
     /// Scopes that cannot be handed over yet, and are to be hidden.
     pub to_hide: BTreeSet<ScopeId>,
     /// When that may next be done. It fails on a full disk, and must not be tried without a pause.
-    hide_after: Option<Instant>,
+    pub hide_after: Option<Instant>,
     /// How far the latest hand-over has come.
     pub bookmark: Option<Bookmark>,
     /// The sequence of the last snapshot that the transfers were judged by.

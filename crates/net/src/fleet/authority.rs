@@ -190,6 +190,13 @@ impl siding_sync::Authority for Authority {
             .is_some_and(|own| !self.store.has_unsynced_outside(&own.read, &is_safe))
     }
 
+    /// A depot's statement is of heads, which a stolen mate can relay without their rows. A node that may
+    /// invite is trusted as a depot is, since altered software could make it one.
+    fn is_trusted(&self, peer: &NodeId) -> bool {
+        self.member(*peer)
+            .is_some_and(|member| member.holdings == ScopeSet::Everything || member.rights.members)
+    }
+
     fn may_go_back(&self, peer: &NodeId) -> bool {
         self.mending.lock().contains(peer)
     }

@@ -105,6 +105,22 @@ impl Node {
         writable.union(self.store.snapshot().holdings()) != *writable
     }
 
+    /// Whether a hidden scope is more than a spare copy: it has been given back, or no depot has signed for
+    /// this node's commits there.
+    fn has_scopes_to_deliver(&self) -> bool {
+        let snapshot = self.store.snapshot();
+        let hidden = snapshot.hidden_scopes();
+        if hidden.is_empty() {
+            return false;
+        }
+        let own = self.authority.member(self.id);
+        let is_depot = |node| self.holds_everything(node);
+        own.is_none_or(|own| hidden.iter().any(|scope| own.holdings.contains(*scope)))
+            || self
+                .store
+                .has_unsynced_outside(&snapshot.shown_scopes(), &is_depot)
+    }
+
     /// Says what `receiver` waits for before it shows a batch of `sender`'s, and what to do.
     fn explain_hold(
         &self,
@@ -251,7 +267,7 @@ impl Node {
             Some(error) => Some(error.to_string()),
             None => status.over_peers_quota.then(|| OVER_QUOTA.to_owned()),
         };
-        let is_hiding = !self.store.snapshot().hidden_scopes().is_empty();
+        let is_hiding = self.has_scopes_to_deliver();
         let pause = self.dialling.is_paused().then(|| PAUSED.to_owned());
         let [sending, receiving] = live
             .map(|connection| connection.paces.transfers())

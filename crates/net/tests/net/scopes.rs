@@ -6,7 +6,7 @@ use siding_fleet::Link;
 use siding_members::Scopes;
 use siding_store::{Publication, VersionVector};
 
-use crate::node::{Node, eventually, scope, write};
+use crate::node::{Node, eventually, row, scope, write};
 
 #[test]
 fn a_tablet_that_is_moved_to_another_region_first_delivers_its_last_writes() {
@@ -131,9 +131,7 @@ fn a_tablet_gives_a_scope_up_through_a_mate_once_a_depot_has_its_last_writes() {
 
 /// Two honest mates play one thief. One takes the rows and never delivers them. The other carries the
 /// depot's statement, for which the depot has been given the head alone.
-#[test]
-#[should_panic(expected = "the last write is on no node")] // Open bug: SEC-43
-fn the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head() {
+fn tablet_that_has_given_a_scope_up_to_a_thief() -> (Node, Node, [Node; 2]) {
     let depot = Node::founder();
     depot.put(2, "4", "new region");
     let relay = depot.tablet("relay", &["4"]).listening().ready();
@@ -157,12 +155,60 @@ fn the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head() {
     let mates = [relay.address(), taker.address()];
     let tablet = tablet.stop().peers(&mates).ready();
     eventually("the tablet has given the scope up", || {
-        !tablet.store.snapshot().holdings().contains(lane.0)
+        !tablet.store.snapshot().shown_scopes().contains(lane.0)
     });
-    drop(taker);
+    (depot, tablet, [relay, taker])
+}
+
+#[test]
+fn the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head() {
+    let (depot, tablet, thief) = tablet_that_has_given_a_scope_up_to_a_thief();
+    drop(thief);
     let tablet = tablet.stop().peers(&[depot.address()]).ready();
     tablet.sync();
     assert!(depot.has(3), "the last write is on no node");
+    eventually("the tablet has deleted its copy", || {
+        !tablet.store.snapshot().holdings().contains(scope("3"))
+    });
+}
+
+/// This taker sends the row back with the new copy of the scope, but a thief need not.
+#[test]
+#[should_panic(expected = "was only on the mate")] // Open bug: SEC-43
+fn the_last_writes_in_a_scope_that_is_given_back_outlive_such_a_mate() {
+    let (depot, tablet, _thief) = tablet_that_has_given_a_scope_up_to_a_thief();
+    let membership = depot.network.membership();
+    membership
+        .set_scopes("tablet", &Scopes::only(["3", "4"]))
+        .unwrap();
+    eventually("the tablet shows the scope again", || tablet.has(3));
+    let snapshot = tablet.store.snapshot();
+    let writer = snapshot.document(row(3, "3")).unwrap().cells()[0]
+        .place
+        .writer;
+    let was_dropped = !snapshot.dropped_heads(writer).unwrap().is_empty();
+    assert!(
+        depot.has(3) || !was_dropped,
+        "the last write was only on the mate"
+    );
+}
+
+#[test]
+fn a_scope_that_was_given_up_through_a_mate_can_be_given_back_through_it() {
+    let (depot, uplink, _mate, tablet) = tablet_that_is_moved_behind_a_mate();
+    uplink.heal();
+    eventually("the tablet has given the scope up", || !tablet.has(3));
+    tablet.sync();
+    assert_eq!(tablet.peer().last_error, None);
+    depot.put(5, "3", "written meanwhile");
+    let membership = depot.network.membership();
+    membership
+        .set_scopes("tablet", &Scopes::only(["3"]))
+        .unwrap();
+    eventually("the tablet is back in its first region", || {
+        tablet.has(3) && tablet.has(5) && !tablet.has(2)
+    });
+    tablet.sync();
 }
 
 #[test]

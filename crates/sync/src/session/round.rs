@@ -5,7 +5,7 @@
 //! Nothing carries over but what is staged, so a new round on an old connection is no different
 //! from a new connection.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -45,8 +45,11 @@ pub(crate) struct Permissions {
     pub peer_reads: ScopeSet,
     /// The scopes that both nodes have the right to, even if one of them does not fetch them now.
     shared: ScopeSet,
-    /// Whether this node holds more than it is to, and may give it to this peer.
+    /// The scopes that are not to be handed over to this peer.
+    keep: ScopeSet,
+    /// Whether this node holds more than those, and may give it to this peer.
     may_hand_over: bool,
+    is_peer_trusted: bool,
     /// When this ends, a new round finds out what the peer has for good.
     peer_may_go_back: bool,
 }
@@ -63,6 +66,8 @@ impl Permissions {
         let snapshot = store.snapshot();
         // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
         let hidden = snapshot.hidden_scopes();
+        let still_lost = hidden.iter().copied().filter(|it| !ours.read.contains(*it));
+        let still_lost = ScopeSet::only(still_lost);
         if !hidden.is_empty() {
             ours.read = match &ours.read {
                 ScopeSet::Only(scopes) => ScopeSet::only(scopes.difference(hidden).copied()),
@@ -74,14 +79,22 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
+        let is_peer_trusted = authority.is_trusted(peer);
+        let keep = if is_peer_trusted {
+            ours.read.clone()
+        } else {
+            ours.read.union(&still_lost)
+        };
         let may_hand_over =
-            !is_within(&involved, &ours.read) && authority.may_take_over(peer) && !peer_may_go_back;
+            !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
         Ok(Self {
             scopes,
             reads: ours.read,
             peer_reads: theirs.read,
             shared,
+            keep,
             may_hand_over,
+            is_peer_trusted,
             peer_may_go_back,
         })
     }
@@ -408,7 +421,7 @@ impl Round {
                 self.hand_over = HandOver::plan(
                     &opening.compared,
                     &opening.scopes,
-                    &permissions.reads,
+                    &permissions.keep,
                     *peer,
                     bookmark,
                 )?;
@@ -592,7 +605,8 @@ impl Round {
     }
 
     /// Goes on with handing over the scopes that this node is no longer to hold, and has the
-    /// replica give them up once this peer has all of them.
+    /// replica give them up once this peer has all of them. On the word of a peer that is not trusted
+    /// they are only hidden, unless they have been given back and must make way for a new copy.
     pub(crate) fn hand_over(&mut self) -> Result<Option<Body>> {
         let is_applied = self
             .sender
@@ -606,11 +620,23 @@ impl Round {
         if !is_complete {
             return hand_over.next_inventory();
         }
-        replica.schedule.lock().scope_drop = Some(ScopeDrop {
-            peer: self.setting.peer,
-            keep: hand_over.keep.clone(),
-            delivered: hand_over.delivered.clone(),
-        });
+        let mut to_hide = BTreeSet::new();
+        if !self.setting.permissions.is_peer_trusted
+            && let ScopeSet::Only(shown) = hand_over.delivered.shown_scopes()
+        {
+            to_hide.extend(shown.into_iter().filter(|it| !hand_over.keep.contains(*it)));
+        }
+        if to_hide.is_empty() {
+            replica.schedule.lock().scope_drop = Some(ScopeDrop {
+                peer: self.setting.peer,
+                keep: hand_over.keep.clone(),
+                delivered: hand_over.delivered.clone(),
+            });
+        } else {
+            // Nothing would look again at the end of a pause, and this round waits for the hiding.
+            replica.schedule.lock().hide_after = None;
+            replica.hide_scopes(to_hide);
+        }
         self.hand_over = None;
         (replica.wake)();
         self.has_handed_over = true;
@@ -648,7 +674,7 @@ impl Round {
         replica.hide_scopes(lost);
     }
 
-    /// It stays so until dropping the scopes ends the round.
+    /// It stays so until dropping or hiding the scopes ends the round.
     pub(crate) fn is_handing_over(&self) -> bool {
         self.hand_over.is_some() || self.has_handed_over
     }
