@@ -11,5 +11,6 @@ that had heard of it would be refused.
 
 **Cost.** The disk format and the protocol change: the list is table 12, not 24, and each cell has a signature.
 
-**What is left.** Every node has the list, so altered software can read the row id, hash and length of a lost attachment in any scope, though nothing of its row.
-An entry would have to follow its row between scopes. That has not been tried. `it_cannot_read_a_lost_attachments_entry_of_another_scope` shows it, and is expected to fail.
+**It could also read them.** Every node has the list, and an entry held the row id, hash and length of its attachment. Now it has only its name, which is a hash of those. A node
+finds the attachment in an index of the names of those that its own rows refer to. That costs one more key on disk for each large value.
+`it_cannot_read_a_lost_attachments_entry_of_another_scope` shows it. Entries that an earlier version wrote keep what they had.

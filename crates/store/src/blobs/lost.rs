@@ -1,8 +1,10 @@
 //! The list of blobs that the fleet has lost. It is rows like any others, so every node has the same.
 //!
 //! ```text
-//! row: named after the blob     BLOB: its id     IS_LOST: 0 or 1
+//! row: named after the blob     IS_LOST: 0 or 1
 //! ```
+//!
+//! The name is a hash. Only a node that has the blob's row can tell which blob is meant.
 //!
 //! A blob that has been found is listed again only if it has been written again since, or every
 //! depot says that it lacks it. So two nodes that cannot reach each other do not take turns at
@@ -15,11 +17,10 @@ use super::BlobId;
 use crate::{Cell, ColumnId, Location, Result, RowId, RowKey, Snapshot, Store, TableId, Version};
 
 const LOST_BLOBS: TableId = TableId::LOST_BLOBS;
-const BLOB: ColumnId = ColumnId::FIRST_USER;
 const IS_LOST: ColumnId = ColumnId(ColumnId::FIRST_USER.0 + 1);
 
 fn row_of(id: BlobId) -> RowKey {
-    RowKey::new(LOST_BLOBS, RowId::named(&[b"lost", &id.to_bytes()]))
+    RowKey::new(LOST_BLOBS, id.name())
 }
 
 impl Snapshot {
@@ -28,13 +29,8 @@ impl Snapshot {
         let mut losses = Vec::new();
         for row in self.rows(LOST_BLOBS).documents() {
             let (key, document) = row?;
-            // An entry under another name is forged, and nobody could take it back.
-            if let Some(id) = document.value(BLOB).and_then(BlobId::from_bytes)
-                && key.row == row_of(id).row
-                && document.value(IS_LOST) == Some(&[1])
-                && self.refers_to(&id)?
-            {
-                losses.push(id);
+            if document.value(IS_LOST) == Some(&[1]) {
+                losses.extend(self.blob_named(key.row)?);
             }
         }
         Ok(losses)
@@ -83,8 +79,7 @@ impl Store {
                 Some(found) => is_denied_by_all || snapshot.shown_write(id)? > Some(found.version),
             };
             if is_due {
-                let values = [(BLOB, &id.to_bytes()[..]), (IS_LOST, &[1])];
-                write_set.update(key, &seen, Location::GLOBAL, values)?;
+                write_set.update(key, &seen, Location::GLOBAL, [(IS_LOST, [1])])?;
             }
         }
         self.commit(write_set).map(drop)

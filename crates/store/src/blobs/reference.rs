@@ -16,7 +16,9 @@ use smallvec::SmallVec;
 
 use crate::bytes::Reader;
 use crate::rocks::keys::{self, Sink};
-use crate::{Cell, CellValue, Direction, Document, Error, Result, RowKey, Snapshot, TableId};
+use crate::{
+    Cell, CellValue, Direction, Document, Error, Result, RowId, RowKey, Snapshot, TableId,
+};
 
 const ATTACHMENT: u8 = 27;
 const ORDINARY: u8 = 28;
@@ -127,9 +129,18 @@ impl BlobId {
         reader.is_empty().then_some(id)
     }
 
+    /// A hash of the id, which tells nothing to a node that lacks the row.
+    pub(crate) fn name(&self) -> RowId {
+        RowId::named(&[b"lost", &self.to_bytes()])
+    }
+
     fn index_key(&self) -> [u8; 1 + Self::LEN] {
         keys::join(keys::BLOB, &[&self.to_bytes()])
     }
+}
+
+fn name_key(name: RowId) -> [u8; 1 + keys::ROW_ID_LEN] {
+    keys::join(keys::BLOB_NAME, &[&name.0.to_be_bytes()])
 }
 
 /// The name of the blob's file: the table and row in hexadecimal, the hash, and the length.
@@ -155,7 +166,7 @@ impl FromStr for BlobId {
         let (hash, length) = rest.split_once('-').ok_or(())?;
         let (table, row) = key.split_at_checked(8).ok_or(())?;
         let table = TableId(u32::from_str_radix(table, 16).map_err(drop)?);
-        let row = crate::RowId(u128::from_str_radix(row, 16).map_err(drop)?);
+        let row = RowId(u128::from_str_radix(row, 16).map_err(drop)?);
         Ok(Self {
             row: RowKey::new(table, row),
             hash: *blake3::Hash::from_hex(hash).map_err(drop)?.as_bytes(),
@@ -252,11 +263,13 @@ pub(crate) fn derive_references(key: RowKey, old: &Document, new: &Document, sin
     for (id, _) in &old {
         if new.iter().all(|(kept, _)| kept != id) {
             sink.delete(&id.index_key());
+            sink.delete(&name_key(id.name()));
         }
     }
     for reference @ (id, is_attachment) in &new {
         if !old.contains(reference) {
             sink.put(&id.index_key(), &[u8::from(*is_attachment)]);
+            sink.put(&name_key(id.name()), &id.to_bytes());
         }
     }
 }
@@ -278,6 +291,13 @@ impl Snapshot {
             let id = BlobId::from_bytes(key).ok_or_else(|| Error::damaged("a blob's name"))?;
             Ok((id, value == [1]))
         })
+    }
+
+    /// The one of [`Snapshot::blobs`] that has this [name](BlobId::name).
+    pub(crate) fn blob_named(&self, name: RowId) -> Result<Option<BlobId>> {
+        let decode =
+            |id: &[u8]| BlobId::from_bytes(id).ok_or_else(|| Error::damaged("a blob's name"));
+        self.read(&name_key(name), decode)?.transpose()
     }
 
     /// Whether [`Snapshot::blobs`] has this one.

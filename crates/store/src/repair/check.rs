@@ -35,6 +35,9 @@ impl Disagreement {
     /// The row concerned, where the store can tell.
     pub fn row(&self) -> Option<RowKey> {
         match self.key[0] {
+            keys::BLOB_NAME => {
+                Some(BlobId::from_bytes(self.expected.as_ref().or(self.stored.as_ref())?)?.row)
+            }
             keys::BLOB => Some(BlobId::from_bytes(&self.key[1..])?.row),
             keys::ITEM => row_key(self.expected.as_ref().or(self.stored.as_ref())?).ok(),
             keys::CHILD => keys::split_child(&self.key).map(|(_, child)| child),
@@ -47,7 +50,7 @@ impl Disagreement {
 impl std::fmt::Display for Disagreement {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let subject = match self.key[0] {
-            keys::BLOB => "an entry in the list of large values",
+            keys::BLOB_NAME | keys::BLOB => "an entry in the list of large values",
             keys::ENTRY => "an index entry",
             keys::ITEM => "an entry in the sync order",
             keys::TOMBSTONE => "an entry in the list of tombstones",
@@ -122,6 +125,7 @@ fn compare(
     let mut staged = derive_everything(shared, snapshot)?;
     let runs = staged.take_unwritten(shared, false)?;
     for space in [
+        keys::BLOB_NAME,
         keys::BLOB,
         keys::CHILD,
         keys::ENTRY,

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! key                                   value
+//! a | name                              blob's id      the same blobs as below, by a hash of their ids
 //! b | table | row | hash | length       is attachment  the blobs that cells refer to
 //! c | see `child`                       -              the rows that take their scope from a row; packed
 //! d | table | row                       document       visible rows that are loose
@@ -29,6 +30,7 @@
 use crate::bytes::Reader;
 use crate::{Document, Dot, RowId, RowKey, ScopeId, TableId, WriterId};
 
+pub(crate) const BLOB_NAME: u8 = b'a';
 pub(crate) const BLOB: u8 = b'b';
 pub(crate) const CHILD: u8 = b'c';
 pub(crate) const DOCUMENT: u8 = b'd';
