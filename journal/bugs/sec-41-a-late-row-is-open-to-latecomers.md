@@ -1,15 +1,16 @@
-# SEC-41: a row that reached a depot after its table was scoped is open to later tablets (open)
+# SEC-41: a row that reached a depot after its table was scoped was open to later tablets
 
-**How it shows.** A node that has not heard of a table's rule inserts a row, and a depot moves it to its scope when it arrives. A tablet that joins afterwards, with
-altered software, can take that row into its own scope, as in SEC-11.
+**How it showed.** A node that had not heard of a table's rule inserted a row, and a depot moved it to its scope when it arrived. A tablet that joined afterwards, with
+altered software, could take that row into its own scope, as in SEC-11.
 
-**Cause.** An admission names the transactions that changed a rule, and this row left the global scope with another.
+**Cause.** An admission named the transactions that changed a rule, and this row left the global scope with another.
 
-**Why it is open.** No fix has been tried. A tablet that knew the rule may still have had such a row before it was moved, so its edit must count. An admission
-would have to name every such move, or every depot's heads, and each of thousands of tablets has one on every node.
+**Fix.** An admission also names each writer that has taken a row out of the global scope, with the time up to which the admitter has that writer's transactions. The time
+comes from the writer's signed head, so a thief cannot raise it and have an honest tablet refused. An index finds those writers (`store/src/crdt/departure.rs`).
 
-Two other ways were weighed, and not built. Each such move could leave a marker in the table's definition, as a change of the rule does, but upkeep would then change
-the schema, which tablets may not, and admissions would grow without end. Or the clocks could say who joined after the move, but a later time does not show that
-the admitter had heard of it, so an honest tablet would be refused.
+**Tests.** `a_latecomer_cannot_fetch_a_row_that_reached_the_depot_after_the_rule`, and for the honest side `a_late_edit_counts_from_a_tablet_that_joined_before_the_row_was_moved`.
 
-**Test.** `a_latecomer_cannot_fetch_a_row_that_reached_the_depot_after_the_rule`, which is expected to fail.
+**Cost.** One more key on disk for each row that has left the global scope, and about 18 bytes in an admission for each such writer. The admission's format changes.
+
+**What is left.** Two rare kinds of row are as open as before, and are counted with SEC-19. A child that a merge drags out of the global scope keeps its own version, which does not
+say when it left. That takes a table with a scope parent whose own table was still unscoped. And an admission names only 256 writers of tablets, or a thief could swell all of them.

@@ -1,5 +1,6 @@
 //! The replicated data types: ids, clocks, documents, version vectors, fingerprints and signatures.
 
+pub(crate) mod departure;
 pub(crate) mod document;
 pub(crate) mod dot_set;
 pub(crate) mod fingerprint;

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Version};
+use siding_store::{Ceiling, Departure, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,8 +124,8 @@ pub trait Review: Send + Sync {
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
 
-    /// Whether `node` has never had the rows that `transaction` took out of the global scope.
-    fn has_joined_after(&self, _node: NodeId, _transaction: Version) -> bool {
+    /// Whether `node` has never had the rows that left the global scope in this way.
+    fn has_joined_after(&self, _node: NodeId, _departure: Departure) -> bool {
         false
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Credential, Member, Review, Roster};
 use siding_store::{
-    Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store, Version,
+    Departure, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
 };
 use siding_sync::Rights;
 
@@ -419,8 +419,8 @@ impl siding_sync::Review for Verdicts {
         self.ask(|review| review.check_writer(node, scope))
     }
 
-    fn has_joined_after(&self, node: NodeId, transaction: Version) -> bool {
-        self.ask(|review| review.roster().has_joined_after(node, transaction))
+    fn has_joined_after(&self, node: NodeId, departure: Departure) -> bool {
+        self.ask(|review| review.roster().has_joined_after(node, departure))
             .unwrap_or(true)
     }
 

@@ -276,7 +276,7 @@ fn is_location_in(cell: &Cell, scope: ScopeId) -> bool {
     Location::decode(&cell.value).is_some_and(|location| location.scope == scope)
 }
 
-fn is_drag(cell: &Cell) -> bool {
+pub(crate) fn is_drag(cell: &Cell) -> bool {
     cell.column.is_location() && cell.value.len() > RowKey::LEN + RANK_STEP_LEN
 }
 

@@ -28,8 +28,8 @@ use smallvec::SmallVec;
 use crate::bytes::Reader;
 use crate::crdt::ids::digest;
 use crate::{
-    Cell, CellValue, ColumnId, Document, Dot, FleetId, HybridTimestamp, Location, NodeId, NodeKey,
-    Result, RowKey, ScopeId, ScopeSet, Signature, TableId, Version, WriterId,
+    Cell, CellValue, ColumnId, Departure, Document, Dot, FleetId, HybridTimestamp, Location,
+    NodeId, NodeKey, Result, RowKey, ScopeId, ScopeSet, Signature, TableId, Version, WriterId,
 };
 
 const SCOPE_LEN: usize = 8;
@@ -186,14 +186,13 @@ impl Document {
         self.signed_links().find(|link| link.target() == scope)
     }
 
-    /// The transaction that took this row out of the global scope, if it has since lived in none of
+    /// How this row left the global scope, if it has since lived in none of
     /// `scopes`, as far as is known here.
-    pub fn departure_from(&self, scopes: &ScopeSet) -> Option<Version> {
-        let departure = self.cell_in(ScopeId::GLOBAL, ColumnId::RELOCATION)?;
+    pub fn departure_from(&self, scopes: &ScopeSet) -> Option<Departure> {
+        let departure = Departure::of(self)?;
         let is_theirs = |scope: ScopeId| scope != ScopeId::GLOBAL && scopes.contains(scope);
         let has_been_theirs = self.scopes_visited().any(is_theirs);
-        (!has_been_theirs && self.scope() != Some(ScopeId::GLOBAL))
-            .then(|| departure.version.transaction())
+        (!has_been_theirs && self.scope() != Some(ScopeId::GLOBAL)).then_some(departure)
     }
 
     /// The scopes where this row is known to have lived, with repeats.

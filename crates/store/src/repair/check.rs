@@ -41,7 +41,7 @@ impl Disagreement {
             keys::BLOB => Some(BlobId::from_bytes(&self.key[1..])?.row),
             keys::ITEM => row_key(self.expected.as_ref().or(self.stored.as_ref())?).ok(),
             keys::CHILD => keys::split_child(&self.key).map(|(_, child)| child),
-            keys::TOMBSTONE | keys::WANDERER => row_key(&self.key).ok(),
+            keys::DEPARTURE | keys::TOMBSTONE | keys::WANDERER => row_key(&self.key).ok(),
             _ => None,
         }
     }
@@ -129,6 +129,7 @@ fn compare(
         keys::BLOB,
         keys::CHILD,
         keys::ENTRY,
+        keys::DEPARTURE,
         keys::ITEM,
         keys::TOMBSTONE,
         keys::SUMMARY,

@@ -8,6 +8,7 @@
 //! d | table | row                       document       visible rows that are loose
 //! d | table | window                    pack           the other visible rows, many to a key (`packs.rs`)
 //! e | whatever the schema says          the same       index entries
+//! f | writer | table | row              -              rows that left the global scope, by who moved them
 //! g | table | row                       document       graves: rows that were deleted or moved away
 //! h | scope | writer                    head
 //! i | scope | writer | position         table | row    items, in sync order; packed
@@ -35,6 +36,7 @@ pub(crate) const BLOB: u8 = b'b';
 pub(crate) const CHILD: u8 = b'c';
 pub(crate) const DOCUMENT: u8 = b'd';
 pub(crate) const ENTRY: u8 = b'e';
+pub(crate) const DEPARTURE: u8 = b'f';
 pub(crate) const GRAVE: u8 = b'g';
 pub(crate) const HEAD: u8 = b'h';
 pub(crate) const ITEM: u8 = b'i';

@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use siding_store::{
-    Item, Link, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, TableId, Version,
+    Departure, Item, Link, NodeId, RowKey, ScopeId, ScopeSet, Snapshot, Store, TableId,
 };
 
 use crate::authority::{Authority, Review};
@@ -26,8 +26,8 @@ use crate::staging::payload::StagedRows;
 const REFUSAL: &str = "it writes a row of another scope, which was given its scope before this node \
     joined; if its software is not altered, give it that scope for a while with siding.set_scopes";
 
-/// One row, the transaction that took it out of the global scope, and the node that has written it.
-type LateEdit = (RowKey, Version, NodeId);
+/// One row, how it left the global scope, and the node that has written it.
+type LateEdit = (RowKey, Departure, NodeId);
 
 /// One row, a scope that it has come to, and the node on whose word that rests.
 type Stay = (RowKey, ScopeId, NodeId);
