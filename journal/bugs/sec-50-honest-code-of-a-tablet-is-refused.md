@@ -13,6 +13,12 @@ scans is judged before any condition sees it, since an error's text can carry a 
 **Cost.** Limited code reads each scoped row twice, and on one thread. What a client passes to such a function as an argument can be stored in an unscoped table, which
 is no more than SEC-40 allows.
 
-**What is left.** Its trigger still cannot update or delete other rows of a scope that its author lacks, such as a parent's count, since code must not gain the
-right to change other scopes. `trigger_of_a_tablet_updates_a_parent_of_another_scope_on_a_depot` shows that, and is expected to fail. Nor can it store anything after a
-scan that has passed such rows, or use cursors. Written anew on a depot, it can do all of that.
+**A second fix.** Its trigger could still not keep a parent's count. It may now change the parents and the children of the client's row, in that row's scope (`sql/src/relatives.rs`). A trigger that
+such a change fires reaches only the parents that its row had before, so code cannot walk to the rest of the scope or name a row for itself. A BEFORE trigger can still give the client's row
+another parent, and so choose one row for each that the client writes. The cases are `trigger_of_a_tablet_updates_a_parent_of_another_scope_on_a_depot` and
+`trigger_of_a_tablet_changes_only_its_rows_relatives_in_another_scope`.
+
+**What is left, and why.** The trigger cannot change a row that no foreign key joins to its own, such as a region's tally, nor copy its row to an unscoped audit table. A crew's tally and a thief's
+overwriting of a region's rows are the same statement on the same schema, and so are an audit and the theft of SEC-18. One must be refused and the other not, and only a person can tell which it is.
+That is what writing the trigger anew on a depot says. `trigger_of_a_tablet_updates_an_unrelated_row_of_another_scope_on_a_depot` shows it, and is expected to fail. Nor can such code store anything after a
+scan that has passed other scopes' rows, or use cursors.

@@ -767,15 +767,48 @@ def trigger_of_a_tablet_cannot_move_a_row_by_a_generated_scope(f):
     f.expect(state is None, f"honest: it gave {state}")
 
 
-@expected_failure
 @case("stuck", "SEC-50")
 def trigger_of_a_tablet_updates_a_parent_of_another_scope_on_a_depot(f):
-    """Nothing leaves its scope, but the depot cannot tell this from a thief's change of another region's rows."""
+    """Nothing leaves its scope. The parent's trigger may go on to the grandparent, and a parent's may change its children."""
     depot, tablet = schema_change_on_a_tablet(f)
-    depot.run(SCOPED_LOGS)
+    depot.run([*SCOPED_LOGS, "ALTER TABLE remarks ADD id bigint PRIMARY KEY", "CREATE TABLE replies (remark int REFERENCES remarks, note text)",
+               "SELECT siding.set_scope_parent('replies', 'remark')"])
     f.sync(tablet)
-    give_trigger(f, tablet, "AFTER INSERT ON remarks", "UPDATE defects SET note = NEW.note WHERE id = NEW.defect")
-    state = depot.state("INSERT INTO remarks VALUES (2, 'seen')")
+    tablet.run([TRIGGER_FUNCTION % ("reply", "UPDATE remarks SET note = NEW.note WHERE id = NEW.remark"),
+                "CREATE TRIGGER reply AFTER INSERT ON replies FOR EACH ROW EXECUTE FUNCTION reply()",
+                TRIGGER_FUNCTION % ("clear", "DELETE FROM replies WHERE remark = OLD.id; RETURN OLD"),
+                "CREATE TRIGGER clear BEFORE DELETE ON remarks FOR EACH ROW EXECUTE FUNCTION clear()"])
+    give_trigger(f, tablet, "AFTER INSERT OR UPDATE ON remarks", "UPDATE defects SET note = NEW.note WHERE id = NEW.defect")
+    for statement, note in [("INSERT INTO remarks VALUES (2, 'seen', 1)", "seen"), ("INSERT INTO replies VALUES (1, 'done')", "done"), ("DELETE FROM remarks", "done")]:
+        state = depot.state(statement)
+        f.expect(state is None, f"honest: {statement} gave {state}")
+        f.expect(depot.one("SELECT note FROM defects WHERE id = 2") == note, f"parent: {statement} did not reach it")
+
+
+@case("held")
+def trigger_of_a_tablet_changes_only_its_rows_relatives_in_another_scope(f):
+    """Not a stranger in that scope, nor one that it has made a relative, nor a sibling. Nor can it take the parent away."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run([*SCOPED_LOGS, "CREATE INDEX ON remarks (defect)", "INSERT INTO defects VALUES (4, 2, 'stranger')", "INSERT INTO remarks VALUES (2, 'sibling')"])
+    f.sync(tablet)
+    tablet.run([TRIGGER_FUNCTION % ("down", "UPDATE remarks SET note = 'spoilt' WHERE defect = NEW.id"),
+                "CREATE TRIGGER down AFTER UPDATE ON defects FOR EACH ROW WHEN (NEW.note = 'down') EXECUTE FUNCTION down()"])
+    for body in ["DELETE FROM defects WHERE id = 4", "UPDATE defects SET region = 1 WHERE id = 2", "UPDATE defects SET note = 'down' WHERE id = 2",
+                 "IF NEW.defect = 2 THEN INSERT INTO remarks VALUES (4, ''); ELSE UPDATE defects SET note = '' WHERE id = 4; END IF"]:
+        give_trigger(f, tablet, "AFTER INSERT ON remarks", body)
+        state = depot.state("INSERT INTO remarks VALUES (2, 'seen')")
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+
+
+@expected_failure
+@case("stuck", "SEC-50")
+def trigger_of_a_tablet_updates_an_unrelated_row_of_another_scope_on_a_depot(f):
+    """No foreign key joins the tally to the row, so the depot cannot tell this from a thief's change of another region's rows."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE TABLE tallies (region int PRIMARY KEY, count int)", "SELECT siding.set_scope_column('tallies', 'region')", "INSERT INTO tallies VALUES (2, 0)"])
+    f.sync(tablet)
+    give_trigger(f, tablet, "AFTER INSERT ON defects", "UPDATE tallies SET count = count + 1 WHERE region = NEW.region")
+    state = depot.state("INSERT INTO defects VALUES (4, 2, 'new')")
     f.expect(state is None, f"insert: it gave {state}")
 
 

@@ -25,6 +25,7 @@ mod names;
 mod portal;
 mod procedural;
 mod reach;
+mod relatives;
 mod roles;
 mod runner;
 mod settings;

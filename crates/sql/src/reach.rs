@@ -9,7 +9,7 @@
 //!
 //! - Read any row, if it stores nothing and its result is not stored: see [`Course`].
 //! - As the trigger of another scope's row, change that row, and read and insert rows in that scope.
-//!   It then stores nothing anywhere else.
+//!   It may also change that row's [`Relatives`] there. It then stores nothing anywhere else.
 //!
 //! The author is the node that signed the definition. A depot lifts the limits by writing it anew.
 
@@ -26,6 +26,7 @@ use siding_tables::catalog::{
 use siding_tables::{Catalog, LockedRow, Oid, RowId};
 use siding_values::{Call, ExprKind, Result, Value, error};
 
+use crate::relatives::Relatives;
 use crate::runner::Runner;
 
 /// Where the running code may store values, from the least to the most.
@@ -56,6 +57,8 @@ pub struct Grant {
     scopes: ScopeSet,
     /// The scope of the trigger's row, if that is not among them.
     scope_of_row: Option<ScopeId>,
+    /// The rows of that scope that it may change besides.
+    relatives: Relatives,
     /// Whether the trigger's old row has values that its author must not find in the new one.
     has_secrets_of_old_row: bool,
 }
@@ -225,6 +228,7 @@ impl Runner {
                 reach: Reach::ScopesOfAuthor,
                 scopes,
                 scope_of_row: None,
+                relatives: Relatives::default(),
                 has_secrets_of_old_row: false,
             },
         })
@@ -330,6 +334,11 @@ impl Runner {
                 .running_grant()
                 .is_none_or(|outer| outer.is_rows(scope) || outer.may_change(scope));
             (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, scope.filter(|_| is_open));
+            grant.relatives = if self.is_limited() {
+                Relatives::of_row_of_trigger(table, rows)
+            } else {
+                Relatives::of_clients_row(&catalog, table, rows)
+            };
         }
         let moves_to_author =
             matches!(scopes[..], [new, old] if grant.is_authors(new) && !grant.is_authors(old));
@@ -465,8 +474,11 @@ impl Runner {
         let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        let transaction = &self.transaction;
-        if grant.may_change(transaction.scope_of_row(table, Some(row.id), &row.values)?) {
+        let scope = self
+            .transaction
+            .scope_of_row(table, Some(row.id), &row.values)?;
+        let is_relative = grant.is_rows(scope) && grant.relatives.contains(table, &row.values);
+        if grant.may_change(scope) || is_relative {
             return Ok(());
         }
         Err(refusal(format_args!(
