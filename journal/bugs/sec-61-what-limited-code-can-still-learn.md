@@ -1,19 +1,19 @@
-# SEC-61: a tablet's code can still learn other scopes' values in three ways (open)
+# SEC-61: a tablet's code can still learn other scopes' values (partly open)
 
-All need a node with scopes that may change the schema, and a depot's client that sets its code off. That right gives more than this already: see SEC-40.
+All ways need a node with scopes that may change the schema, and a depot's client that sets its code off. That right gives more than this already: see SEC-40.
 
-**A guess.** Its function inserts a row of its own scope, and a unique or foreign key tells it whether another scope has that value. It can try many in one call.
-Honest code catches the same errors, so they were not made fatal as in SEC-56.
+**The random seed: fixed.** A view or a check has no author, and could call `setseed` as a row's value decided. Later code stored what `random()` then gave. Only the session's own functions were
+marked as being in stored SQL. Now the volatile built-in ones are too, and `setseed` is refused there as `setval` is (SEC-52). The cases are `view_of_a_tablet_leaves_a_secret_in_the_random_seed` and
+`check_of_a_tablet_cannot_set_the_random_seed`.
 
-**An error's text.** Its trigger may read any row, and may raise an error. If a depot's own code catches that and logs it in an unscoped table, the value is there.
-To hide the text would break each handler that looks at an honest trigger's message.
+**These stay open.** In each, honest code does the very same, so to refuse the thief is to refuse it too.
 
-**The session's state.** A view or a check has no author, and can call `setseed` or `nextval` as a row's value decides. Later code stores what it finds there.
-To refuse those as in SEC-52 would refuse each default of a `serial` column, since a call is marked only as being in stored SQL.
+| the thief's code | the honest code that is the same |
+| --- | --- |
+| inserts a row of its own scope, and a unique or foreign key tells it whether another scope has that value | inserts a row, and logs the ones that are duplicates. The key is the whole table's by the schema, so the insert must fail. PostgreSQL's row security has this limit too. |
+| raises an error with a value in it, which a depot's own code catches and logs in an unscoped table | a trigger that says `defect 7 is closed`. It is the depot's code that publishes the text, as it would the key in a unique violation. |
+| has a view or a check call `nextval` as a row's value decides | a view that numbers the rows which match its condition |
 
-No fix has been built for these.
-
-**Tests.** `code_of_a_tablet_guesses_a_unique_value_of_another_scope`, `depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret` and
-`view_of_a_tablet_leaves_a_secret_in_the_random_seed`, which are expected to fail.
+`code_of_a_tablet_guesses_a_unique_value_of_another_scope` and `depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret` show the first two, and are expected to fail.
 
 Values that pass between the functions of two different nodes with scopes have not been tested, and probably leak too.

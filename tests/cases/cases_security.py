@@ -684,7 +684,6 @@ def view_of_a_tablet_spells_a_secret_by_which_function_it_calls(f):
         f.expect(state == wanted, f"call: {statement} gave {state}")
 
 
-@expected_failure
 @case("hole", "SEC-61")
 def view_of_a_tablet_leaves_a_secret_in_the_random_seed(f):
     """The first letter of the note decides what its function stores later in the session."""
@@ -693,6 +692,14 @@ def view_of_a_tablet_leaves_a_secret_in_the_random_seed(f):
     depot.state("TABLE report; SELECT stash()")
     depot.run(["SELECT setseed(ascii('s') / 256.0); INSERT INTO loot VALUES (random())"])
     f.expect(depot.one("SELECT count(*) - count(DISTINCT note) FROM loot") == 0, "scopes: an unscoped table tells the note's first letter")
+
+
+@case("hole", "SEC-61")
+def check_of_a_tablet_cannot_set_the_random_seed(f):
+    """A check is stored as it was bound, and a view as text."""
+    depot, _ = schema_change_on_a_tablet(f, "ALTER TABLE defects ADD CHECK (setseed(ascii(note) / 256.0)::text = '') NOT VALID")
+    state = depot.state("UPDATE defects SET note = 'sealed' WHERE id = 2")
+    f.expect(state == "42501", f"refused: it gave {state}")
 
 
 @expected_failure

@@ -171,8 +171,8 @@ macro_rules! forward_to_host {
             self.host.check_label(label, ty)
         }
 
-        fn check_may_seed(&self) -> Result<()> {
-            self.host.check_may_seed()
+        fn check_may_seed(&self, function: &siding_values::Function) -> Result<()> {
+            self.host.check_may_seed(function)
         }
 
         fn call_host(&self, call: &siding_values::Call) -> Result<siding_values::Value> {

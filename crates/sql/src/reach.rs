@@ -380,7 +380,7 @@ impl Runner {
     pub fn check_reach_to_call(&self, function: &siding_values::Function) -> Result<()> {
         let name = &*function.name;
         // They could keep a value for code that may write it.
-        let keeps_value = matches!(name, "set_config" | "setval");
+        let keeps_value = matches!(name, "set_config" | "setval" | "setseed");
         if !self.is_limited() {
             // What a trigger or a function calls is marked as stored too, and that has an author.
             let has_no_author = function.is_in_stored_sql && !self.runs_foreign_code.get();
@@ -406,7 +406,7 @@ impl Runner {
     }
 
     /// Fails if limited code may have another scope's value, which the function `name` would keep for later code.
-    pub fn check_reach_to_keep_value(&self, name: &str) -> Result<()> {
+    fn check_reach_to_keep_value(&self, name: &str) -> Result<()> {
         if !self.is_limited() {
             return Ok(());
         }

@@ -172,7 +172,7 @@ pub trait Context {
     }
 
     /// Fails if the running code may not call `setseed`, whose value outlasts it.
-    fn check_may_seed(&self) -> Result<()> {
+    fn check_may_seed(&self, _function: &crate::Function) -> Result<()> {
         Ok(())
     }
 

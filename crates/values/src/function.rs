@@ -94,13 +94,18 @@ impl Function {
 
     /// The same function, as [stored SQL](Self::is_in_stored_sql) calls it.
     pub fn in_stored_sql(self: &Arc<Self>) -> Arc<Self> {
-        if !matches!(self.body, Body::Host) && builtins().find(self).is_some() {
+        if !self.minds_its_caller() && builtins().find(self).is_some() {
             return Arc::clone(self);
         }
         Arc::new(Self {
             is_in_stored_sql: true,
             ..Self::clone(self)
         })
+    }
+
+    /// Whether the session may judge a call by where it is written, as it does one of `setseed`.
+    fn minds_its_caller(&self) -> bool {
+        matches!(self.body, Body::Host) || self.volatility == Volatility::Volatile
     }
 
     pub fn is_operator(&self) -> bool {
@@ -168,13 +173,12 @@ impl<'de> Deserialize<'de> for Function {
             is_in_stored_sql: true,
             ..Self::host(oid, &schema, &name, arguments, result)
         };
+        let found = builtins().find(&stored).map(Arc::as_ref).cloned();
+        let function = found.unwrap_or(stored);
         Ok(Self {
             variadic,
-            ..builtins()
-                .find(&stored)
-                .map(Arc::as_ref)
-                .cloned()
-                .unwrap_or(stored)
+            is_in_stored_sql: function.minds_its_caller(),
+            ..function
         })
     }
 }

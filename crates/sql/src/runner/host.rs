@@ -69,8 +69,8 @@ impl Context for Runner {
         self.call_function(call)
     }
 
-    fn check_may_seed(&self) -> Result<()> {
-        self.check_reach_to_keep_value("setseed")
+    fn check_may_seed(&self, function: &siding_values::Function) -> Result<()> {
+        self.check_reach_to_call(function)
     }
 
     fn undoing_on_error(&self, work: &dyn Fn() -> Result<Value>) -> Result<Value> {

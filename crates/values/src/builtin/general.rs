@@ -178,7 +178,7 @@ fn set_seed(call: &Call) -> Result<Value> {
             "setseed parameter {seed} is out of allowed range [-1,1]"
         );
     }
-    call.context.check_may_seed()?;
+    call.context.check_may_seed(call.function)?;
     GENERATOR.set(StdRng::seed_from_u64(seed.to_bits()));
     Ok("".into())
 }
