@@ -11,6 +11,8 @@ one of the network's own threads.
 
 **Tests.** `hostile/enquiries.rs`.
 
-**Cost, and what is left.** None. While a thief is connected, it can still keep a mate's enquiry from being answered, by using its id or a regional depot's
-allowance. The mate then goes on counting its commits as unsynced, which is the safe side. `an_enquiry_is_answered_although_a_thief_has_taken_its_id`
-shows it, and is expected to fail.
+**It could also keep a mate's enquiry from being answered**, by using its id first, or by using up a regional depot's allowance with the depot. An id is now a hash of the asker's key and a nonce.
+A node that has more to pass on than its allowance leaves out the end of the longest queues, by asker and by connection. The tests are `an_enquiry_is_answered_although_a_thief_has_taken_its_id` and
+`an_enquiry_is_answered_although_a_thief_has_used_up_a_relays_allowance`.
+
+**Cost.** The protocol changes: statements and withdrawals name an enquiry by that hash.

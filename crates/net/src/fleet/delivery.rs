@@ -11,8 +11,8 @@
 //! ```
 //!
 //! An enquiry stands until it is withdrawn or a connection on its way ends. So a depot that comes back restored is asked
-//! again at once, and its statement takes back what the earlier one said. Each enquiry has a random id, so that no node
-//! on the way can answer it with an old statement.
+//! again at once, and its statement takes back what the earlier one said. Each enquiry has a random nonce, so that no
+//! node on the way can answer it with an old statement. Its id is a hash of that and of its asker, so none can take the id.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -50,7 +50,7 @@ const REVIEW_PAUSE: Duration = Duration::from_millis(100);
 /// Where are your heads in these lanes of mine?
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enquiry {
-    id: u64,
+    nonce: u64,
     asker: NodeId,
     lanes: Vec<(ScopeId, WriterId)>,
     /// Or any tablet could follow the work of another region.
@@ -72,8 +72,18 @@ pub struct Statement {
 }
 
 impl Enquiry {
-    fn message(fleet: FleetId, id: u64, lanes: &[(ScopeId, WriterId)]) -> [u8; 32] {
-        blake3::derive_key("siding delivery enquiry", &encode(&(fleet.0, id, lanes)))
+    fn message(fleet: FleetId, nonce: u64, lanes: &[(ScopeId, WriterId)]) -> [u8; 32] {
+        blake3::derive_key("siding delivery enquiry", &encode(&(fleet.0, nonce, lanes)))
+    }
+
+    fn id(&self) -> u64 {
+        let hash = blake3::derive_key("siding delivery id", &encode(&(self.asker, self.nonce)));
+        u64::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// What it counts for against [`MOST_LANES_OF_A_PEER`].
+    fn weight(&self) -> usize {
+        ENQUIRY_WEIGHT + self.lanes.len()
     }
 
     /// What a statement signs: the whole enquiry, so that it cannot be passed off as the answer to another.
@@ -219,13 +229,13 @@ impl Node {
         enquiry: Enquiry,
         hops_left: u8,
     ) -> Result<(), Trouble> {
-        let message = Enquiry::message(self.store.fleet(), enquiry.id, &enquiry.lanes);
+        let message = Enquiry::message(self.store.fleet(), enquiry.nonce, &enquiry.lanes);
         if enquiry.lanes.len() > MOST_LANES || !enquiry.signature.is_by(enquiry.asker, &message) {
             return Err(Trouble::Failed("the peer sent a forged enquiry".to_owned()));
         }
         let mut state = self.deliveries.state.lock();
         let mut lane = connection.deliveries.state.lock();
-        let id = enquiry.id;
+        let id = enquiry.id();
         // The one that stands is what would be kept, and it may be far larger than this one.
         if state.open.get(&id).is_some_and(|it| *it.enquiry != enquiry) {
             return Ok(());
@@ -234,7 +244,7 @@ impl Node {
             if lane.their_weight > MOST_LANES_OF_A_PEER {
                 return Ok(());
             }
-            lane.their_weight += ENQUIRY_WEIGHT + enquiry.lanes.len();
+            lane.their_weight += enquiry.weight();
         }
         lane.theirs.insert(id, hops_left.min(MAX_HOPS));
         state.open.entry(id).or_insert_with(|| Correspondence {
@@ -355,6 +365,10 @@ impl Node {
             self.make_statements(state)?;
         }
 
+        if !is_end {
+            self.fit_in_allowance(&mut standing, &state.open, &kept);
+        }
+
         for connection in &connections {
             let mut lane = connection.deliveries.state.lock();
             // A peer that reads slowly gets only the newest of what has piled up.
@@ -375,6 +389,54 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Leaves out of `standing` what a peer would ignore for being over its allowance. That peer would take
+    /// whatever came first, so one thief could keep the enquiries of all this node's other peers from being answered.
+    ///
+    /// Each asker and each connection has a queue, lightest first. An enquiry's rank is the weight up to it
+    /// in the queue where that is least, so a flood pushes out only its own end.
+    fn fit_in_allowance(
+        &self,
+        standing: &mut BTreeMap<u64, (u8, NodeId)>,
+        open: &BTreeMap<u64, Correspondence>,
+        connections: &[Arc<Connection>],
+    ) {
+        let weight_of = |id: &u64| open.get(id).map_or(0, |it| it.enquiry.weight());
+        if standing.keys().map(weight_of).sum::<usize>() <= MOST_LANES_OF_A_PEER {
+            return;
+        }
+        // Any peer can make keys up, so those share one queue.
+        let mut by_asker = BTreeMap::<Option<NodeId>, Vec<u64>>::new();
+        for (id, open) in open {
+            let member = self.authority.member(open.enquiry.asker);
+            let asker = member.filter(|it| it.shut_out.is_none()).map(|it| it.node);
+            by_asker.entry(asker).or_default().push(*id);
+        }
+        let mut queues = Vec::from_iter(by_asker.into_values());
+        for connection in connections {
+            let lane = connection.deliveries.state.lock();
+            queues.push(lane.theirs.keys().copied().collect());
+        }
+        let mut ranks = BTreeMap::<u64, usize>::new();
+        for mut queue in queues {
+            queue.sort_by_key(weight_of);
+            let mut weight = 0;
+            for id in queue {
+                weight += weight_of(&id);
+                let rank = ranks.entry(id).or_insert(weight);
+                *rank = weight.min(*rank);
+            }
+        }
+        let mut ids = Vec::from_iter(standing.keys().copied());
+        ids.sort_by_key(|id| ranks.get(id));
+        let mut weight = 0;
+        for id in ids {
+            weight += weight_of(&id);
+            if weight > MOST_LANES_OF_A_PEER {
+                standing.remove(&id);
+            }
+        }
     }
 
     fn renew_own_enquiry(
@@ -400,15 +462,15 @@ impl Node {
         {
             return;
         }
-        let id = rand::random();
-        let message = Enquiry::message(self.store.fleet(), id, &lanes);
+        let nonce = rand::random();
+        let message = Enquiry::message(self.store.fleet(), nonce, &lanes);
         let enquiry = Arc::new(Enquiry {
-            id,
+            nonce,
             asker: self.id,
             lanes,
             signature: self.store.key().sign(&message),
         });
-        let statements = BTreeMap::new();
+        let (id, statements) = (enquiry.id(), BTreeMap::new());
         let correspondence = Correspondence {
             enquiry,
             statements,

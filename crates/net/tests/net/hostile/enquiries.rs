@@ -1,5 +1,7 @@
 //! Enquiries and statements stay in a depot's memory, so a stolen tablet must not be able to pile them up.
 
+use std::collections::BTreeSet;
+
 use siding_store::Signature;
 
 use super::*;
@@ -14,12 +16,19 @@ fn bytes_of(content: &impl serde::Serialize) -> Vec<u8> {
 }
 
 impl Scene {
-    fn enquiry(&self, id: u64, lane_count: usize) -> Enquiry {
+    /// The id of this scene's enquiry with that nonce.
+    fn id(&self, nonce: u64) -> u64 {
+        let content = bytes_of(&(self.stolen.node(), nonce));
+        let hash = blake3::derive_key("siding delivery id", &content);
+        u64::from_be_bytes(*hash.first_chunk().unwrap())
+    }
+
+    fn enquiry(&self, nonce: u64, lane_count: usize) -> Enquiry {
         let lanes = vec![(ScopeId::GLOBAL, self.stolen.writers()[0]); lane_count];
-        let content = bytes_of(&(self.stolen.fleet().0, id, &lanes));
+        let content = bytes_of(&(self.stolen.fleet().0, nonce, &lanes));
         let message = blake3::derive_key("siding delivery enquiry", &content);
         let key = self.stolen.key();
-        (id, key.id(), lanes, key.sign(&message))
+        (nonce, key.id(), lanes, key.sign(&message))
     }
 }
 
@@ -36,15 +45,32 @@ impl Call {
 
     /// The statements that arrive, up to the first that answers the enquiry `last`.
     async fn statements_until(&mut self, last: u64) -> Vec<Statement> {
-        let lane = &mut self.theirs.as_mut().unwrap().greeting;
         let mut statements = Vec::<Statement>::new();
         while statements.last().is_none_or(|it| it.0 != last) {
-            let frame = timeout(PATIENCE, lane.read(LARGEST_FRAME)).await;
-            if let Notice::Statement(it) = postcard::from_bytes(&frame.unwrap().unwrap()).unwrap() {
-                statements.push(postcard::from_bytes(&bytes_of(&it)).unwrap());
-            }
+            statements.push(self.next_statement().await);
         }
         statements
+    }
+
+    /// All statements that are due, up to those of two further enquiries, with `nonce` and the next. One review sends
+    /// its statements in no order, so only the second shows that the review which answered the first is over.
+    async fn due_statements(&mut self, scene: &Scene, nonce: u64) -> Vec<Statement> {
+        let mut statements = Vec::new();
+        for nonce in [nonce, nonce + 1] {
+            self.enquire(&scene.enquiry(nonce, 0)).await;
+            statements.extend(self.statements_until(scene.id(nonce)).await);
+        }
+        statements
+    }
+
+    async fn next_statement(&mut self) -> Statement {
+        let lane = &mut self.theirs.as_mut().unwrap().greeting;
+        loop {
+            let frame = timeout(PATIENCE, lane.read(LARGEST_FRAME)).await;
+            if let Notice::Statement(it) = postcard::from_bytes(&frame.unwrap().unwrap()).unwrap() {
+                return postcard::from_bytes(&bytes_of(&it)).unwrap();
+            }
+        }
     }
 }
 
@@ -57,11 +83,10 @@ fn a_small_enquiry_does_not_keep_a_large_one_standing() {
         let mut call = scene.greet().await;
         for id in 0..40 {
             call.enquire(&scene.enquiry(id, 8000)).await;
-            call.notify(Notice::Withdrawal(id)).await;
+            call.notify(Notice::Withdrawal(scene.id(id))).await;
             call.enquire(&scene.enquiry(id, 0)).await;
         }
-        call.enquire(&scene.enquiry(LAST, 0)).await;
-        call.statements_until(LAST).await;
+        call.due_statements(&scene, LAST).await;
 
         // The depot answers anew each enquiry that still stands and names a head that has moved.
         write(&scene.stolen, &[(5, "", "news")]).unwrap();
@@ -73,8 +98,7 @@ fn a_small_enquiry_does_not_keep_a_large_one_standing() {
             .store
             .publish(Publication::new(Vec::new(), heads))
             .unwrap();
-        call.enquire(&scene.enquiry(LAST + 1, 0)).await;
-        call.statements_until(LAST + 1).await
+        call.due_statements(&scene, LAST + 2).await
     });
     let large = statements.iter().filter(|it| !it.5.is_empty());
     assert_eq!(large.count(), 0, "withdrawn enquiries are still answered");
@@ -88,36 +112,72 @@ fn a_depot_keeps_no_statement_that_it_has_not_asked_for() {
     let content = (1u64, 1u64, false, vec![0u64]);
     let signed = bytes_of(&(scene.stolen.fleet().0, &enquiry, &content));
     let signature = stranger.sign(&blake3::derive_key("siding delivery statement", &signed));
-    let forged: Statement = (1, stranger.id(), 1, 1, false, content.3, signature);
+    let forged: Statement = (
+        scene.id(1),
+        stranger.id(),
+        1,
+        1,
+        false,
+        content.3,
+        signature,
+    );
     let statements = block_on(async {
         let mut call = scene.greet().await;
         call.enquire(&enquiry).await;
         let forged = postcard::from_bytes(&bytes_of(&forged)).unwrap();
         call.notify(Notice::Statement(forged)).await;
-        call.enquire(&scene.enquiry(2, 1)).await;
-        call.statements_until(2).await
+        call.due_statements(&scene, 2).await
     });
     assert!(statements.iter().all(|it| it.1 == scene.depot.store.node()));
 }
 
-/// The thief has seen the id of a mate's enquiry, and gets to the depot first with one of its own.
+/// The thief has seen the nonce of a mate's enquiry, and gets to the depot first with one of its own.
 #[test]
-#[should_panic(expected = "is not answered")] // Open bug: SEC-23
 fn an_enquiry_is_answered_although_a_thief_has_taken_its_id() {
     let mut scene = Scene::new();
     let folder = scene.depot.tablet("mate", &["3"]).ready().stop();
     let statements = block_on(async {
         let mut thief = scene.greet().await;
         thief.enquire(&scene.enquiry(1, 0)).await;
-        thief.statements_until(1).await;
+        thief.statements_until(scene.id(1)).await;
 
         // The scene's calls are made with whichever store it has.
         scene.stolen = open_store(folder.folder.path());
         let mut mate = scene.greet().await;
         mate.enquire(&scene.enquiry(1, 1)).await;
-        mate.enquire(&scene.enquiry(2, 1)).await;
-        mate.statements_until(2).await
+        mate.due_statements(&scene, 2).await
     });
-    let is_answered = statements.iter().any(|it| it.0 == 1 && it.5.len() == 1);
+    let is_answered = statements
+        .iter()
+        .any(|it| it.0 == scene.id(1) && it.5.len() == 1);
     assert!(is_answered, "the mate's enquiry is not answered");
+}
+
+/// The thief and a mate call one regional depot, which passes their enquiries on to a depot.
+#[test]
+fn an_enquiry_is_answered_although_a_thief_has_used_up_a_relays_allowance() {
+    let mut scene = Scene::new();
+    let folder = scene.depot.tablet("mate", &["3"]).ready().stop();
+    let relay = scene.depot.tablet("relay", &["3"]).listening().ready();
+    relay.sync();
+    let _depot = std::mem::replace(&mut scene.depot, relay);
+    block_on(async {
+        let pass_on = |enquiry: Enquiry| {
+            Notice::Enquiry(postcard::from_bytes(&bytes_of(&enquiry)).unwrap(), 1)
+        };
+        let mut thief = scene.greet().await;
+        // Sixteen are just within the allowance, and the last is taken because they are.
+        for nonce in 0..17 {
+            thief.notify(pass_on(scene.enquiry(nonce, 8160))).await;
+        }
+        let mut answered = BTreeSet::new();
+        while answered.len() < 16 {
+            answered.insert(thief.next_statement().await.0);
+        }
+
+        scene.stolen = open_store(folder.folder.path());
+        let mut mate = scene.greet().await;
+        mate.notify(pass_on(scene.enquiry(1, 1))).await;
+        mate.statements_until(scene.id(1)).await;
+    });
 }
