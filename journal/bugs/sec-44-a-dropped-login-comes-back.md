@@ -8,6 +8,8 @@
 
 **Test.** `a_dropped_login_does_not_come_back_after_damage`.
 
-**Cost, and what is left.** One more file in the folder, and two more fsyncs for each change of roles. If the spare is damaged too, or could not be
-written on a full disk, the logins can still go back. Nothing then says which were changed, and to drop them all would lock the crew out.
-`a_dropped_login_does_not_come_back_if_its_spare_is_lost_too` shows it, and is expected to fail.
+**If the spare was lost too,** the logins could still go back. Nothing then says which were changed, so the node now keeps none: it logs an error, and makes the first login anew as at its
+first start. There is a second spare, `logins.copy`, so that it takes three losses to come to that. The tests are `a_dropped_login_does_not_come_back_if_its_spare_is_lost_too` and
+`no_login_comes_back_if_both_spares_are_lost_too`.
+
+**Cost.** Two more files in the folder, and four more fsyncs for each change of roles. A spare that cannot be written on a full disk is removed until the next start or change, so damage in that time costs the logins.

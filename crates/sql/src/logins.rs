@@ -4,7 +4,8 @@
 //! SCRAM verifier, from which it cannot be recovered.
 //!
 //! A damaged database is replaced by what can be read of it, which may be an earlier value: a dropped login would be
-//! back. So a spare copy is kept in a file, and counts if the database has been replaced since it was written.
+//! back. So spare copies are kept in two files, and count if the database has been replaced since they were written.
+//! If both are lost as well, nothing says which logins were dropped, and so none is kept.
 //!
 //! ```text
 //! | BLAKE3 of the rest: 32 | the database's replacement number: 8 | the roles |
@@ -24,8 +25,11 @@ use siding_values::{Error, Result, bail};
 
 const KEY: &[u8] = b"sql/roles";
 
-/// A file in the node's folder.
-const SPARE: &str = "logins";
+/// The local key with the database's replacement number when its roles were last known to be the latest.
+const SOUND_UNDER: &[u8] = b"sql/roles-sound-under";
+
+/// Files in the node's folder, in the order in which they are written.
+const SPARES: [&str; 2] = ["logins", "logins.copy"];
 
 /// PostgreSQL's choice. Clients do this work at every connection.
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(4096).expect("it is not zero");
@@ -194,7 +198,7 @@ pub struct Logins {
 
 impl Logins {
     pub fn open(store: Arc<Store>) -> Result<Self> {
-        let roles = match spare_from_before_damage(&store)? {
+        let roles = match roles_after_damage(&store)? {
             Some(roles) => {
                 match write(&store, &roles) {
                     // The next start tries again.
@@ -296,36 +300,56 @@ fn encode(roles: &Roles) -> Vec<u8> {
 fn write(store: &Store, roles: &Roles) -> siding_store::Result<()> {
     let mut draft = store.draft(&store.snapshot());
     draft.put_local(KEY, &encode(roles));
+    draft.put_local(SOUND_UNDER, &store.snapshot().replacement()?.to_be_bytes());
     store.commit(draft)?;
     keep_spare(store, roles);
     Ok(())
 }
 
-/// Brings the spare up to date with the stored `roles`. If it cannot, it removes it, since an old one would do harm.
+/// Brings the spares up to date with the stored `roles`. If it cannot, it removes them, since an old one would do harm.
 fn keep_spare(store: &Store, roles: &Roles) {
-    let kept = store.snapshot().replacement().and_then(|replacement| {
-        let content = [&replacement.to_be_bytes()[..], &encode(roles)].concat();
-        let hash = blake3::hash(&content);
-        store.keep_spare(SPARE, &[hash.as_bytes(), &content[..]].concat())
-    });
-    if kept.is_err() {
-        _ = std::fs::remove_file(store.folder().join(SPARE));
+    for name in SPARES {
+        let kept = store.snapshot().replacement().and_then(|replacement| {
+            let content = [&replacement.to_be_bytes()[..], &encode(roles)].concat();
+            let hash = blake3::hash(&content);
+            store.keep_spare(name, &[hash.as_bytes(), &content[..]].concat())
+        });
+        if kept.is_err() {
+            _ = std::fs::remove_file(store.folder().join(name));
+        }
     }
 }
 
-/// The roles in the spare, if it is sound and the database has been replaced since it was written.
-fn spare_from_before_damage(store: &Store) -> Result<Option<Roles>> {
-    let replacement = store.snapshot().replacement();
-    let replacement = replacement.map_err(siding_tables::from_store)?;
+/// The roles to take in the place of the stored ones, if the database has been replaced since those were written.
+fn roles_after_damage(store: &Store) -> Result<Option<Roles>> {
+    let snapshot = store.snapshot();
+    let replacement = snapshot.replacement().map_err(siding_tables::from_store)?;
     let decode = |spare: Vec<u8>| {
         let (hash, content) = spare.split_first_chunk()?;
         let (written_under, roles) = content.split_first_chunk()?;
-        if blake3::hash(content) != *hash || u64::from_be_bytes(*written_under) == replacement {
+        if blake3::hash(content) != *hash {
             return None;
         }
-        postcard::from_bytes(roles).ok()
+        Some((
+            u64::from_be_bytes(*written_under),
+            postcard::from_bytes(roles).ok()?,
+        ))
     };
-    Ok(store.spare(SPARE).and_then(decode))
+    let mut spares = SPARES.into_iter().filter_map(|name| store.spare(name));
+    if let Some((written_under, roles)) = spares.find_map(decode) {
+        return Ok((written_under != replacement).then_some(roles));
+    }
+    let sound_under = snapshot
+        .local(SOUND_UNDER)
+        .map_err(siding_tables::from_store)?;
+    if replacement == 0 || sound_under.is_some_and(|it| it == replacement.to_be_bytes()) {
+        return Ok(None);
+    }
+    tracing::error!(
+        hint = "log in as the first login, and create the others again",
+        "the logins have been removed, since the database and both spare copies of them were damaged"
+    );
+    Ok(Some(Roles::default()))
 }
 
 fn read(store: &Store) -> Result<Arc<Roles>> {

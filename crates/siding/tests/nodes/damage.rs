@@ -209,26 +209,38 @@ fn a_dropped_login_does_not_come_back_after_damage() {
 }
 
 #[test]
-#[should_panic(expected = "the login is back")] // Open bug: SEC-44
 fn a_dropped_login_does_not_come_back_if_its_spare_is_lost_too() {
+    assert_eq!(logins_after_losing_the_log_and(&["logins"]), ["kept"]);
+}
+
+#[test]
+fn no_login_comes_back_if_both_spares_are_lost_too() {
+    let found = logins_after_losing_the_log_and(&["logins", "logins.copy"]);
+    assert!(found.is_empty(), "{found:?}");
+}
+
+fn logins_after_losing_the_log_and(spares: &[&str]) -> Vec<String> {
     let fleet = fleet();
     let depot = found(&fleet, "CREATE TABLE notes (id int)");
     let (mut tablet, _link) = enrol(&fleet, "tablet", &depot, &["1"]);
-    tablet.run("CREATE USER dismissed PASSWORD 'known'");
+    tablet.run("CREATE USER dismissed PASSWORD 'known'; CREATE USER kept PASSWORD 'other'");
     tablet.restart().unwrap();
     tablet.run("DROP USER dismissed");
     tablet.kill();
     for log in files_of_kind(&tablet, ".log") {
         fs::remove_file(log).unwrap();
     }
-    fs::remove_file(tablet.data().join("logins")).unwrap();
+    for spare in spares {
+        fs::remove_file(tablet.data().join(spare)).unwrap();
+    }
     tablet.respawn().unwrap();
     let mut found = Vec::new();
     wait_until(|| {
-        let rows = tablet.try_rows("SELECT rolname FROM pg_roles WHERE rolname = 'dismissed'");
+        let rows =
+            tablet.try_rows("SELECT rolname FROM pg_roles WHERE rolname IN ('dismissed', 'kept')");
         rows.map(|rows| found = rows).is_ok()
     });
-    assert!(found.is_empty(), "the login is back");
+    found
 }
 
 /// Each kind of file in a node's folder, by a part of its path.
