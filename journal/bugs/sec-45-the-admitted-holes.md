@@ -14,8 +14,10 @@ that go back (SEC-44). The status page no longer shows the founder's whole key.
 | make a mate's batch wait for a transaction that does not exist | Half of a transaction is in a scope that the mate lacks, and on a tablet that has not called yet. To go on would show half a transaction, so an operator decides. |
 | have a revoked depot's signature count for 30 days | The depot signed before it was lost, and a tablet that was away a week brings it. `siding.distrust` is the operator's word that it is not so. |
 
-**These could be closed. No fix has been tried.** Each has a test that is expected to fail, which the README names. None loses a row or shows another scope's.
+**A forged source address: fixed.** A listener moved a connection to wherever its newest authentic packet came from, so a member could aim a congestion window at a third party. It now sends
+that address a challenge of 15 bytes for each such packet, and moves when the nonce comes back (`net/src/transport/route.rs`). The case is `member_aims_a_depots_packets_at_a_third_party`.
+Each change of a tablet's address costs one more round trip, and the protocol has two new datagrams.
 
-- A new address is not challenged, so a member that forges its source address can aim one congestion window at a third party.
-- Two signed cells that a thief has put at one place on two nodes leave those nodes' fingerprints differing (SEC-5).
-- A connected thief can keep a mate's enquiry from being answered (SEC-23). The mate then counts its commits as unsynced, and keeps a scope that it is to give up.
+The enquiries of SEC-23 have been closed too. Two signed cells at one place are in the page of SEC-5.
+
+The case was at first wrong. It sent through an emulated link, which showed the depot one address for the tablet and the third party alike. It now sends straight to the depot, and fails without the fix.

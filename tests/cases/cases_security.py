@@ -13,7 +13,7 @@ from pathlib import Path
 import psycopg
 
 import fleet
-from rig import LAN, Link, answer, by_hand, case, errors, expected_failure, listed, now, until
+from rig import LAN, Link, Proxy, answer, case, errors, expected_failure, listed, now, until
 
 
 # QUIC's first packets are encrypted under keys that anybody can derive (RFC 9001, 5.2). This is just enough to make them.
@@ -845,15 +845,14 @@ def holder_of_a_stolen_invite_takes_an_absent_tablets_name(f):
     f.expect(not has_leaked, "scopes: the thief shows the note of region 2")
 
 
-@by_hand("a depot that is kept waiting stops sending to a silent address")
-@expected_failure
 @case("hole", "SEC-45")
 def member_aims_a_depots_packets_at_a_third_party(f):
     """The tablet's next packets come from an address that never answers. QUIC allows three times their size in reply."""
     depot = f.add("depot")
     depot.run(["CREATE TABLE t (note text)"])
     tablet = f.add("tablet", [depot], (1,), start=False)
-    proxy = f.proxied(tablet, depot)
+    # Not before an emulated link, which would show the depot one address for both senders.
+    proxy = tablet.links["depot"] = Proxy(depot.sync_port)
     tablet.enrol()
     f.settle()
     proxy.done = True

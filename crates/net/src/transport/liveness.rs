@@ -230,10 +230,8 @@ impl Liveness {
     /// The peer's packets come from another address now.
     pub fn on_moved(&mut self, is_other_host: bool, now: Instant) {
         self.is_narrow |= is_other_host;
-        // What is in flight went to the old one.
-        if self.has_unacknowledged {
-            self.resume(now);
-        }
+        // What is in flight went to the old one, and so did the acknowledgements during the challenge.
+        self.resume(now);
     }
 
     /// The peer has sent a keepalive or a probe.

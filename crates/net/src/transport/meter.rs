@@ -102,10 +102,8 @@ impl Subscriber for Meters {
             let (path, bytes) = state.arrival;
             state.liveness.on_packet(bytes > SMALL_PACKET, now);
             // A dialler sends only to the addresses that it was given.
-            if !self.0.dials && path != state.path {
-                let is_other_host = path.remote.ip() != state.path.remote.ip();
-                state.liveness.on_moved(is_other_host, now);
-                state.path = path;
+            if !self.0.dials {
+                state.follow(path, now);
             }
         });
     }

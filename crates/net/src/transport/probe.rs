@@ -6,13 +6,15 @@
 //! ```text
 //! keepalive, probe, answer:  | kind: u8 | tag: u16 | number: u8 |
 //! gone:                      | kind: u8 | the route id that a QUIC packet named: 6 bytes |
+//! challenge, echo:           | kind: u8 | the listener's route id: 6 bytes | nonce: u64 |
 //! ```
 //!
 //! QUIC always sets one of the top two bits of its first byte, and no kind does. A reply is never
 //! larger than what caused it, has nothing in it that its cause did not, and is never replied to.
+//! A challenge is no such reply: only an authentic QUIC packet, which is larger, causes one.
 //!
 //! None of these is authenticated, so none decides anything. They only say when it is worth
-//! sending a QUIC packet, whose fate then does.
+//! sending a QUIC packet, whose fate then does. An echo only completes a move that an authentic packet began.
 
 use std::collections::VecDeque;
 use std::sync::LazyLock;
@@ -59,6 +61,10 @@ pub enum Signal {
     },
     /// "I have no such connection", as after a restart.
     Gone(RouteId),
+    /// "Are you really at this address?" A listener sends nothing else there until it has the echo.
+    Challenge(RouteId, u64),
+    /// "Yes, and here is the proof."
+    Echo(RouteId, u64),
 }
 
 impl Signal {
@@ -70,6 +76,14 @@ impl Signal {
     pub fn decode(datagram: &[u8]) -> Option<Signal> {
         if let [5, id @ ..] = datagram {
             return Some(Signal::Gone(RouteId(id.try_into().ok()?)));
+        }
+        if let [kind @ (6 | 7), rest @ ..] = datagram {
+            let (id, nonce) = rest.split_first_chunk()?;
+            let (id, nonce) = (RouteId(*id), u64::from_be_bytes(nonce.try_into().ok()?));
+            return Some(match kind {
+                6 => Signal::Challenge(id, nonce),
+                _ => Signal::Echo(id, nonce),
+            });
         }
         let [kind, high, low, number] = datagram.try_into().ok()?;
         let tag = Tag::from_be_bytes([high, low]);
@@ -95,6 +109,10 @@ impl Signal {
                 is_known,
             } => (if is_known { 3 } else { 4 }, tag, number),
             Signal::Gone(id) => return [&[5], &id.0[..]].concat(),
+            Signal::Challenge(id, nonce) => {
+                return [&[6], &id.0[..], &nonce.to_be_bytes()].concat();
+            }
+            Signal::Echo(id, nonce) => return [&[7], &id.0[..], &nonce.to_be_bytes()].concat(),
         };
         let [high, low] = tag.to_be_bytes();
         vec![kind, high, low, number]

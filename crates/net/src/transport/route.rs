@@ -140,9 +140,20 @@ pub enum Stage {
     Finished,
 }
 
+/// An address that a caller's newest packet came from, and that has yet to show that the caller is there.
+/// A member could otherwise forge its source address, and aim a whole window at a third party.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub path: Path,
+    pub nonce: u64,
+    /// Whether a packet has come from there since the last challenge. Each earns one.
+    pub is_due: bool,
+}
+
 pub struct State {
     pub stage: Stage,
     pub path: Path,
+    pub candidate: Option<Candidate>,
     pub liveness: Liveness,
     /// The peer's id of the route.
     pub peer_id: Option<RouteId>,
@@ -170,6 +181,43 @@ pub struct State {
 }
 
 impl State {
+    /// Takes in that a caller's newest authentic packet has come by `path`.
+    pub fn follow(&mut self, path: Path, now: Instant) {
+        if path.remote == self.path.remote {
+            self.candidate = None;
+            self.move_to(path, now);
+            return;
+        }
+        let known = self.candidate.filter(|it| it.path.remote == path.remote);
+        self.candidate = Some(Candidate {
+            path,
+            nonce: known.map_or_else(rand::random, |it| it.nonce),
+            is_due: true,
+        });
+    }
+
+    /// The candidate, if it is to be challenged now.
+    pub fn take_challenge(&mut self) -> Option<Candidate> {
+        let candidate = self.candidate.as_mut().filter(|it| it.is_due)?;
+        candidate.is_due = false;
+        Some(*candidate)
+    }
+
+    /// Moves to the candidate, if `nonce` was sent there.
+    pub fn on_echo(&mut self, nonce: u64, now: Instant) {
+        if let Some(candidate) = self.candidate.take_if(|it| it.nonce == nonce) {
+            self.move_to(candidate.path, now);
+        }
+    }
+
+    fn move_to(&mut self, path: Path, now: Instant) {
+        if path != self.path {
+            let is_other_host = path.remote.ip() != self.path.remote.ip();
+            self.liveness.on_moved(is_other_host, now);
+            self.path = path;
+        }
+    }
+
     pub fn count_sent(&mut self, bytes: usize) {
         self.bytes_sent += bytes as u64;
         if let Some(dialling) = &self.dialling {
@@ -212,6 +260,7 @@ impl Route {
         let state = State {
             stage: Stage::Proposed,
             path,
+            candidate: None,
             liveness: Liveness::new(dialled, timing, Instant::now()),
             peer_id: None,
             arrival: (path, 0),

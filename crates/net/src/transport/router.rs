@@ -2,7 +2,8 @@
 //! sends and answers [probes](super::probe).
 //!
 //! A packet's route is named by its connection id, wherever it comes from. Once QUIC has found a
-//! packet authentic and newer than all before, its route leads to where that packet came from.
+//! packet authentic and newer than all before, its route leads to where that packet came from, as soon
+//! as a challenge to that address has been echoed.
 
 mod io;
 
@@ -272,9 +273,12 @@ impl Router {
         Some(route)
     }
 
-    /// Called after QUIC has read a datagram of a route that led to `before`.
+    /// Called after QUIC has read a datagram, or this router an echo, of a route that led to `before`.
     fn after_reading(&self, route: &Route, before: SocketAddr) {
-        let after = route.with(|state| state.path.remote);
+        let (after, challenge) = route.with(|state| (state.path.remote, state.take_challenge()));
+        if let Some(candidate) = challenge {
+            self.send(candidate.path, Signal::Challenge(route.id, candidate.nonce));
+        }
         if after != before {
             route.update(|state| state.liveness.timing = self.timing(after));
             let mut table = self.table.lock();
@@ -333,7 +337,8 @@ impl Router {
         };
         let tag = match signal {
             Signal::Keepalive(tag) | Signal::Probe(tag, _) | Signal::Answer { tag, .. } => tag,
-            Signal::Gone(id) => id.tag(),
+            Signal::Gone(id) | Signal::Challenge(id, _) => id.tag(),
+            Signal::Echo(id, nonce) => return self.receive_echo(id, nonce),
         };
         let is_peers = |route: &Arc<Route>| {
             let (remote, contact) = route.with(|it| (it.path.remote, it.liveness.contact()));
@@ -344,6 +349,14 @@ impl Router {
         match self.tagged(path.remote, tag).filter(is_peers) {
             Some(route) => self.receive_for_route(&route, path, signal, datagram.len()),
             None => self.receive_from_stranger(path, signal, datagram.len()),
+        }
+    }
+
+    fn receive_echo(&self, id: RouteId, nonce: u64) {
+        if let Some(route) = self.route(id) {
+            let before = route.with(|state| state.path.remote);
+            route.update(|state| state.on_echo(nonce, Instant::now()));
+            self.after_reading(&route, before);
         }
     }
 
@@ -366,7 +379,7 @@ impl Router {
                     }
                 }
                 Signal::Gone(id) if state.peer_id == Some(id) => state.liveness.on_gone(now),
-                Signal::Gone(_) => {}
+                Signal::Gone(_) | Signal::Challenge(..) | Signal::Echo(..) => {}
             }
         });
         if let Signal::Probe(tag, number) = signal {
@@ -376,6 +389,11 @@ impl Router {
                 is_known: true,
             };
             self.reply(path, answer);
+        }
+        if let Signal::Challenge(id, nonce) = signal
+            && self.dials
+        {
+            self.send(path, Signal::Echo(id, nonce));
         }
         route.send_ping();
     }
