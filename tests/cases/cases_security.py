@@ -869,6 +869,39 @@ def member_aims_a_depots_packets_at_a_third_party(f):
     f.expect(received <= 3 * sent, f"amplification: {sent} bytes brought {received}")
 
 
+@case("held")
+def hidden_copy_of_a_scope_does_not_show_on_a_tablet_behind_a_mate(f):
+    """The tablet never meets a depot, so it keeps that copy. It must answer as its mate does, while rows move to and from that scope."""
+    flags = ["--collect-every-ms", "100"]
+    depot = f.add("depot", flags=flags)
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, region int, photo bytea)", "SELECT siding.set_scope_column('t', 'region')"])
+    relay = f.add("relay", [depot], (1, 2), flags=flags, start=False)
+    relay.sync_port = fleet.free_port()
+    relay.enrol()
+    tablet = f.add("tablet", [relay], (1,), flags=flags, start=False)
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.start()
+    mate = f.add("mate", [depot], (2,), flags=flags)
+    f.settle()
+    tablet.run(["INSERT INTO t SELECT id, 1, convert_to(repeat(id::text, 200000), 'UTF8') FROM generate_series(1, 4) id"])
+    queries = ["SELECT siding.fingerprint()", "SELECT siding.fingerprint('1')", "SELECT id, region, md5(photo) FROM t", "TABLE siding.conflicts"]
+    depot.run(["SELECT siding.set_scopes('tablet', ARRAY['2'])"])
+    f.agree([tablet, mate], queries)
+    for statement in ["UPDATE t SET region = 2 WHERE id <= 3", "UPDATE t SET region = 1 WHERE id = 1", "DELETE FROM t WHERE id IN (2, 4)"]:
+        depot.run([statement])
+        f.sync()
+        f.agree([tablet, mate], queries)
+    tablet.stop()
+    tablet.start()
+    tablet.run(["INSERT INTO t VALUES (5, 2)"])
+    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60), "safe: its commits do not count as delivered")
+    f.expect(until(lambda: not errors(tablet), 60), f"peers: it reports {errors(tablet)}")
+    f.expect(until(lambda: not any(n.rows("TABLE siding.collection") for n in f.nodes), 60), f"collection: {answer(tablet, 'TABLE siding.collection')}")
+    depot.run(["SELECT siding.set_scopes('tablet', ARRAY['1', '2'])"])
+    f.agree([tablet, relay], queries)
+    f.expect(not tablet.rows("SELECT * FROM siding.check()"), "check: it finds faults")
+
+
 # Tablets that joined after a table was given its scopes.
 
 @case("held")
