@@ -25,4 +25,11 @@ node the id of its last scope. No format changed.
   can see whose write it is, but the mate's own work comes in the same snapshot and would be refused with it for good.
   `a_latecomer_cannot_delete_other_scopes_through_a_mates_first_copy` shows this, and is expected to fail.
 
+Three more fixes were worked through against the code, and none was built, since each fails on paper:
+
+- *The depot leaves out the cells in a latecomer's lane, whoever brings them.* That refuses nobody. But a new mate that holds the victim's scope forwards the delete there when it gains that
+  scope, in its own lane and by its own right. The depot cannot tell that from the mate's own delete. And a mate of another scope would differ from the depot for good.
+- *A depot takes such a write only from its author.* An older tablet's late edit that a latecomer carries would be lost with that tablet, and until then the rest of its transaction would show without it.
+- *Depots close the global scope to these rows once every older node has answered a GC epoch.* A restored folder can still bring an honest edit after that, and it would be lost.
+
 The way round in docs/security.md, which gives the rows new ids, closes both.

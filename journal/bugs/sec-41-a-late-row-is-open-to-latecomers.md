@@ -12,5 +12,7 @@ comes from the writer's signed head, so a thief cannot raise it and have an hone
 
 **Cost.** One more key on disk for each row that has left the global scope, and about 18 bytes in an admission for each such writer. The admission's format changes.
 
-**What is left.** Two rare kinds of row are as open as before, and are counted with SEC-19. A child that a merge drags out of the global scope keeps its own version, which does not
+**What is left.** Two rare kinds of row are as open as before. A child that a merge drags out of the global scope keeps its own version, which does not
 say when it left. That takes a table with a scope parent whose own table was still unscoped. And an admission names only 256 writers of tablets, or a thief could swell all of them.
+`a_latecomer_cannot_fetch_a_late_child_that_was_dragged_to_its_scope` shows the first, and is expected to fail. The drag's place in the sync order would say when it was made, but a thief can
+send the same cell at a place of its own.
