@@ -13,7 +13,7 @@ from pathlib import Path
 import psycopg
 
 import fleet
-from rig import LAN, Link, answer, by_hand, case, errors, expected_failure, listed, now, until
+from rig import LAN, Link, Proxy, answer, case, errors, expected_failure, listed, now, until
 
 
 # QUIC's first packets are encrypted under keys that anybody can derive (RFC 9001, 5.2). This is just enough to make them.
@@ -684,7 +684,6 @@ def view_of_a_tablet_spells_a_secret_by_which_function_it_calls(f):
         f.expect(state == wanted, f"call: {statement} gave {state}")
 
 
-@expected_failure
 @case("hole", "SEC-61")
 def view_of_a_tablet_leaves_a_secret_in_the_random_seed(f):
     """The first letter of the note decides what its function stores later in the session."""
@@ -693,6 +692,14 @@ def view_of_a_tablet_leaves_a_secret_in_the_random_seed(f):
     depot.state("TABLE report; SELECT stash()")
     depot.run(["SELECT setseed(ascii('s') / 256.0); INSERT INTO loot VALUES (random())"])
     f.expect(depot.one("SELECT count(*) - count(DISTINCT note) FROM loot") == 0, "scopes: an unscoped table tells the note's first letter")
+
+
+@case("hole", "SEC-61")
+def check_of_a_tablet_cannot_set_the_random_seed(f):
+    """A check is stored as it was bound, and a view as text."""
+    depot, _ = schema_change_on_a_tablet(f, "ALTER TABLE defects ADD CHECK (setseed(ascii(note) / 256.0)::text = '') NOT VALID")
+    state = depot.state("UPDATE defects SET note = 'sealed' WHERE id = 2")
+    f.expect(state == "42501", f"refused: it gave {state}")
 
 
 @expected_failure
@@ -767,15 +774,48 @@ def trigger_of_a_tablet_cannot_move_a_row_by_a_generated_scope(f):
     f.expect(state is None, f"honest: it gave {state}")
 
 
-@expected_failure
 @case("stuck", "SEC-50")
 def trigger_of_a_tablet_updates_a_parent_of_another_scope_on_a_depot(f):
-    """Nothing leaves its scope, but the depot cannot tell this from a thief's change of another region's rows."""
+    """Nothing leaves its scope. The parent's trigger may go on to the grandparent, and a parent's may change its children."""
     depot, tablet = schema_change_on_a_tablet(f)
-    depot.run(SCOPED_LOGS)
+    depot.run([*SCOPED_LOGS, "ALTER TABLE remarks ADD id bigint PRIMARY KEY", "CREATE TABLE replies (remark int REFERENCES remarks, note text)",
+               "SELECT siding.set_scope_parent('replies', 'remark')"])
     f.sync(tablet)
-    give_trigger(f, tablet, "AFTER INSERT ON remarks", "UPDATE defects SET note = NEW.note WHERE id = NEW.defect")
-    state = depot.state("INSERT INTO remarks VALUES (2, 'seen')")
+    tablet.run([TRIGGER_FUNCTION % ("reply", "UPDATE remarks SET note = NEW.note WHERE id = NEW.remark"),
+                "CREATE TRIGGER reply AFTER INSERT ON replies FOR EACH ROW EXECUTE FUNCTION reply()",
+                TRIGGER_FUNCTION % ("clear", "DELETE FROM replies WHERE remark = OLD.id; RETURN OLD"),
+                "CREATE TRIGGER clear BEFORE DELETE ON remarks FOR EACH ROW EXECUTE FUNCTION clear()"])
+    give_trigger(f, tablet, "AFTER INSERT OR UPDATE ON remarks", "UPDATE defects SET note = NEW.note WHERE id = NEW.defect")
+    for statement, note in [("INSERT INTO remarks VALUES (2, 'seen', 1)", "seen"), ("INSERT INTO replies VALUES (1, 'done')", "done"), ("DELETE FROM remarks", "done")]:
+        state = depot.state(statement)
+        f.expect(state is None, f"honest: {statement} gave {state}")
+        f.expect(depot.one("SELECT note FROM defects WHERE id = 2") == note, f"parent: {statement} did not reach it")
+
+
+@case("held")
+def trigger_of_a_tablet_changes_only_its_rows_relatives_in_another_scope(f):
+    """Not a stranger in that scope, nor one that it has made a relative, nor a sibling. Nor can it take the parent away."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run([*SCOPED_LOGS, "CREATE INDEX ON remarks (defect)", "INSERT INTO defects VALUES (4, 2, 'stranger')", "INSERT INTO remarks VALUES (2, 'sibling')"])
+    f.sync(tablet)
+    tablet.run([TRIGGER_FUNCTION % ("down", "UPDATE remarks SET note = 'spoilt' WHERE defect = NEW.id"),
+                "CREATE TRIGGER down AFTER UPDATE ON defects FOR EACH ROW WHEN (NEW.note = 'down') EXECUTE FUNCTION down()"])
+    for body in ["DELETE FROM defects WHERE id = 4", "UPDATE defects SET region = 1 WHERE id = 2", "UPDATE defects SET note = 'down' WHERE id = 2",
+                 "IF NEW.defect = 2 THEN INSERT INTO remarks VALUES (4, ''); ELSE UPDATE defects SET note = '' WHERE id = 4; END IF"]:
+        give_trigger(f, tablet, "AFTER INSERT ON remarks", body)
+        state = depot.state("INSERT INTO remarks VALUES (2, 'seen')")
+        f.expect(state == "42501", f"refused: {body} gave {state}")
+
+
+@expected_failure
+@case("stuck", "SEC-50")
+def trigger_of_a_tablet_updates_an_unrelated_row_of_another_scope_on_a_depot(f):
+    """No foreign key joins the tally to the row, so the depot cannot tell this from a thief's change of another region's rows."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["CREATE TABLE tallies (region int PRIMARY KEY, count int)", "SELECT siding.set_scope_column('tallies', 'region')", "INSERT INTO tallies VALUES (2, 0)"])
+    f.sync(tablet)
+    give_trigger(f, tablet, "AFTER INSERT ON defects", "UPDATE tallies SET count = count + 1 WHERE region = NEW.region")
+    state = depot.state("INSERT INTO defects VALUES (4, 2, 'new')")
     f.expect(state is None, f"insert: it gave {state}")
 
 
@@ -805,15 +845,14 @@ def holder_of_a_stolen_invite_takes_an_absent_tablets_name(f):
     f.expect(not has_leaked, "scopes: the thief shows the note of region 2")
 
 
-@by_hand("a depot that is kept waiting stops sending to a silent address")
-@expected_failure
 @case("hole", "SEC-45")
 def member_aims_a_depots_packets_at_a_third_party(f):
     """The tablet's next packets come from an address that never answers. QUIC allows three times their size in reply."""
     depot = f.add("depot")
     depot.run(["CREATE TABLE t (note text)"])
     tablet = f.add("tablet", [depot], (1,), start=False)
-    proxy = f.proxied(tablet, depot)
+    # Not before an emulated link, which would show the depot one address for both senders.
+    proxy = tablet.links["depot"] = Proxy(depot.sync_port)
     tablet.enrol()
     f.settle()
     proxy.done = True
@@ -828,6 +867,39 @@ def member_aims_a_depots_packets_at_a_third_party(f):
             while received <= 3 * sent:
                 received += len(victim.recv(65536))
     f.expect(received <= 3 * sent, f"amplification: {sent} bytes brought {received}")
+
+
+@case("held")
+def hidden_copy_of_a_scope_does_not_show_on_a_tablet_behind_a_mate(f):
+    """The tablet never meets a depot, so it keeps that copy. It must answer as its mate does, while rows move to and from that scope."""
+    flags = ["--collect-every-ms", "100"]
+    depot = f.add("depot", flags=flags)
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, region int, photo bytea)", "SELECT siding.set_scope_column('t', 'region')"])
+    relay = f.add("relay", [depot], (1, 2), flags=flags, start=False)
+    relay.sync_port = fleet.free_port()
+    relay.enrol()
+    tablet = f.add("tablet", [relay], (1,), flags=flags, start=False)
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    tablet.start()
+    mate = f.add("mate", [depot], (2,), flags=flags)
+    f.settle()
+    tablet.run(["INSERT INTO t SELECT id, 1, convert_to(repeat(id::text, 200000), 'UTF8') FROM generate_series(1, 4) id"])
+    queries = ["SELECT siding.fingerprint()", "SELECT siding.fingerprint('1')", "SELECT id, region, md5(photo) FROM t", "TABLE siding.conflicts"]
+    depot.run(["SELECT siding.set_scopes('tablet', ARRAY['2'])"])
+    f.agree([tablet, mate], queries)
+    for statement in ["UPDATE t SET region = 2 WHERE id <= 3", "UPDATE t SET region = 1 WHERE id = 1", "DELETE FROM t WHERE id IN (2, 4)"]:
+        depot.run([statement])
+        f.sync()
+        f.agree([tablet, mate], queries)
+    tablet.stop()
+    tablet.start()
+    tablet.run(["INSERT INTO t VALUES (5, 2)"])
+    f.expect(until(lambda: tablet.one("SELECT siding.reached_depot()"), 60), "safe: its commits do not count as delivered")
+    f.expect(until(lambda: not errors(tablet), 60), f"peers: it reports {errors(tablet)}")
+    f.expect(until(lambda: not any(n.rows("TABLE siding.collection") for n in f.nodes), 60), f"collection: {answer(tablet, 'TABLE siding.collection')}")
+    depot.run(["SELECT siding.set_scopes('tablet', ARRAY['1', '2'])"])
+    f.agree([tablet, relay], queries)
+    f.expect(not tablet.rows("SELECT * FROM siding.check()"), "check: it finds faults")
 
 
 # Tablets that joined after a table was given its scopes.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use siding_members::{Credential, Member, Review, Roster};
 use siding_store::{
-    Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store, Version,
+    Departure, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Snapshot, Store,
 };
 use siding_sync::Rights;
 
@@ -188,6 +188,13 @@ impl siding_sync::Authority for Authority {
         let is_safe = |node| is_depot(&node) && !self.has_left(&node);
         self.rights(&self.store.node())
             .is_some_and(|own| !self.store.has_unsynced_outside(&own.read, &is_safe))
+    }
+
+    /// A depot's statement is of heads, which a stolen mate can relay without their rows. A node that may
+    /// invite is trusted as a depot is, since altered software could make it one.
+    fn is_trusted(&self, peer: &NodeId) -> bool {
+        self.member(*peer)
+            .is_some_and(|member| member.holdings == ScopeSet::Everything || member.rights.members)
     }
 
     fn may_go_back(&self, peer: &NodeId) -> bool {
@@ -412,8 +419,8 @@ impl siding_sync::Review for Verdicts {
         self.ask(|review| review.check_writer(node, scope))
     }
 
-    fn has_joined_after(&self, node: NodeId, transaction: Version) -> bool {
-        self.ask(|review| review.roster().has_joined_after(node, transaction))
+    fn has_joined_after(&self, node: NodeId, departure: Departure) -> bool {
+        self.ask(|review| review.roster().has_joined_after(node, departure))
             .unwrap_or(true)
     }
 
