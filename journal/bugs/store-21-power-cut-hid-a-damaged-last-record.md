@@ -14,4 +14,4 @@ The note of own heads counts the writes too, and is not believed if the watermar
 On a disk whose fsync is slow they take twice as long. The figures in docs/benchmarks.md are from before this.
 After a power cut that is followed by damage, a salvage may list a loss of unknown rows when there is none. The first record of `rows/OWN-HEADS` has a new meaning.
 
-**What is left.** If the power cut comes when the watermark is damaged as well, or its fsync has failed, the record still passes for an interrupted one ([STORE-69](store-69-a-spoilt-watermark-hid-the-last-commit.md)).
+**What is left.** If the power cut comes just when the watermark's fsync has failed, the record still passes for an interrupted one. For a watermark that is damaged, see [STORE-69](store-69-a-spoilt-watermark-hid-the-last-commit.md).

@@ -131,8 +131,9 @@ pub(crate) fn load(
         }
     })?;
     if engine.read_only.is_none() {
-        *engine.own_heads.lock() =
-            OwnHeads::create(&engine.folder.rows(), engine.logged_writes(), own_heads);
+        engine.raise_watermark();
+        let note = OwnHeads::create(&engine.folder.rows(), engine.level(), own_heads);
+        *engine.own_heads.lock() = note;
     }
     Ok(Loaded {
         key: node_key,

@@ -1,7 +1,7 @@
 //! The list of what salvages could not save. It is rows like any others, so the whole fleet sees it.
 //!
 //! ```text
-//! row: named after the node, its replacement and the table     LOSS        a `Loss`
+//! row: named after the node, the occasion and the table        LOSS        a `Loss`
 //!                                                              PLACES      those of its writes, unless they are too many
 //!                                                              RECOVERED   present once a node has had all of them again
 //! ```
@@ -148,14 +148,13 @@ impl Store {
         Ok(())
     }
 
-    /// A salvage that is cut short and begun again lists nothing twice.
-    pub(crate) fn list_losses(&self, losses: &Losses) -> Result<()> {
-        let snapshot = self.snapshot();
-        let (node, replacement) = (self.node(), snapshot.replacement()?);
+    /// Nothing is listed twice for one `occasion`, so a salvage can be cut short and begun again.
+    pub(crate) fn list_losses(&self, losses: &Losses, occasion: u64) -> Result<()> {
+        let (snapshot, node) = (self.snapshot(), self.node());
         let mut write_set = self.draft(&snapshot);
         write_set.skip_gate();
         for (table, missed) in &losses.0 {
-            let name = postcard::to_stdvec(&(node, replacement, table)).expect("ids serialise");
+            let name = postcard::to_stdvec(&(node, occasion, table)).expect("ids serialise");
             let key = RowKey::new(LOSSES, RowId::named(&[b"loss", &name]));
             let loss = Loss {
                 node,

@@ -76,6 +76,7 @@ pub(crate) struct Engine {
     /// Whether compaction has been off since the start, for damage that was found earlier.
     pub(crate) started_limping: bool,
     pub(crate) blobs: Arc<Blobs>,
+    /// It is locked after `watermark`.
     pub(crate) own_heads: Mutex<OwnHeads>,
     pub(crate) collection_note: Mutex<CollectionNote>,
     watermark: Mutex<Watermark>,
@@ -243,8 +244,7 @@ impl Engine {
         written?;
         self.backlog.add(&writes.loose, Size::Small);
         self.logged_writes.store(number, Ordering::Relaxed);
-        self.own_heads.lock().note_write(number);
-        self.raise_watermark(number);
+        self.raise_watermark();
         self.watermark.lock().sync();
         if number.is_multiple_of(ROOM_LOOK_INTERVAL) {
             self.look_at_room();
@@ -264,7 +264,9 @@ impl Engine {
         let mut room = room_for(self.db.path());
         room.used += bytes_in(files.iter().map(|file| file.path.to_path_buf()));
         self.fit_files_to(room);
-        self.watermark.lock().begin_ingestion();
+        self.watermark
+            .lock()
+            .begin_ingestion(&mut self.own_heads.lock());
         let ingested = self.change(|db| db.ingest_external_file_opts(&options, paths));
         self.pages
             .note_ranges(files.iter().map(|file| &file.changed));
@@ -272,7 +274,9 @@ impl Engine {
         for file in files {
             self.backlog.add(&file.loose, size);
         }
-        self.watermark.lock().note_ingestion();
+        self.watermark
+            .lock()
+            .note_ingestion(&mut self.own_heads.lock());
         self.look_at_room();
         Ok(())
     }
@@ -285,12 +289,15 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn logged_writes(&self) -> u64 {
-        self.logged_writes.load(Ordering::Relaxed)
+    pub(crate) fn level(&self) -> Level {
+        self.watermark.lock().level()
     }
 
-    pub(crate) fn raise_watermark(&self, writes: u64) {
-        self.watermark.lock().raise(writes);
+    pub(crate) fn raise_watermark(&self) {
+        let writes = self.logged_writes.load(Ordering::Relaxed);
+        self.watermark
+            .lock()
+            .raise(writes, &mut self.own_heads.lock());
     }
 
     /// The number of the last change, if it is in no table yet.

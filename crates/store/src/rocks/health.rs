@@ -210,7 +210,8 @@ impl Store {
         }
         // The list may end with an ingestion that failed (see `drop_failed_ingestion`).
         if !engine.health.has_write_failed() {
-            engine.raise_watermark(0);
+            engine.raise_watermark();
+            engine.own_heads.lock().close();
         }
     }
 }

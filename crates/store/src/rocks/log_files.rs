@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
-use crate::rocks::watermark::{Level, current_list};
+use crate::rocks::watermark::{Level, current_list, is_spoilt_with_a_record};
 use crate::{Error, Result};
 
 pub(crate) const BLOCK_BYTES: usize = 32 << 10;
@@ -37,10 +37,17 @@ pub(crate) fn check(rows: &Path) -> Result<()> {
     for log in logs(rows) {
         is_log_damaged |= check_log(&log)?;
     }
-    match is_log_damaged || is_list_damaged(rows)? {
+    match is_log_damaged || is_list_damaged(rows)? || is_spoilt_with_a_record(rows) {
         true => Err(Error::damaged("the log or the list of files")),
         false => Ok(()),
     }
+}
+
+/// Whether a log or the list of files in `rows` has a record that is not sound, be it only the last.
+pub(crate) fn has_flaw(rows: &Path) -> bool {
+    let list = current_list(rows).ok().map(|(_, path)| path);
+    let mut files = logs(rows).into_iter().chain(list).flat_map(fs::read);
+    files.any(|file| next_flaw(&file, 0).is_some())
 }
 
 /// A crash can leave a write that was never synced, and nobody may be shown what a power cut could still take back.

@@ -9,7 +9,8 @@
 //!
 //! The file is synced before a write is acknowledged, or a power cut could leave a damaged last record looking like an
 //! interrupted one. It only ever names what is on disk already, so an older form of it is just as true. If it cannot be
-//! read, the note of own heads has the count of writes too, though a power cut can leave that out of date.
+//! read, the note of own heads has a copy. A power cut can leave that out of date, and then [nothing tells](is_end_in_doubt)
+//! whether the last commits are there.
 //!
 //! The list is also copied, as far as the watermark, to `rows/SPARE-LIST`. Only the list says in which order ingested files
 //! apply, and a salvage needs that order to tell a deleted row from a live one.
@@ -20,12 +21,13 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use crate::bytes::Reader;
-use crate::rocks::log_files::sound_end;
-use crate::rocks::own_heads::OwnHeads;
+use crate::rocks::log_files::{has_flaw, sound_end};
+use crate::rocks::own_heads::{Header, OwnHeads};
 
 pub(crate) const WATERMARK: &str = "WATERMARK";
 pub(crate) const SPARE_LIST: &str = "SPARE-LIST";
 pub(crate) const LIST_PREFIX: &str = "MANIFEST-";
+pub(crate) const LEVEL_BYTES: usize = 29;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Level {
@@ -38,11 +40,18 @@ pub(crate) struct Level {
 
 impl Level {
     pub(crate) fn read(rows: &Path) -> Self {
-        let bytes = fs::read(rows.join(WATERMARK)).unwrap_or_default();
-        Self::decode(&bytes).unwrap_or_else(|| Self {
-            writes: OwnHeads::read_writes(rows),
-            ..Self::default()
-        })
+        let copy = || Some(Header::read(rows)?.level);
+        Self::read_original(rows).or_else(copy).unwrap_or_default()
+    }
+
+    fn read_original(rows: &Path) -> Option<Self> {
+        Self::decode(&fs::read(rows.join(WATERMARK)).ok()?)
+    }
+
+    /// Whether this names every write and every edit that `other` does.
+    pub(crate) fn covers(self, other: Self) -> bool {
+        self.writes >= other.writes
+            && (self.list_number, self.list_length) >= (other.list_number, other.list_length)
     }
 
     /// How long the list of files with this number is known to have been.
@@ -65,7 +74,7 @@ impl Level {
         self.list_length > 0 && length as u64 >= self.list_length
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (numbers, checksum) = bytes.split_last_chunk()?;
         let mut reader = Reader(numbers);
         let level = Self {
@@ -77,7 +86,7 @@ impl Level {
         (crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum)).then_some(level)
     }
 
-    fn encode(self) -> Vec<u8> {
+    pub(crate) fn encode(self) -> Vec<u8> {
         let mut bytes = [self.writes, self.list_number, self.list_length]
             .map(u64::to_be_bytes)
             .concat();
@@ -85,6 +94,18 @@ impl Level {
         bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
         bytes
     }
+}
+
+/// Whether the watermark cannot be read, and a log or the list of files ends in a spoilt record. A power cut tears only one
+/// write, so that is damage.
+pub(crate) fn is_spoilt_with_a_record(rows: &Path) -> bool {
+    Level::read_original(rows).is_none() && has_flaw(rows)
+}
+
+/// Whether the database in `rows` may have lost its last commits, with no witness left to say so.
+pub(crate) fn is_end_in_doubt(rows: &Path) -> bool {
+    let has_true_copy = || Header::read(rows).is_some_and(Header::is_the_last);
+    Level::read_original(rows).is_none() && (!has_true_copy() || has_flaw(rows))
 }
 
 pub(crate) struct Watermark {
@@ -109,9 +130,13 @@ impl Watermark {
     }
 
     /// The first `writes` to the log are on disk. A failure here costs only a later check, so it fails no write.
-    pub(crate) fn raise(&mut self, writes: u64) {
+    pub(crate) fn raise(&mut self, writes: u64, note: &mut OwnHeads) {
         self.level.writes = self.level.writes.max(writes);
-        self.files = self.record().ok();
+        self.files = self.record(note).ok();
+    }
+
+    pub(crate) fn level(&self) -> Level {
+        self.level
     }
 
     /// Makes what has been raised outlast a power cut.
@@ -122,27 +147,27 @@ impl Watermark {
     }
 
     /// Files are about to be ingested.
-    pub(crate) fn begin_ingestion(&mut self) {
+    pub(crate) fn begin_ingestion(&mut self, note: &mut OwnHeads) {
         // Otherwise the list may end with the edit of one that failed.
         if !std::mem::replace(&mut self.level.is_ingesting, true) {
-            self.raise(0);
+            self.raise(0, note);
         }
     }
 
     /// Files have been ingested. Their record may be the first in a new list.
     ///
     /// Nothing in the log tells of such a commit, so these two files are its only other witnesses, and must outlast a power cut.
-    pub(crate) fn note_ingestion(&mut self) {
+    pub(crate) fn note_ingestion(&mut self, note: &mut OwnHeads) {
         self.level.is_ingesting = false;
         self.files = None;
-        self.raise(0);
+        self.raise(0, note);
         if let Some(files) = &self.files {
             _ = files.spare_list.sync_data();
         }
         self.sync();
     }
 
-    fn record(&mut self) -> io::Result<Files> {
+    fn record(&mut self, note: &mut OwnHeads) -> io::Result<Files> {
         let mut files = self.files.take().map_or_else(|| self.open(), Ok)?;
         let mut metadata = files.list.metadata()?;
         if metadata.nlink() == 0 {
@@ -152,6 +177,8 @@ impl Watermark {
         }
         // The watermark matters more than the copy, and needs no room.
         _ = self.follow_list(&files, metadata.len());
+        // The note comes first, since it counts as out of date if it is behind.
+        note.note_level(self.level);
         files.own.write_all_at(&self.level.encode(), 0)?;
         Ok(files)
     }
