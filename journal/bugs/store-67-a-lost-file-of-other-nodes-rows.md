@@ -1,12 +1,15 @@
-# STORE-67: a lost file of other nodes' rows is not listed (open)
+# STORE-67: a lost file of other nodes' rows was not listed
 
-**How it shows.** A depot loses a whole file, or a record of its log, with rows that a tablet has delivered and that no other depot has yet. It mends from another depot, and lists nothing. The tablet brings the rows back
-by repair. But if it has been wiped meanwhile, they are gone with no word.
+**How it showed.** A depot lost a whole file, or a record of its log, with rows that a tablet had delivered and that no other depot had yet. It mended from another depot, and listed nothing. The tablet would have brought the rows back
+by repair. But it had been wiped meanwhile, so they were gone with no word.
 
-**Cause.** The rows' items are lost with them. All that is left is a run of places with no item, and a merge leaves such places by right, where its sender had overwritten a write.
-A node's own commits write a removal for each place that they leave empty (STORE-11), and merges do not. If the head is lost too, nothing is left at all.
+**Cause.** The rows' items were lost with them. All that was left was a run of places with no item, and a merge leaves such places by right, where its sender had overwritten a write.
+A node's own commits wrote a removal for each place that they left empty (STORE-11), and merges did not. If the head was lost too, nothing was left at all. So the salvage looked only at the node's own lanes.
 
-**Why it is open.** Listing every such run would list losses that never were, whenever a damaged depot has just taken a batch with an overwritten write. A merge could mark the first place of each lane that it brings,
-and the salvage could then tell the batches that came after the lost file. That changes every merge, would not help if the head is lost, and has not been tried. The node does wait for a depot that may have those places (STORE-63).
+**Fix.** It treats all lanes alike. A merge writes those removals too, and `rows/OWN-HEADS` has every head of the node, whoever the writer is. A mending node waits for a copy that covers the noted heads of others,
+as it did for the readable ones (STORE-50). The entry has the lost places, so it goes when another node has brought them all back.
 
-**Test.** `a_depot_lists_a_lost_file_of_a_tablets_rows_that_its_copy_lacks` is expected to fail.
+**Tests.** `a_depot_lists_a_lost_file_of_a_tablets_rows_that_its_copy_lacks`, `a_tablets_rows_that_were_lost_with_their_head_are_listed_until_they_are_back`, `nothing_is_listed_for_places_that_a_merge_has_left_empty`.
+
+**Cost.** A merge writes up to 8,192 removals while it holds the commit lock, and one small write with no sync for each head. The note takes 29 bytes for each head on disk, and about twice that in memory.
+A loss of unknown rows can be listed that is none, if the copy lacks empty places that were beyond that limit, or whose removals a compaction has dropped.

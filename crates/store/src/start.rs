@@ -13,7 +13,7 @@ use crate::read::snapshot::Facts;
 use crate::rocks::data_directory::KEY_FILE;
 use crate::rocks::engine::{Engine, Writes};
 use crate::rocks::keys::{self, Sink};
-use crate::rocks::own_heads::OwnHeads;
+use crate::rocks::own_heads::{NotedHead, OwnHeads};
 use crate::{
     Direction, Error, Fingerprint, FleetId, NodeKey, Options, Result, Schema, ScopeSet, Snapshot,
     TableId,
@@ -86,12 +86,14 @@ pub(crate) fn load(
 
     let (mut recent, mut heads) = (Recent::default(), stored.scan_prefix(&[keys::HEAD], 0));
     let seed = key_seed(engine, &stored, fresh_seed)?;
-    let (node_key, mut own_heads) = (NodeKey::from_seed(seed)?, Vec::new());
+    let (node_key, mut noted) = (NodeKey::from_seed(seed)?, Vec::new());
     while let Some((key, value)) = heads.advance()? {
         let (sequence, head) = decode_head(value)?;
-        if head.origin.node == node_key.id() {
-            own_heads.push((head_key(key)?, head.position));
-        }
+        noted.push(NotedHead {
+            lane: head_key(key)?,
+            position: head.position,
+            is_own: head.origin.node == node_key.id(),
+        });
         recent.record(sequence, head_key(key)?);
         facts.sequence = facts.sequence.max(sequence);
     }
@@ -132,7 +134,7 @@ pub(crate) fn load(
     })?;
     if engine.read_only.is_none() {
         engine.raise_watermark();
-        let note = OwnHeads::create(&engine.folder.rows(), engine.level(), own_heads);
+        let note = OwnHeads::create(&engine.folder.rows(), engine.level(), &noted);
         *engine.own_heads.lock() = note;
     }
     Ok(Loaded {

@@ -176,6 +176,7 @@ impl Store {
             self.shared.writers.write().renew();
             Ok(())
         })?;
+        self.shared.engine.own_heads.lock().forget_scopes(keep);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! row: named after the node, the occasion and the table        LOSS        a `Loss`
-//!                                                              PLACES      those of its writes, unless they are too many
+//!                                                              PLACES      those of its writes, unless they are too many or unknown
 //!                                                              RECOVERED   present once a node has had all of them again
 //! ```
 //!
@@ -49,6 +49,8 @@ struct Missed {
     count: u64,
     rows: Vec<RowId>,
     places: DotSet,
+    /// Whether more may be lost than `places`.
+    is_open_ended: bool,
 }
 
 impl Losses {
@@ -62,9 +64,16 @@ impl Losses {
         }
     }
 
-    /// Takes in that writes may be lost of which not even the rows are known.
+    /// Takes in that the writes at `places` may be lost, whose rows are not known.
+    pub(crate) fn add_places(&mut self, places: &DotSet) {
+        if !places.is_empty() {
+            self.0.entry(None).or_default().places.insert_all(places);
+        }
+    }
+
+    /// Takes in that writes may be lost of which not even the places are known.
     pub(crate) fn add_unknown(&mut self) {
-        self.0.entry(None).or_default();
+        self.0.entry(None).or_default().is_open_ended = true;
     }
 
     pub(crate) fn count(&self) -> u64 {
@@ -74,8 +83,10 @@ impl Losses {
     /// The places of the writes whose rows are known.
     pub(crate) fn places(&self) -> DotSet {
         let mut places = DotSet::default();
-        for missed in self.0.values() {
-            places.insert_all(&missed.places);
+        for (table, missed) in &self.0 {
+            if table.is_some() {
+                places.insert_all(&missed.places);
+            }
         }
         places
     }
@@ -95,6 +106,17 @@ impl Snapshot {
     /// Whether any salvage has ever left a hole, which the node that made it may have still.
     pub(crate) fn has_had_losses(&self) -> bool {
         self.row_count(LOSSES) > 0
+    }
+
+    /// Whether the heads cover all of `places`.
+    fn covers(&self, places: &DotSet) -> Result<bool> {
+        let ends = BTreeMap::from_iter(places.ranges().map(|(lane, _, to)| (lane, to)));
+        for ((scope, writer), end) in ends {
+            if self.head(scope, writer)?.is_none_or(|it| it.position < end) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether there are any `places`, and each has an item.
@@ -134,11 +156,28 @@ fn places_in(entry: &Document) -> DotSet {
 }
 
 impl Store {
+    /// Takes off the list those of this node's losses that a merge has made good. Unless it `was_repair`, it can have brought
+    /// only places that the heads `before` it did not cover.
+    pub(crate) fn unlist_merged(&self, before: &Snapshot, was_repair: bool) -> Result<()> {
+        let now = self.snapshot();
+        self.unlist_recovered(|loss, places| {
+            let is_own = loss.node == self.node();
+            Ok(is_own && (was_repair || (now.covers(places)? && !before.covers(places)?)))
+        })
+    }
+
     /// Takes off the list those of the `chosen` losses of which every write is here.
-    pub(crate) fn unlist_recovered(&self, chosen: impl Fn(&Loss) -> bool) -> Result<()> {
+    pub(crate) fn unlist_recovered(
+        &self,
+        chosen: impl Fn(&Loss, &DotSet) -> Result<bool>,
+    ) -> Result<()> {
         let snapshot = self.snapshot();
+        if !snapshot.has_had_losses() {
+            return Ok(());
+        }
         for (key, entry, loss) in snapshot.loss_entries()? {
-            if chosen(&loss) && snapshot.has_items_at(&places_in(&entry))? {
+            let places = places_in(&entry);
+            if chosen(&loss, &places)? && snapshot.has_items_at(&places)? {
                 let mut write_set = self.draft(&snapshot);
                 write_set.skip_gate();
                 write_set.update(key, &entry, Location::GLOBAL, [(RECOVERED, [1])])?;
@@ -165,7 +204,7 @@ impl Store {
             };
             if snapshot.document(key)?.is_empty() {
                 let mut cells = vec![(LOSS, postcard::to_stdvec(&loss).expect("losses serialise"))];
-                if missed.places.range_count() <= NAMED_RANGES_MAX {
+                if !missed.is_open_ended && missed.places.range_count() <= NAMED_RANGES_MAX {
                     cells.push((
                         PLACES,
                         postcard::to_stdvec(&missed.places).expect("places serialise"),

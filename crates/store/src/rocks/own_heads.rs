@@ -1,17 +1,16 @@
-//! A note, outside the database, of how far this node's own writers have come.
+//! A note, outside the database, of how far this node's heads have come.
 //!
-//! A file that is gone can take all trace of its commits with it: rows, items and heads. This note then tells the salvage
-//! whether the peer's copy has them all.
+//! A file that is gone can take all trace of its commits and merges with it: rows, items and heads. This note then tells the
+//! salvage whether the peer's copy has them all. Other nodes' writes count too, since a tablet is wiped once it has delivered.
 //!
 //! ```text
 //! rows/OWN-HEADS   | header | record ... |
-//! header           | the watermark | boot: 16 | checksum: 4 |
-//! record           | scope: 8 | writer: 8 | position: 8 | checksum: 4 |
+//! header           | the watermark | boot: 16 | the sum of all positions: 8 | checksum: 4 |
+//! record           | scope: 8 | writer: 8 | position: 8 | is own: 1 | checksum: 4 |
 //! ```
 //!
 //! It only ever names what is on disk already, and each start writes it anew. It is not synced while the node runs, so a power
-//! cut can leave it out of date. The header tells that in two ways: the real watermark is then ahead of the one here, and the
-//! machine has been booted since.
+//! cut can leave it out of date. The real watermark is then ahead of the one here, or the records fall short of the sum.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -20,11 +19,11 @@ use std::path::Path;
 
 use crate::bytes::Reader;
 use crate::rocks::watermark::{LEVEL_BYTES, Level};
-use crate::{ScopeId, Seq, WriterId};
+use crate::{ScopeId, ScopeSet, Seq, WriterId};
 
 pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
-const HEADER_BYTES: usize = LEVEL_BYTES + 20;
-const RECORD_BYTES: usize = 28;
+const HEADER_BYTES: usize = LEVEL_BYTES + 28;
+const RECORD_BYTES: usize = 29;
 /// Stands for the boot in a note that was synced when its node stopped.
 const CLOSED: u128 = u128::MAX;
 
@@ -35,7 +34,36 @@ pub(crate) struct OwnHeads {
     file: Option<File>,
     header: Header,
     /// For each lane, which record is its own and what that says.
-    records: HashMap<Lane, (usize, Seq)>,
+    records: HashMap<Lane, (usize, NotedHead)>,
+}
+
+/// What the note has of one head.
+#[derive(Clone, Copy)]
+pub(crate) struct NotedHead {
+    pub(crate) lane: Lane,
+    pub(crate) position: Seq,
+    /// Whether the writer is one of this node's.
+    pub(crate) is_own: bool,
+}
+
+impl NotedHead {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut reader = Reader(checked(bytes)?);
+        Some(Self {
+            lane: (ScopeId(reader.u64()?), WriterId(reader.u64()?)),
+            position: reader.u64()?,
+            is_own: reader.array()? == [1],
+        })
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let (scope, writer) = self.lane;
+        let mut bytes = [scope.0, writer.0, self.position]
+            .map(u64::to_be_bytes)
+            .concat();
+        bytes.push(self.is_own.into());
+        with_checksum(bytes)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -43,6 +71,8 @@ pub(crate) struct Header {
     pub(crate) level: Level,
     /// The run of the machine in which this was written, or 0 if that is unknown.
     boot: u128,
+    /// Of the positions in all records. It wraps around.
+    sum: u64,
 }
 
 impl Header {
@@ -60,32 +90,27 @@ impl Header {
         Some(Self {
             level: Level::decode(reader.take(LEVEL_BYTES)?)?,
             boot: u128::from_be_bytes(reader.array()?),
+            sum: reader.u64()?,
         })
     }
 
     fn encode(self) -> Vec<u8> {
         let mut bytes = self.level.encode();
         bytes.extend(self.boot.to_be_bytes());
+        bytes.extend(self.sum.to_be_bytes());
         with_checksum(bytes)
     }
 }
 
 impl OwnHeads {
     /// Replaces the note in `rows`. A failure costs only the precision of a later salvage, so it is not reported.
-    pub(crate) fn create(
-        rows: &Path,
-        level: Level,
-        heads: impl IntoIterator<Item = (Lane, Seq)>,
-    ) -> Self {
+    pub(crate) fn create(rows: &Path, level: Level, heads: &[NotedHead]) -> Self {
         let mut note = Self {
             file: File::create(rows.join(OWN_HEADS)).ok(),
             ..Self::default()
         };
-        for (lane, position) in heads {
-            note.raise(lane, position);
-        }
-        note.header.boot = current_boot().unwrap_or(0);
-        note.note_level(level);
+        (note.header.level, note.header.boot) = (level, current_boot().unwrap_or(0));
+        note.note_heads(heads);
         // Or a power cut could bring back the last run's note, which may say that it was closed.
         note.sync();
         note
@@ -108,13 +133,38 @@ impl OwnHeads {
         self.sync();
     }
 
-    pub(crate) fn raise(&mut self, lane: Lane, position: Seq) {
-        let next = self.records.len();
-        let (index, highest) = self.records.entry(lane).or_insert((next, 0));
-        *highest = position.max(*highest);
-        let record = [lane.0.0, lane.1.0, *highest].map(u64::to_be_bytes);
-        let at = HEADER_BYTES + *index * RECORD_BYTES;
-        self.write_at(at, &with_checksum(record.concat()));
+    /// Takes in where `heads` are now.
+    pub(crate) fn note_heads(&mut self, heads: &[NotedHead]) {
+        // New records are written together, since a start or a first copy has very many.
+        let (old_count, mut appended) = (self.records.len(), Vec::new());
+        for &head in heads {
+            self.header.sum = self.header.sum.wrapping_add(head.position);
+            if let Some((index, noted)) = self.records.get_mut(&head.lane) {
+                let at = HEADER_BYTES + *index * RECORD_BYTES;
+                self.header.sum = self.header.sum.wrapping_sub(noted.position);
+                *noted = head;
+                self.write_at(at, &head.encode());
+            } else {
+                self.records.insert(head.lane, (self.records.len(), head));
+                appended.extend(head.encode());
+            }
+        }
+        self.write_at(HEADER_BYTES + old_count * RECORD_BYTES, &appended);
+        self.write_at(0, &self.header.encode());
+    }
+
+    /// Takes in that all scopes but those to `keep` have been given up.
+    pub(crate) fn forget_scopes(&mut self, keep: &ScopeSet) {
+        let mut dropped = Vec::new();
+        for &(_, head) in self.records.values() {
+            if !keep.contains(head.lane.0) {
+                dropped.push(NotedHead {
+                    position: 0,
+                    ..head
+                });
+            }
+        }
+        self.note_heads(&dropped);
     }
 
     fn write_at(&self, at: usize, bytes: &[u8]) {
@@ -130,18 +180,19 @@ impl OwnHeads {
     }
 
     /// What the note in `rows` says, unless it is damaged too, or out of date.
-    pub(crate) fn read(rows: &Path) -> Option<Vec<(Lane, Seq)>> {
+    pub(crate) fn read(rows: &Path) -> Option<Vec<NotedHead>> {
         let bytes = fs::read(rows.join(OWN_HEADS)).ok()?;
         let (header, records) = bytes.split_at_checked(HEADER_BYTES)?;
-        if !Header::decode(header)?.level.covers(Level::read(rows)) {
-            return None;
-        }
-        let decode = |record: &[u8]| {
-            let mut reader = Reader(checked(record)?);
-            let lane = (ScopeId(reader.u64()?), WriterId(reader.u64()?));
-            Some((lane, reader.u64()?))
-        };
-        records.chunks(RECORD_BYTES).map(decode).collect()
+        let header = Header::decode(header)?;
+        let heads = records.chunks(RECORD_BYTES).map(NotedHead::decode);
+        let heads = heads.collect::<Option<Vec<_>>>()?;
+        let sum = heads
+            .iter()
+            .map(|it| it.position)
+            .fold(0, u64::wrapping_add);
+        // The records are ahead if the node was killed before it could write the header.
+        let has_all_records = sum.wrapping_sub(header.sum).cast_signed() >= 0;
+        (has_all_records && header.level.covers(Level::read(rows))).then_some(heads)
     }
 }
 

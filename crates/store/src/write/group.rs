@@ -236,7 +236,7 @@ fn write_together(
     );
     rewriter.rehearsals = rehearsals;
     let rows = round.write(&mut rewriter);
-    let heads = placer.write(&now, &mut rewriter)?;
+    let heads = placer.write(&now, &[], &mut rewriter)?;
     let (mut writes, totals) = rewriter.finish();
     totals.write(&mut writes);
     totals.apply(&mut facts);
