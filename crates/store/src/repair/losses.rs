@@ -108,17 +108,6 @@ impl Snapshot {
         self.row_count(LOSSES) > 0
     }
 
-    /// Whether the heads cover all of `places`.
-    fn covers(&self, places: &DotSet) -> Result<bool> {
-        let ends = BTreeMap::from_iter(places.ranges().map(|(lane, _, to)| (lane, to)));
-        for ((scope, writer), end) in ends {
-            if self.head(scope, writer)?.is_none_or(|it| it.position < end) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Whether there are any `places`, and each has an item.
     fn has_items_at(&self, places: &DotSet) -> Result<bool> {
         for ((scope, writer), from, to) in places.ranges() {

@@ -298,7 +298,7 @@ impl Snapshot {
     }
 
     /// False for a transaction in a scope that has been given up since.
-    fn covers(&self, places: &DotSet) -> Result<bool> {
+    pub(crate) fn covers(&self, places: &DotSet) -> Result<bool> {
         for ((scope, writer), _, to) in places.ranges() {
             let head = self.head(scope, writer)?;
             if head.is_none_or(|head| head.position < to) {
