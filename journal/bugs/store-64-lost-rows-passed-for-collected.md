@@ -16,5 +16,10 @@ A mending node goes by the holes too, and no longer by the list.
 
 **Cost.** One row that is never collected in each scope that has had a loss. One more lookup for each live set and for each 256 collected tombstones. In such a scope, each live set also reads `rows/COLLECTED`.
 
-**What is left.** If rows are lost together with their items, and are older than a collection that the node did not make itself, nothing tells them from collected ones. They are listed as lost, and are no holes, since deleted rows
-would come back with them. So a node that has missed a later delete still loses them. `rows_from_before_a_first_copy_that_were_lost_with_their_items_are_not_taken` is expected to fail.
+**A remainder, fixed later.** Rows that were lost together with their items, and were older than a collection that the node had not made itself, could not be told from collected ones. They were no holes,
+so a node that had missed a later delete still lost them. Now a node that learns of a peer's collection, by a live set or a first copy, surveys the scope and notes in `rows/COLLECTED` which places have items.
+A repair does so again. Every lost place that the note does not know to be vacant or collected is a hole. If the note is lost too, all are: an offline node may then keep a deleted row, which is the lesser harm, and the loss is listed.
+The survey also keeps a lost file from uncovering a row that a live set had removed.
+
+The tests are `rows_from_before_a_first_copy_that_were_lost_with_their_items_are_not_taken`, `a_row_that_was_collected_before_a_first_copy_does_not_pass_for_lost` and
+`a_lost_file_revives_no_row_that_a_peers_live_set_had_removed`. Each such merge reads the keys of the scope's items once more, and syncs the note, which grows by about the size of a live set.

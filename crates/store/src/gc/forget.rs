@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use crate::gc::live_set::Sieve;
+use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::keys::{self, Sink};
 use crate::store::{Size, Terms};
 use crate::write::changes::Changes;
@@ -176,7 +177,10 @@ impl Store {
             self.shared.writers.write().renew();
             Ok(())
         })?;
-        self.shared.engine.own_heads.lock().forget_scopes(keep);
+        let engine = &self.shared.engine;
+        engine.own_heads.lock().forget_scopes(keep);
+        let voided = CollectedPlaces::void_surveys(&engine.folder.rows(), keep);
+        engine.collection_note.lock().add(&engine.folder, voided);
         Ok(())
     }
 

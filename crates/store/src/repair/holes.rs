@@ -16,8 +16,8 @@ use std::collections::BTreeSet;
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::{
-    ColumnId, Document, DotSet, LiveSet, Location, Result, RowId, RowKey, ScopeId, Seq, Snapshot,
-    Store,
+    ColumnId, Document, DotSet, LiveSet, Location, Publication, Result, RowId, RowKey, ScopeId,
+    Seq, Snapshot, Store,
 };
 
 /// The columns before this are those of the list of losses, whose table the rows share.
@@ -56,6 +56,22 @@ impl Snapshot {
             remove_collected(&mut holes, &note);
         }
         Ok(holes)
+    }
+
+    /// The scopes in which merging `publication` will outdate the note of collected places: it removes or leaves out rows
+    /// that this node has not collected itself, or it fills places behind the heads.
+    pub(crate) fn scopes_to_survey(&self, publication: &Publication) -> Result<BTreeSet<ScopeId>> {
+        let mut scopes = BTreeSet::from_iter(publication.live_sets.iter().map(LiveSet::scope));
+        for (&(scope, writer), head) in &publication.heads {
+            if head.horizon.position > 0 {
+                let covered = self.head(scope, writer)?.map_or(0, |it| it.position);
+                scopes.extend((covered < head.horizon.position).then_some(scope));
+            }
+        }
+        if publication.mends.is_some() || publication.heads.is_empty() {
+            scopes.extend(publication.batches.iter().flat_map(|batch| &batch.scopes));
+        }
+        Ok(scopes)
     }
 
     /// The holes in `scope` as its row has them.
@@ -130,6 +146,19 @@ impl Store {
             if !new.is_empty() {
                 self.close_holes_by(&[before.live_set(scope)?])?;
             }
+        }
+        Ok(())
+    }
+
+    /// Notes which places are vacant in `scopes`, so that a later salvage does not take them for holes.
+    pub(crate) fn survey(&self, scopes: BTreeSet<ScopeId>) -> Result<()> {
+        let (snapshot, mut places) = (self.snapshot(), CollectedPlaces::default());
+        for scope in scopes {
+            places.survey(&snapshot, scope)?;
+        }
+        if !places.is_empty() {
+            let engine = &self.shared.engine;
+            engine.collection_note.lock().add(&engine.folder, places);
         }
         Ok(())
     }

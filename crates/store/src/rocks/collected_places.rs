@@ -5,11 +5,14 @@
 //!
 //! ```text
 //! rows/COLLECTED   | length: varint | entry ... | checksum: 4 | ...
-//! entry            | scope: 8 | writer: 8 | horizon before: varint | unnamed up to: varint | positions: a Roaring bitmap |
+//! entry            | scope: 8 | writer: 8 | horizon before: varint | unnamed up to: varint | positions: a Roaring bitmap | survey |
+//! survey           | 0 |   or   | 1 | head: varint | the positions that had items: a Roaring bitmap |
 //! ```
 //!
 //! A place is noted just before its tombstone goes, so whatever the note names was deleted. It does not name the rows that a
 //! peer's live set has removed, nor those of a record that was lost. Either shows as a horizon beyond all that was noted before it.
+//!
+//! For those that a peer has collected there is the [`Survey`]. It is taken whenever this node learns of such a collection.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -21,7 +24,7 @@ use roaring::RoaringTreemap;
 use crate::bytes::{Reader, put_sized, put_varint};
 use crate::rocks::data_directory::Folder;
 use crate::rocks::log_files::read_around_bad_sectors;
-use crate::{Document, Dot, DotSet, Result, ScopeId, Seq, Snapshot, WriterId};
+use crate::{Document, Dot, DotSet, Result, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
 const COLLECTED: &str = "COLLECTED";
 /// The records are joined into one when they have added this much, and as much as the last such one took.
@@ -39,6 +42,15 @@ struct Entry {
     /// Rows up to this position may have gone that `positions` does not name.
     unnamed_up_to: Seq,
     positions: RoaringTreemap,
+    /// The latest.
+    survey: Option<Survey>,
+}
+
+/// Which places of a lane had items at some moment. The others up to its head were *vacant*: overwritten, or collected.
+#[derive(Default)]
+struct Survey {
+    head: Seq,
+    occupied: RoaringTreemap,
 }
 
 impl Entry {
@@ -53,6 +65,9 @@ impl Entry {
         }
         self.unnamed_up_to = self.unnamed_up_to.max(later.unnamed_up_to);
         self.positions |= later.positions;
+        if later.survey.is_some() {
+            self.survey = later.survey;
+        }
     }
 }
 
@@ -78,6 +93,42 @@ impl CollectedPlaces {
             entry.positions.insert(position);
         }
         Ok(())
+    }
+
+    /// Takes in which places of `scope` are vacant in `snapshot`, if anything has been collected there.
+    pub(crate) fn survey(&mut self, snapshot: &Snapshot, scope: ScopeId) -> Result<()> {
+        let heads = snapshot.heads(scope, WriterId::MIN..=WriterId::MAX);
+        let heads = heads.collect::<Result<Vec<_>>>()?;
+        if heads.iter().all(|(_, head)| head.horizon.position == 0) {
+            return Ok(());
+        }
+        let holes = snapshot.holes(scope)?;
+        for (writer, head) in heads {
+            let mut occupied = RoaringTreemap::new();
+            let dots = Dot::new(writer, 1)..=Dot::new(writer, head.position);
+            for item in snapshot.item_keys(scope, dots) {
+                occupied.insert(item?.0.position);
+            }
+            for (from, to) in holes.ranges_of((scope, writer)) {
+                occupied.insert_range(from + 1..=to);
+            }
+            self.0.entry((scope, writer)).or_default().survey = Some(Survey {
+                head: head.position,
+                occupied,
+            });
+        }
+        Ok(())
+    }
+
+    /// Takes back the surveys in `rows` of all scopes but those to `keep`. A scope can be regained in an older state.
+    pub(crate) fn void_surveys(rows: &Path, keep: &ScopeSet) -> Self {
+        let mut voided = Self::default();
+        for (lane, entry) in Self::read(rows).0 {
+            if !keep.contains(lane.0) && entry.survey.is_some_and(|it| it.head > 0) {
+                voided.0.entry(lane).or_default().survey = Some(Survey::default());
+            }
+        }
+        voided
     }
 
     /// What can be read of the note in `rows`.
@@ -106,6 +157,13 @@ impl CollectedPlaces {
                 horizon_before: entries.varint()?,
                 unnamed_up_to: entries.varint()?,
                 positions: RoaringTreemap::deserialize_from(&mut entries.0).ok()?,
+                survey: match entries.array()? {
+                    [0] => None,
+                    _ => Some(Survey {
+                        head: entries.varint()?,
+                        occupied: RoaringTreemap::deserialize_from(&mut entries.0).ok()?,
+                    }),
+                },
             };
             self.0.entry(lane).or_default().follow_with(entry);
         }
@@ -114,24 +172,30 @@ impl CollectedPlaces {
 
     fn into_record(self) -> Vec<u8> {
         let (mut entries, mut record) = (Vec::new(), Vec::new());
-        for ((scope, writer), mut entry) in self.0 {
+        for ((scope, writer), entry) in self.0 {
             entries.extend([scope.0, writer.0].map(u64::to_be_bytes).concat());
             put_varint(&mut entries, entry.horizon_before);
             put_varint(&mut entries, entry.unnamed_up_to);
-            entry.positions.optimize();
-            entry
-                .positions
-                .serialize_into(&mut entries)
-                .expect("writing to memory cannot fail");
+            put_bitmap(&mut entries, entry.positions);
+            entries.push(entry.survey.is_some().into());
+            if let Some(survey) = entry.survey {
+                put_varint(&mut entries, survey.head);
+                put_bitmap(&mut entries, survey.occupied);
+            }
         }
         put_sized(&mut record, &entries);
         record.extend(crc32c::crc32c(&entries).to_be_bytes());
         record
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// How far each lane is known to have been collected.
     pub(crate) fn horizons(&self) -> impl Iterator<Item = (Lane, Seq)> {
-        self.0.iter().map(|(lane, entry)| (*lane, entry.horizon()))
+        let horizons = self.0.iter().map(|(lane, entry)| (*lane, entry.horizon()));
+        horizons.filter(|(_, horizon)| *horizon > 0)
     }
 
     /// Up to where rows may have gone that this does not name, in a lane that has come to `horizon`.
@@ -158,10 +222,44 @@ impl CollectedPlaces {
         }
     }
 
+    /// Takes out of `places` those of `lane` that a survey has found vacant, as far as the position `last`.
+    pub(crate) fn remove_vacant_from(&self, places: &mut DotSet, lane: Lane, last: Seq) {
+        let Some(survey) = self.survey_of(lane).filter(|_| !places.is_empty()) else {
+            return;
+        };
+        let (last, mut previous) = (last.min(survey.head), 0);
+        for position in survey.occupied.iter().take_while(|it| *it <= last) {
+            places.remove_range(lane, previous, position.saturating_sub(1));
+            previous = position;
+        }
+        places.remove_range(lane, previous, last);
+    }
+
+    /// Whether a survey has found all places of this form of a row vacant, so that nothing of it is current.
+    pub(crate) fn shows_outdated(&self, document: &Document) -> bool {
+        document.places().into_iter().all(|(scope, place)| {
+            self.survey_of((scope, place.writer)).is_some_and(|survey| {
+                (1..=survey.head).contains(&place.position)
+                    && !survey.occupied.contains(place.position)
+            })
+        })
+    }
+
+    fn survey_of(&self, lane: Lane) -> Option<&Survey> {
+        self.0.get(&lane)?.survey.as_ref()
+    }
+
     pub(crate) fn has(&self, scope: ScopeId, place: Dot) -> bool {
         let entry = self.0.get(&(scope, place.writer));
         entry.is_some_and(|entry| entry.positions.contains(place.position))
     }
+}
+
+fn put_bitmap(bytes: &mut Vec<u8>, mut bitmap: RoaringTreemap) {
+    bitmap.optimize();
+    bitmap
+        .serialize_into(bytes)
+        .expect("writing to memory cannot fail");
 }
 
 /// Writes the note.
@@ -174,7 +272,7 @@ pub(crate) struct CollectionNote {
 impl CollectionNote {
     /// A failure costs only the precision of a later salvage, and collecting is what makes room on a full disk.
     pub(crate) fn add(&mut self, folder: &Folder, places: CollectedPlaces) {
-        if places.0.is_empty() {
+        if places.is_empty() {
             return;
         }
         let room = match self.room {

@@ -254,7 +254,9 @@ impl DamagedDatabase {
 
     /// Whether `document`, which a scan has found at `key`, shows only because the removal of its collected row is lost.
     pub(crate) fn is_uncovered_and_collected(&self, key: &[u8], document: &Document) -> bool {
-        key[0] == keys::DOCUMENT && self.is_in_gap(key) && self.collected.names(document)
+        key[0] == keys::DOCUMENT
+            && self.is_in_gap(key)
+            && (self.collected.names(document) || self.collected.shows_outdated(document))
     }
 
     pub(crate) fn has_gap_between(&self, first: &[u8], last: &[u8]) -> bool {
