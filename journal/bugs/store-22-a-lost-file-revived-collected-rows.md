@@ -18,4 +18,10 @@ The tests are `lost_file_revives_rows_that_no_other_node_had`, `a_lost_file_revi
 It costs a new file in the folder, and one more fsync for each 256 tombstones that are collected. The file is never pruned: it takes about 40 bytes for each scope and writer, and up to 2 for each place, less where they are neighbours.
 
 **What is left.** A delete that is lost before it has been collected is a lost write like any other. It is listed, and its row is back unless a peer had the delete.
-If the note is lost together with the file, then only a peer can remove the rows. `a_lost_file_revives_no_collected_row_although_the_note_is_lost_too` is expected to fail.
+
+The note was a single file, and nothing ever restored it, so its loss at any earlier time did the same. It now has a spare, and each start mends either from the other, for one more fsync with each addition
+(`a_lost_file_revives_no_collected_row_although_the_note_is_lost_too`).
+
+If the table file and both notes are lost in one run of the node, only a peer can remove the rows, and no fix is possible. Take two nodes with the same rows. One deletes row A and collects it, and the other does so with row B.
+Every file that says which row it was is lost, so the two folders have the same rows, items and heads. One salvage must keep B and drop A, and the other the reverse. More copies would only add to the files that must be lost.
+Both keep both rows, and list a loss. `a_lost_file_revives_no_collected_row_although_both_notes_are_lost_with_it` is expected to fail.

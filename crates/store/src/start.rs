@@ -136,6 +136,7 @@ pub(crate) fn load(
         engine.raise_watermark();
         let note = OwnHeads::create(&engine.folder.rows(), engine.level(), &noted);
         *engine.own_heads.lock() = note;
+        engine.collection_note.lock().mend(&engine.folder);
     }
     Ok(Loaded {
         key: node_key,

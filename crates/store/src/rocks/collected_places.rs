@@ -4,7 +4,7 @@
 //! nothing in the database tells it from the rows beside it. This note does.
 //!
 //! ```text
-//! rows/COLLECTED   | length: varint | entry ... | checksum: 4 | ...
+//! rows/COLLECTED   | length: varint | number: varint | entry ... | checksum: 4 | ...
 //! entry            | scope: 8 | writer: 8 | horizon before: varint | unnamed up to: varint | positions: a Roaring bitmap | survey |
 //! survey           | 0 |   or   | 1 | head: varint | the positions that had items: a Roaring bitmap |
 //! ```
@@ -13,6 +13,9 @@
 //! peer's live set has removed, nor those of a record that was lost. Either shows as a horizon beyond all that was noted before it.
 //!
 //! For those that a peer has collected there is the [`Survey`]. It is taken whenever this node learns of such a collection.
+//!
+//! Nothing else could supply the note again, so `rows/SPARE-COLLECTED` has the same bytes. Records are numbered, and the file
+//! that can be read to the higher number counts. A start mends the other from it.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -26,7 +29,7 @@ use crate::rocks::data_directory::Folder;
 use crate::rocks::log_files::read_around_bad_sectors;
 use crate::{Document, Dot, DotSet, Result, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
-const COLLECTED: &str = "COLLECTED";
+const FILES: [&str; 2] = ["COLLECTED", "SPARE-COLLECTED"];
 /// The records are joined into one when they have added this much, and as much as the last such one took.
 const GROWTH_BYTES_MIN: u64 = 16 << 10;
 
@@ -133,24 +136,37 @@ impl CollectedPlaces {
 
     /// What can be read of the note in `rows`.
     pub(crate) fn read(rows: &Path) -> Self {
-        let bytes = read_around_bad_sectors(&rows.join(COLLECTED)).unwrap_or_default();
-        let (mut reader, mut note) = (Reader(&bytes), Self::default());
+        Self::read_numbered(rows).1
+    }
+
+    /// The same, with the number of its last record.
+    fn read_numbered(rows: &Path) -> (u64, Self) {
+        let [first, spare] = FILES.map(|name| Self::read_file(&rows.join(name)));
+        if spare.0 > first.0 { spare } else { first }
+    }
+
+    fn read_file(path: &Path) -> (u64, Self) {
+        let bytes = read_around_bad_sectors(path).unwrap_or_default();
+        let (mut reader, mut note, mut last) = (Reader(&bytes), Self::default(), 0);
         while !reader.is_empty() {
-            if note.read_record(&mut reader).is_none() {
+            let Some(number) = note.read_record(&mut reader) else {
                 for entry in note.0.values_mut() {
                     entry.unnamed_up_to = entry.horizon();
                 }
                 break;
-            }
+            };
+            last = number;
         }
-        note
+        (last, note)
     }
 
-    fn read_record(&mut self, reader: &mut Reader<'_>) -> Option<()> {
+    /// Tells the record's number.
+    fn read_record(&mut self, reader: &mut Reader<'_>) -> Option<u64> {
         let mut entries = Reader(reader.sized()?);
         if entries.is_empty() || crc32c::crc32c(entries.0).to_be_bytes() != reader.array()? {
             return None;
         }
+        let number = entries.varint()?;
         while !entries.is_empty() {
             let lane = (ScopeId(entries.u64()?), WriterId(entries.u64()?));
             let entry = Entry {
@@ -167,11 +183,12 @@ impl CollectedPlaces {
             };
             self.0.entry(lane).or_default().follow_with(entry);
         }
-        Some(())
+        Some(number)
     }
 
-    fn into_record(self) -> Vec<u8> {
+    fn into_record(self, number: u64) -> Vec<u8> {
         let (mut entries, mut record) = (Vec::new(), Vec::new());
+        put_varint(&mut entries, number);
         for ((scope, writer), entry) in self.0 {
             entries.extend([scope.0, writer.0].map(u64::to_be_bytes).concat());
             put_varint(&mut entries, entry.horizon_before);
@@ -262,47 +279,68 @@ fn put_bitmap(bytes: &mut Vec<u8>, mut bitmap: RoaringTreemap) {
         .expect("writing to memory cannot fail");
 }
 
-/// Writes the note.
+/// Writes the note. A failure costs only the precision of a later salvage, and collecting is what makes room on a full disk.
 #[derive(Default)]
 pub(crate) struct CollectionNote {
     /// How many bytes may yet be appended. It starts at none, since a crash may have left half a record.
     room: u64,
+    last_number: u64,
 }
 
 impl CollectionNote {
-    /// A failure costs only the precision of a later salvage, and collecting is what makes room on a full disk.
     pub(crate) fn add(&mut self, folder: &Folder, places: CollectedPlaces) {
         if places.is_empty() {
             return;
         }
-        let room = match self.room {
-            0 => write_anew(&folder.rows(), places),
-            room => append(&folder.rows(), places).map(|added| room.saturating_sub(added)),
+        if self.room == 0 {
+            return self.write_anew(&folder.rows(), places);
+        }
+        self.last_number += 1;
+        let record = places.into_record(self.last_number);
+        let appended = FILES.map(|name| append(&folder.rows().join(name), &record));
+        self.room = if appended.iter().all(Result::is_ok) {
+            self.room.saturating_sub(record.len() as u64)
+        } else {
+            0
         };
-        self.room = room.unwrap_or(0);
+    }
+
+    /// Makes the two files alike again, if one has been damaged.
+    pub(crate) fn mend(&mut self, folder: &Folder) {
+        let [first, spare] = FILES.map(|name| fs::read(folder.rows().join(name)).ok());
+        if first != spare {
+            self.write_anew(&folder.rows(), CollectedPlaces::default());
+        }
+    }
+
+    /// Joins the note and `places` into one record.
+    fn write_anew(&mut self, rows: &Path, places: CollectedPlaces) {
+        let (number, mut note) = CollectedPlaces::read_numbered(rows);
+        for (lane, entry) in places.0 {
+            note.0.entry(lane).or_default().follow_with(entry);
+        }
+        self.last_number = number + 1;
+        let record = note.into_record(self.last_number);
+        let replaced = FILES.map(|name| replace(rows, name, &record));
+        self.room = if replaced.iter().all(Result::is_ok) {
+            GROWTH_BYTES_MIN.max(record.len() as u64)
+        } else {
+            0
+        };
     }
 }
 
-/// Tells how many bytes that took.
-fn append(rows: &Path, places: CollectedPlaces) -> Result<u64> {
-    let record = places.into_record();
-    let mut file = File::options().append(true).open(rows.join(COLLECTED))?;
-    file.write_all(&record)?;
-    file.sync_data()?;
-    Ok(record.len() as u64)
+fn append(path: &Path, record: &[u8]) -> Result<()> {
+    let mut file = File::options().append(true).open(path)?;
+    file.write_all(record)?;
+    Ok(file.sync_data()?)
 }
 
-/// Joins the note and `places` into one record. Tells how many bytes may be appended to it.
-fn write_anew(rows: &Path, places: CollectedPlaces) -> Result<u64> {
-    let mut note = CollectedPlaces::read(rows);
-    for (lane, entry) in places.0 {
-        note.0.entry(lane).or_default().follow_with(entry);
-    }
-    let (record, new) = (note.into_record(), rows.join("COLLECTED.new"));
+fn replace(rows: &Path, name: &str, record: &[u8]) -> Result<()> {
+    let new = rows.join("COLLECTED.new");
     let mut file = File::create(&new)?;
-    file.write_all(&record)?;
+    file.write_all(record)?;
     file.sync_data()?;
-    fs::rename(new, rows.join(COLLECTED))?;
-    File::open(rows)?.sync_all()?;
-    Ok(GROWTH_BYTES_MIN.max(record.len() as u64))
+    fs::rename(new, rows.join(name))?;
+    Ok(File::open(rows)?.sync_all()?)
 }
