@@ -12,8 +12,9 @@ And while any file may be missing, a salvage gives its copy no rows but those th
 
 **Cost.** None.
 
-**What is left.** Nothing tells which files are replaced if the spare list is lost too, if a second compaction has also ended since the last write, or if the deleted input was flushed after that write.
-Old values can then still come back where the copy does not cover them, or if there is no copy. The cure is to copy the list before RocksDB deletes a file, and its Rust binding has no hook for that.
-`files_that_a_compaction_has_replaced_bring_no_old_values_back_without_any_list` is expected to fail.
+**A remainder, fixed later.** Nothing tells which files are replaced if the spare list is lost too, if a second compaction has also ended since the last write, or if the deleted input was flushed after that write.
+So the salvage no longer needs to know. A row in an unlisted file whose numbers are 0, be it compacted or ingested, is saved even if it seems overwritten, and the merge rule decides between its forms.
+Of two heads the one counts that says it was written later. What a join cannot tell is a removal, so the note of collected places is asked of every row, and a form from a scope that was given up is left out.
 
-By reading, the fix could hide a live file if the newest file is really lost and the list is damaged, just after a compaction to the bottom that skipped a file in between. That was not reproduced.
+The tests are `files_that_a_compaction_has_replaced_bring_no_old_values_back_without_any_list` and `whichever_inputs_of_a_compaction_are_left_a_salvage_with_no_list_finds_the_newest_rows`.
+Such a salvage can count a row twice, and can list an overwritten write as lost, if a replaced file still has its item.

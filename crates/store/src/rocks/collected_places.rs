@@ -254,11 +254,13 @@ impl CollectedPlaces {
 
     /// Whether a survey has found all places of this form of a row vacant, so that nothing of it is current.
     pub(crate) fn shows_outdated(&self, document: &Document) -> bool {
-        document.places().into_iter().all(|(scope, place)| {
-            self.survey_of((scope, place.writer)).is_some_and(|survey| {
-                (1..=survey.head).contains(&place.position)
-                    && !survey.occupied.contains(place.position)
-            })
+        let mut places = document.places().into_iter();
+        places.all(|(scope, place)| self.is_vacant(scope, place))
+    }
+
+    pub(crate) fn is_vacant(&self, scope: ScopeId, Dot { writer, position }: Dot) -> bool {
+        self.survey_of((scope, writer)).is_some_and(|survey| {
+            (1..=survey.head).contains(&position) && !survey.occupied.contains(position)
         })
     }
 

@@ -6,6 +6,10 @@
 //!
 //! Whatever could not be read is a [`Gap`]. A key in a gap may have had a newer value than the one that is found, or have
 //! been deleted since. Outside the gaps, a scan gives exactly what the sound database would have.
+//!
+//! That needs the order of the changes, and a file that no list names can be *misplaced* in it: an ingested one has no sequence
+//! numbers, and a compaction that reaches the bottom sets them to 0, although its inputs may outlast a crash. So a row that
+//! seems overwritten in such a file is visited too. Forms of a row can be joined in any order.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashSet};
@@ -15,6 +19,7 @@ use std::path::Path;
 use crate::bytes::Reader;
 use crate::packs::cursor::unpack_each;
 use crate::packs::{MARKER, Window};
+use crate::read::ranges::{decode_head, head_key};
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::file_list::{Edit, ListedFile, table_name};
 use crate::rocks::keys;
@@ -49,6 +54,8 @@ struct Table {
     sequence: Option<u64>,
     /// The keys for which a compaction has replaced it, although the list does not say so.
     replaced: Vec<Gap>,
+    /// Whether its changes may be newer than their sequence numbers say.
+    may_be_misplaced: bool,
 }
 
 impl DamagedDatabase {
@@ -100,6 +107,7 @@ impl DamagedDatabase {
             }
             self.tables.push(Table {
                 number,
+                may_be_misplaced: listed.is_none() && table.first_sequence == 0,
                 file: table,
                 sequence,
                 replaced: Vec::new(),
@@ -252,10 +260,15 @@ impl DamagedDatabase {
         places
     }
 
+    fn is_order_in_doubt(&self) -> bool {
+        self.tables.iter().any(|table| table.may_be_misplaced)
+    }
+
     /// Whether `document`, which a scan has found at `key`, shows only because the removal of its collected row is lost.
+    /// A compaction drops that removal, so a file that it has replaced shows the row too.
     pub(crate) fn is_uncovered_and_collected(&self, key: &[u8], document: &Document) -> bool {
         key[0] == keys::DOCUMENT
-            && self.is_in_gap(key)
+            && (self.is_in_gap(key) || self.is_order_in_doubt())
             && (self.collected.names(document) || self.collected.shows_outdated(document))
     }
 
@@ -280,9 +293,19 @@ impl DamagedDatabase {
         sequence: u64,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
-        self.scan_changes_before(space, sequence, |changes| match &changes[0] {
-            newest if newest.kind == Kind::Put => visit(&newest.key, &newest.value),
-            _ => Ok(()),
+        self.scan_histories(space, sequence, |history| {
+            let mut newest = &history[0];
+            if newest.kind != Kind::Put {
+                return Ok(());
+            }
+            // A head says itself when it was written.
+            for rival in rivals(history).filter(|_| space == keys::HEAD) {
+                let written_at = |it: &Change| decode_head(&it.value).ok().map(|(at, _)| at);
+                if written_at(rival) > written_at(newest) {
+                    newest = rival;
+                }
+            }
+            visit(&newest.key, &newest.value)
         })
     }
 
@@ -323,32 +346,47 @@ impl DamagedDatabase {
         Ok(buckets)
     }
 
-    /// [`Self::scan`] for the records of rows, loose or packed. A row in a gap can be visited in both forms.
+    /// [`Self::scan`] for the records of rows, loose or packed. A row in a gap or in a misplaced file can be visited in several forms.
     pub(crate) fn scan_rows(
         &self,
         space: u8,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
+        let mut scopes = BTreeSet::new();
+        self.scan(keys::HEAD, |key, _| {
+            scopes.extend(head_key(key).map(|(scope, _)| scope));
+            Ok(())
+        })?;
         // The rows of the last pack that no loose key has beaten so far.
-        let (mut packed, mut pack_sequence) = (BTreeMap::<Vec<u8>, Vec<u8>>::new(), 0);
-        self.scan_changes(space, |changes| {
-            let newest = &changes[0];
+        let mut packed = BTreeMap::<Vec<u8>, Vec<u8>>::new();
+        let (mut pack_sequence, mut may_pack_be_misplaced) = (0, false);
+        self.scan_histories(space, u64::MAX, |history| {
+            for (key, record) in rivals(history).flat_map(rows_in) {
+                if self.may_be_current(&record, &scopes) {
+                    visit(&key, &record)?;
+                }
+            }
+            let newest = &history[0];
             if newest.kind != Kind::Put {
                 return Ok(());
             }
-            if let Some(window) = Window::of_pack(&newest.key) {
+            if Window::of_pack(&newest.key).is_some() {
                 for (key, record) in std::mem::take(&mut packed) {
                     visit(&key, &record)?;
                 }
-                let rows = unpack_each(window, &newest.value).unwrap_or_default();
-                packed.extend(rows.into_iter().map(|(key, record)| (key.to_vec(), record)));
-                pack_sequence = newest.sequence;
+                packed.extend(rows_in(newest));
+                (pack_sequence, may_pack_be_misplaced) = (newest.sequence, newest.may_be_misplaced);
                 return Ok(());
             }
             // A newer pack may have folded the key in, and the key's deletion be lost.
-            let may_be_folded_in = pack_sequence > newest.sequence && self.is_in_gap(&newest.key);
-            if !may_be_folded_in {
-                packed.remove(&newest.key);
+            let may_be_folded_in = pack_sequence > newest.sequence
+                && (self.is_in_gap(&newest.key) || self.is_order_in_doubt());
+            if !may_be_folded_in
+                && let Some(beaten) = packed.remove(&newest.key)
+                && may_pack_be_misplaced
+                && self.may_be_current(&beaten, &scopes)
+            {
+                visit(&newest.key, &beaten)?;
             }
             if newest.value != MARKER {
                 visit(&newest.key, &newest.value)?;
@@ -360,13 +398,33 @@ impl DamagedDatabase {
             .try_for_each(|(key, record)| visit(key, record))
     }
 
-    /// Calls `visit` for each key in `space`, in order, with the changes that make up its value: the newest first, and
-    /// back to the last that was no merge.
-    fn scan_changes(&self, space: u8, visit: impl FnMut(&[Change]) -> Result<()>) -> Result<()> {
-        self.scan_changes_before(space, u64::MAX, visit)
+    /// Whether the `record` of a row that seems overwritten may be its latest form all the same. A later form that has only
+    /// added to it would win the join anyway. So this asks whether anything has been taken from it: by a collection, or with a
+    /// scope that is not among the `scopes` any more.
+    fn may_be_current(&self, record: &[u8], scopes: &BTreeSet<ScopeId>) -> bool {
+        let is_kept = |(scope, place)| {
+            scopes.contains(&scope)
+                && !self.collected.has(scope, place)
+                && !self.collected.is_vacant(scope, place)
+        };
+        Document::decode(record).is_ok_and(|row| row.places().into_iter().all(is_kept))
     }
 
-    fn scan_changes_before(
+    /// Calls `visit` for each key in `space`, in order, with the changes that make up its value: the newest first, and
+    /// back to the last that was no merge.
+    fn scan_changes(
+        &self,
+        space: u8,
+        mut visit: impl FnMut(&[Change]) -> Result<()>,
+    ) -> Result<()> {
+        self.scan_histories(space, u64::MAX, |history| {
+            let base = history.iter().position(|change| change.kind != Kind::Merge);
+            visit(&history[..base.map_or(history.len(), |base| base + 1)])
+        })
+    }
+
+    /// The same with all of each key's changes before the one numbered `sequence`.
+    fn scan_histories(
         &self,
         space: u8,
         sequence: u64,
@@ -381,7 +439,11 @@ impl DamagedDatabase {
             sources.push(Box::new(changes.map(|change| {
                 let change = change?;
                 let sequence = table.sequence.unwrap_or(change.sequence);
-                Ok(Change { sequence, ..change })
+                Ok(Change {
+                    sequence,
+                    may_be_misplaced: table.may_be_misplaced,
+                    ..change
+                })
             })));
         }
         let logged = self.logged.iter().filter(|change| change.key[0] == space);
@@ -415,12 +477,28 @@ impl DamagedDatabase {
             // The sort is stable, so of two with one number the later file's wins.
             changes.sort_by_key(|change| change.sequence);
             changes.reverse();
-            let base = changes.iter().position(|change| change.kind != Kind::Merge);
-            changes.truncate(base.map_or(usize::MAX, |base| base + 1));
             visit(&changes)?;
             changes.clear();
         }
         Ok(())
+    }
+}
+
+/// The values in a key's `history` that seem overwritten, and that may really be the newest.
+fn rivals(history: &[Change]) -> impl Iterator<Item = &Change> {
+    let older = history[1..].iter();
+    older.filter(|change| change.may_be_misplaced && change.kind == Kind::Put)
+}
+
+/// The key and the record of each row in a pack, or of a loose one.
+fn rows_in(change: &Change) -> Vec<(Vec<u8>, Vec<u8>)> {
+    match Window::of_pack(&change.key) {
+        Some(window) => {
+            let rows = unpack_each(window, &change.value).unwrap_or_default();
+            Vec::from_iter(rows.into_iter().map(|(key, record)| (key.to_vec(), record)))
+        }
+        None if change.value == MARKER => Vec::new(),
+        None => vec![(change.key.clone(), change.value.clone())],
     }
 }
 
@@ -507,6 +585,7 @@ fn changes_of(write: &[u8]) -> Option<Vec<Change>> {
         changes.push(Change {
             key,
             sequence: first.checked_add(changes.len() as u64)?,
+            may_be_misplaced: false,
             kind,
             value,
         });

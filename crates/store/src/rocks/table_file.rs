@@ -38,6 +38,8 @@ const WINDOW_BYTES: usize = 256 << 10;
 pub(crate) struct Change {
     pub(crate) key: Vec<u8>,
     pub(crate) sequence: u64,
+    /// Whether it may be newer than `sequence` says. Only the list of files can tell that.
+    pub(crate) may_be_misplaced: bool,
     pub(crate) kind: Kind,
     pub(crate) value: Vec<u8>,
 }
@@ -233,6 +235,7 @@ fn changes(entries: Vec<(Vec<u8>, &[u8])>) -> Option<Vec<Change>> {
         Some(Change {
             key,
             sequence,
+            may_be_misplaced: false,
             kind,
             value: value.to_vec(),
         })
