@@ -15,12 +15,12 @@ The limit gave no protection there, since a depot has no quota.
 **Tests.** The cases `quota_stops_downloads_too`, `depots_rows_beyond_the_staging_limit_never_arrive`, `quota_cuts_off_a_batch_before_its_values_come` and `values_beyond_the_staging_limit_never_arrive`, `a_tablet_that_is_over_its_quota_receives_and_goes_on_by_itself`,
 and `only_a_tablets_large_values_are_limited_and_none_for_ever`.
 
-**What is left.** A backlog of a tablet or a regional depot whose rows alone are larger than `--staging-mb` (16 GB) is still refused, with an error on both sides, until that option is raised.
-Nothing is lost. The open case is `rows_beyond_the_staging_limit_never_arrive`. Three ways were worked through, and none was built:
+**Rows beyond the staging space.** A backlog whose rows alone were larger than `--staging-mb` was still refused. It cannot be cut at a commit in general: there is no log, so a commit that updates one
+counter row has lost that cell to the last such commit, and shows whole only with all of them. So rows are now treated as values are. A batch that has outgrown the space goes on until the peer's debt is
+as large as the space, is then interrupted, and is resumed once the debt is paid. It is not given up for its age while it waits. A thief gains nothing, since it could always add its quota to the store for good.
+What the quota is not charged for (tiny transfers, and parts of frames) is still limited outright.
 
-- To cut the backlog at a commit is not sound in general. There is no log, so a commit that updates one counter row beside its own rows has lost that cell to the last such commit, and shows whole
-  only with all of them. Such a backlog must be staged whole, and the receiver cannot tell it from a thief's. So no fix can both deliver every backlog and keep `--staging-mb` as a bound.
-- To send separable transactions ahead, as overtaking does, would show their rows. But the whole backlog must still cross at its own places before a head can move, and that is refused as before.
-- To let the batch grow as fast as the quota is paid off would deliver it in days, and give a thief no more than now. But `--staging-mb` would no longer bound the staging space, which three tests and the documents promise.
+The tests are the case `rows_beyond_the_staging_limit_never_arrive` and `a_peer_fills_the_disk_no_faster_than_its_quota_and_its_backlog_arrives`. The latter replaces a test that asked for the refusal, and
+`a_member_that_overfills_its_staging_space_is_told_so_and_holds_up_nobody` now sets a quota too.
 
-**Cost.** A round's terms have a new field. Values of a batch that is never applied are bounded by the quota, and no longer by the staging space alone. A depot's batches are bounded only by the disk.
+**Cost.** A round's terms have a new field. Rows and values of a batch that is never applied are bounded by the quota, and no longer by the staging space alone. A depot's batches are bounded only by the disk.

@@ -640,7 +640,6 @@ def respelled_key_overtakes_its_delete(f):
     f.expect(not until(lambda: listed(depot), 60, 0.5), f"no-false-conflict: {listed(depot)}")
 
 
-@expected_failure
 @case("stuck", "SYNC-15")
 def rows_beyond_the_staging_limit_never_arrive(f):
     """A tablet returns with more rows than its depot's --staging-mb, in small commits. Its work must be delivered."""

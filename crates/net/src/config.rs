@@ -31,7 +31,7 @@ pub struct Config {
     pub strict: Option<Strict>,
     /// Where received batches wait until they are whole.
     pub staging_folder: PathBuf,
-    /// How much of that folder one peer may fill.
+    /// How much of that folder one peer may fill beyond its quota.
     pub staging_bytes_per_peer: u64,
     /// What a peer that is not a depot may send in a day, for each scope that it holds.
     pub daily_bytes_per_scope: u64,

@@ -188,7 +188,7 @@ pub struct Settings {
     )]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub login_timeout_ms: u32,
-    /// The disk space that one peer's unfinished transfers may take.
+    /// The disk space that one peer's unfinished transfers may take beyond its quota.
     #[arg(
         long,
         env = "SIDING_STAGING_MB",

@@ -11,7 +11,8 @@ pub struct Config {
     /// Where large batches wait. It is made if it is missing, and must be copied or restored with
     /// the store.
     pub staging_directory: PathBuf,
-    /// What one peer's unapplied changes may take up. It must allow for a whole first copy.
+    /// What one peer's unapplied changes may take up whatever its quota says, and how far it may
+    /// run into debt.
     pub staging_bytes_per_peer: u64,
     /// What a peer that is not a depot may send in a day, for each scope that it holds.
     pub daily_bytes_per_scope: u64,

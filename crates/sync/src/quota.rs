@@ -1,12 +1,13 @@
 //! How much a peer that is not a depot may bring, so that one member cannot fill a node's disk at
 //! the speed of its link.
 //!
-//! Each peer has an allowance that refills over a day. A batch is whole or nothing, so one that has
-//! begun is never cut short for it: the peer goes into debt, and its next batch waits. Nothing is
-//! lost, since the rows stay with the peer.
+//! Each peer has an allowance that refills over a day. A batch is whole or nothing, so the peer may
+//! go into debt for one that has begun, and its next batch waits. Nothing is lost, since the rows
+//! stay with the peer.
 //!
-//! Ordinary large values are charged as they arrive, and a batch can have any amount of them. Once
-//! the debt is as large as the peer's staging space, they come only as fast as it is paid off.
+//! A batch can have any amount of rows and of ordinary large values, which are charged as they
+//! arrive. Once the debt is as large as the peer's staging space, they come only as fast as it is
+//! paid off.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};

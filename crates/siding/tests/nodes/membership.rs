@@ -76,17 +76,17 @@ fn a_member_that_overfills_its_staging_space_is_told_so_and_holds_up_nobody() {
     let fleet = fleet();
     let mut depot = fleet
         .node("depot")
-        .arguments(["--staging-mb", "1"])
+        .arguments(["--staging-mb", "1", "--peer-quota-mb", "1"])
         .start()
         .unwrap();
     depot.run("CREATE TABLE t (noise text)");
     let [(mut greedy, _link), (modest, _other_link)] =
         ["greedy", "modest"].map(|name| enrol(&fleet, name, &depot, &["1"]));
-    greedy.run("INSERT INTO t SELECT md5(n::text) FROM generate_series(1, 40000) n");
+    greedy.run("INSERT INTO t SELECT md5(n::text) FROM generate_series(1, 200000) n");
     let is_told = || {
         Ok(greedy
             .value("SELECT last_error FROM siding.peers")
-            .contains("staging"))
+            .contains("quota"))
     };
     wait_until("the tablet is told", PATIENCE, is_told).unwrap();
     modest.run("INSERT INTO t VALUES ('modest')");
@@ -96,5 +96,5 @@ fn a_member_that_overfills_its_staging_space_is_told_so_and_holds_up_nobody() {
     let depot = fleet.node("roomy").data(depot.data()).start().unwrap();
     greedy.set_peers(&[depot.sync_address()]);
     greedy.restart().unwrap();
-    depot.eventually("SELECT count(*) FROM t", &["40001"]);
+    depot.eventually("SELECT count(*) FROM t", &["200001"]);
 }

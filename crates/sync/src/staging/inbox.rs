@@ -520,28 +520,27 @@ impl Inbox {
         }
     }
 
-    /// Keeps `peer` within `limit`, if giving up its interrupted transfers, and those that it has
-    /// passed on, will do that.
-    pub(crate) fn limit_bytes(&mut self, peer: NodeId, limit: u64) -> Result<()> {
-        if self.check_bytes(peer, limit).is_ok() {
+    /// Keeps what the quota of `peer` has not been charged for within `limit`, if giving up its
+    /// interrupted transfers, and those that it has passed on, will do that.
+    pub(crate) fn limit_overhead(&mut self, peer: NodeId, limit: u64) -> Result<()> {
+        if self.check_overhead(peer, limit).is_ok() {
             return Ok(());
         }
         self.discard_where(|transfer| {
             transfer.peer == peer && (transfer.is_interrupted() || transfer.manifest.is_passed_on())
         });
-        self.check_bytes(peer, limit)
+        self.check_overhead(peer, limit)
     }
 
-    fn check_bytes(&self, peer: NodeId, limit: u64) -> Result<()> {
+    fn check_overhead(&self, peer: NodeId, limit: u64) -> Result<()> {
         let (mut memory, mut bytes) = (0, 0);
-        for transfer in self.transfers.iter().filter(|it| is_waiting_of(peer, it)) {
-            // The limits are against thieves. A depot's heads and rows are the fleet's, and a first
-            // copy has as many of them as there are.
-            if transfer.is_from_depot && !transfer.manifest.is_relayed {
-                continue;
-            }
+        for transfer in self.limited_transfers(peer) {
             memory += transfer.memory;
-            bytes += (transfer.bytes + transfer.partial_bytes as u64).max(LEAST_BYTES);
+            bytes += LEAST_BYTES.saturating_sub(transfer.bytes);
+            // A frame is charged when it is whole. One that is still arriving has its own limit.
+            if !transfer.is_receiving() {
+                bytes += transfer.partial_bytes as u64;
+            }
         }
         if memory > MAX_MEMORY_PER_PEER {
             return Err(Error::StagingFull(MAX_MEMORY_PER_PEER as u64));
@@ -550,6 +549,29 @@ impl Inbox {
             return Err(Error::StagingFull(limit));
         }
         Ok(())
+    }
+
+    /// The size of the whole frames that `peer` has staged.
+    pub(crate) fn staged_bytes(&self, peer: NodeId) -> u64 {
+        self.limited_transfers(peer).map(|it| it.bytes).sum()
+    }
+
+    /// The limits are against thieves. A depot's heads and rows are the fleet's, and a first copy
+    /// has as many of them as there are.
+    fn limited_transfers(&self, peer: NodeId) -> impl Iterator<Item = &Transfer> {
+        self.transfers.iter().filter(move |transfer| {
+            let is_depots_own = transfer.is_from_depot && !transfer.manifest.is_relayed;
+            is_waiting_of(peer, transfer) && !is_depots_own
+        })
+    }
+
+    /// Takes in that the interrupted transfers of `peer` wait for its quota, and are not abandoned.
+    pub(crate) fn keep_interrupted(&mut self, peer: NodeId, now: Instant) {
+        let is_kept = |it: &Transfer| it.peer == peer && it.is_interrupted();
+        for id in self.transfers.select(is_kept) {
+            let transfer = self.transfers.get_mut(id).expect("it was just found");
+            transfer.timing.kept_at = Some(now);
+        }
     }
 
     /// Frees the memory of transfers that have waited long, and gives up those that are abandoned.
@@ -573,7 +595,9 @@ impl Inbox {
             } else {
                 ABANDON_AFTER
             };
-            transfer.is_interrupted() && idle_for(transfer) > limit
+            let kept_at = transfer.timing.kept_at;
+            let is_kept = kept_at.is_some_and(|then| now.saturating_duration_since(then) <= limit);
+            transfer.is_interrupted() && idle_for(transfer) > limit && !is_kept
         });
     }
 }

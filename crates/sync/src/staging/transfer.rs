@@ -241,6 +241,8 @@ pub(crate) struct Timing {
     pub round_trip: Duration,
     /// When some of it last arrived.
     pub last_arrival: Instant,
+    /// When the rest of its batch was last seen to wait for the peer's quota.
+    pub kept_at: Option<Instant>,
     /// The time between the last two arrivals.
     pub interval: Duration,
     /// Whether its connection has fallen silent.
@@ -257,6 +259,7 @@ impl Timing {
             positions_before: 0,
             round_trip: Duration::ZERO,
             last_arrival: now,
+            kept_at: None,
             interval: Duration::ZERO,
             is_silent: false,
             challenges: 0,

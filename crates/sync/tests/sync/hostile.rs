@@ -248,19 +248,48 @@ fn a_revoked_peer_is_sent_nothing_more() {
     assert_eq!(fleet.rows(1), 0);
 }
 
+/// The bytes in the node's staging files.
+fn staged_bytes(fleet: &Fleet, node: usize) -> u64 {
+    let files = fleet.staging_files(node).into_iter();
+    files.map(|path| path.metadata().unwrap().len()).sum()
+}
+
+/// The second case is a first copy. A debt takes longer to pay off than a transfer is otherwise kept.
 #[test]
-fn a_peer_cannot_fill_the_disk() {
-    let mut fleet = Fleet::new(
-        Tuning {
-            staging_bytes_per_peer: 100_000,
-            ..Tuning::SMALL
-        },
-        &["all", "a"],
-    );
-    fleet.insert(1, "a", 3000);
-    fleet.connect(1, 0);
-    assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
-    assert!(fleet.rows(0) == 0 && fleet.staging_files(0).is_empty());
+fn a_peer_fills_the_disk_no_faster_than_its_quota_and_its_backlog_arrives() {
+    const SPACE: u64 = 200_000;
+    const DAILY: u64 = 10_000;
+    for scopes in ["all", "b"] {
+        let tuning = Tuning {
+            staging_bytes_per_peer: SPACE,
+            daily_bytes_per_scope: DAILY,
+            chunk_positions: 64,
+            ..Tuning::REAL
+        };
+        let mut fleet = Fleet::new(tuning, &[scopes, "a"]);
+        if scopes == "b" {
+            fleet.set_scopes(0, "ab");
+            fleet.inform(0);
+            fleet.inform(1);
+        }
+        fleet.insert(1, "a", 20_000);
+        let link = fleet.connect(1, 0);
+        fleet.settle();
+        assert!(fleet.rows(0) == 0 && staged_bytes(&fleet, 0) < SPACE);
+        assert!(fleet.status(link, 0).over_peers_quota && fleet.status(link, 1).over_quota);
+
+        let mut days = 0;
+        while fleet.rows(0) == 0 {
+            // A row counts as more than 50 bytes, and a first copy has the space for nothing.
+            let allowed = 2 * SPACE + (days + 2) * DAILY;
+            assert!(fleet.status(link, 1).rows_received * 50 < allowed);
+            assert!(days < 200, "the backlog never arrives at {scopes}");
+            days += 1;
+            fleet.pass(Duration::from_secs(24 * 3600));
+            fleet.settle();
+        }
+        assert!(fleet.rows(0) == 20_000 && fleet.staging_files(0).is_empty());
+    }
 }
 
 #[test]
