@@ -178,4 +178,6 @@ then lost, that tablet was held back everywhere until `siding.release`, although
 **What the simulation then found.** A copy of a copy needed the first copy's place, which was lost; it now needs the author's. And the copy of a
 move needed only one of the two scopes where the move was written, so that a node with the other showed it without the rest of its transaction.
 
+The old half of a client's move can be redone too, [within a like bound](bugs/sync-18-lost-old-half-of-a-move.md).
+
 **Limits.** A head names at most about 64 places that were copied from; the merge after that is placed like a transaction, and starts the count again.

@@ -11,8 +11,7 @@ its insert there only if the inserting transaction may have written something el
 
 **Tests.** The cases `lost_delete_of_moved_row_holds_tablet` and `restored_depot_waits_for_the_depots_scope`.
 
-**What is left.** A client's own move between two ordinary scopes is still a transaction in both, since it is promised to come with what it could
-have read in each. If no node of the old scope has heard of it when the depot is lost, that takes a release (SYNC-18). So does a parked row that was updated in `#depots`, or whose
+**What is left.** A client's own move between two ordinary scopes is [SYNC-18](sync-18-lost-old-half-of-a-move.md). A release is still needed for a parked row that was updated in `#depots`, or whose
 neighbour in its lane has been overwritten, since it then cannot be told whether its transaction wrote more.
 An update may have overwritten one that has left no trace, and whose transaction wrote other parked rows. No fix has been tried.
 The open case is `restored_depot_waits_for_an_update_in_the_depots_scope`.

@@ -1,4 +1,4 @@
-# SYNC-18: the lost old half of a move holds a tablet back (open)
+# SYNC-18: the lost old half of a move holds a tablet back
 
 **How it showed.** A depot handed a defect from region 2 to region 1, and was restored before any node of region 2 had heard. The tablet of region 1 had all that the client wrote, and was held
 back until `siding.release`.
@@ -6,8 +6,17 @@ back until `siding.release`.
 **Cause.** A client's move is a transaction in both scopes, since it is promised to come with the writes that it could have read in each. The depot's own position in region 2 stands for all of
 those, and that position is lost with it.
 
-**Why it is not fixed.** Had the depot made another write in region 2 just before, the wait would be right, and the tablet's batch would look the same. To tell the two apart, the new half would have to name
-every head of the old scope. A region has one for each run of each of its tablets, and a head has room for 64. It would also name the depot's own, which after one earlier move is a lost half again. So it would
-mend the first move in a small fleet and no other, and it was not built.
+**Fix.** The move's heads spell out what that position stands for (`store/src/write/old_half.rs`): the writer's last real write in the old scope, and each head that has moved there since. The old half itself
+is only *redoable*. A node that holds all the scopes concerned writes it again from the new half, and does not wait. Any other waits for it, unless the sender holds the old scope and so has seen to it. That is the rule
+of fellow copies, but it also holds for a head of the global scope, and forwarded copies inherit it.
 
-**Test.** The case `lost_old_half_of_a_move_holds_tablet`.
+Each head says how many of its last positions are redoable, so earlier moves and what merges have forwarded can be lost along with the move. A write that the move could have read is still waited for.
+
+**What is left.** If more than 32 lanes of the old scope have moved since the writer last wrote there (in its first write of a run, that is all of them), the move needs its own position, as before.
+That position then stands for those lanes in the moves that follow. The same goes for a transaction of more than 128 scopes, and once in 64 writers that a head has come to name.
+Some bound is needed. The restored depot must decide whether it covers a version vector that only the lost one knew, so the new half has to carry that vector, and a head goes with every batch of its lane.
+
+**Tests.** The case `lost_old_half_of_a_move_holds_tablet`, `the_old_halves_of_moves_can_be_lost_with_their_depot`, `a_move_waits_for_what_it_could_read_in_the_old_scope` and
+`a_node_that_cannot_redo_an_old_half_waits_for_it_or_for_another_depots`. `the_old_half_of_a_move_can_be_lost_after_many_lanes_have_moved` is expected to fail.
+
+**Cost.** Heads change on disk, in backups and on the wire, by 2 bytes or more. After moves, a head can name some 64 other writers at about 20 bytes each. A move reads the heads of its old scope.

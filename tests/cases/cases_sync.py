@@ -551,7 +551,6 @@ def two_moved_rows_bring_half_a_transaction(f):
     comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
-@expected_failure
 @case("stuck", "SYNC-18")
 def lost_old_half_of_a_move_holds_tablet(f):
     """A depot hands a defect from region 2 to region 1, and is restored before a node of region 2 has heard. The tablet has all that the client wrote."""

@@ -62,6 +62,8 @@ pub struct WriteSet {
     /// Changes to catalog rows wait here, because they are signed once they have a version.
     pub(crate) unsigned: Vec<(RowKey, Document)>,
     pub(crate) scopes: BTreeSet<ScopeId>,
+    /// Those of them in which it has written more than that rows have left.
+    pub(crate) scopes_with_writes: BTreeSet<ScopeId>,
     /// Whether all that it has written to users' rows in the depots' scope is that they come or go. `None` until there is any.
     pub(crate) only_moves_in_depots: Option<bool>,
     /// The rows that move to another scope, until there are too many for a medium commit.
@@ -104,6 +106,7 @@ impl WriteSet {
             references: References::default(),
             unsigned,
             scopes,
+            scopes_with_writes: BTreeSet::new(),
             only_moves_in_depots: None,
             replaces,
             moved: Vec::new(),
@@ -457,10 +460,16 @@ impl WriteSet {
         self.scopes
             .extend(change.fragments().map(|fragment| fragment[0].scope));
         self.note_written(key);
+        let home = change.scope();
         for cell in change.cells() {
             self.references.add(key, cell);
+            let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
+            let is_old_half =
+                is_move && home.is_some_and(|home| home != cell.scope && change.has_fragment(home));
+            if !is_old_half {
+                self.scopes_with_writes.insert(cell.scope);
+            }
             if cell.scope == ScopeId::DEPOTS && key.table >= TableId::FIRST_USER {
-                let is_move = cell.column == ColumnId::RELOCATION || cell.column.is_link();
                 *self.only_moves_in_depots.get_or_insert(true) &= is_move;
             }
         }

@@ -357,11 +357,15 @@ impl<'a> Judge<'a> {
                 let (writer, head) = found?;
                 let mut dependencies = head.needs.clone();
                 dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
-                // The global scope's head only lists them for others.
-                if scope != ScopeId::GLOBAL && !head.needs_only(scopes) {
+                if !head.needs_only(scopes) {
+                    let mut copies = head.redoable.clone();
+                    // The global scope's head only lists its fellow copies for others.
+                    if scope != ScopeId::GLOBAL {
+                        copies.extend(snapshot.fellow_copies(&head)?);
+                    }
                     let seen_to = offers_that_cover(group, (scope, writer), head.position);
-                    let copies = snapshot.fellow_copies(&head)?.into_iter();
-                    dependencies.extend(copies.filter(|copy| !seen_to.contains(copy.scope)));
+                    copies.retain(|copy| !seen_to.contains(copy.scope));
+                    dependencies.extend(copies);
                 }
                 for dependency in dependencies {
                     let is_new =

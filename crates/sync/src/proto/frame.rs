@@ -3,7 +3,7 @@
 //! ```text
 //! frame: | flags | round, manifest: if it begins | live_sets: if any | cursor: unless it ends | count | head ... | chunk |
 //! live_sets: | count | (1 if it goes on in the next frame | length | bytes) ... |
-//! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... |
+//! head:  | node: 32 | nonce: 8 | signature: 64 | count | dep. ... | count | redoable dep. ... | tail |
 //!        | the time of its latest transaction | count | the time of an undecided transaction ... |
 //! dep.:  | position << 1, +1 if a writer follows | scope: 8 | writer: 8 |
 //! ```
@@ -232,6 +232,8 @@ fn put_head(bytes: &mut Vec<u8>, head: &Head) {
             .map_or(&[0; 64], Signature::as_bytes),
     );
     put_dependencies(bytes, &head.needs, head.origin);
+    put_dependencies(bytes, &head.redoable, head.origin);
+    bytes.put_varint(head.tail);
     bytes.put_varint(head.latest);
     bytes.put_varint(head.undecided.len() as u64);
     for micros in &head.undecided {
@@ -274,6 +276,9 @@ fn read_head(reader: &mut ByteReader) -> Result<Head> {
     Ok(Head {
         position: 0,
         needs,
+        redoable: reader.list(read_dependency)?,
+        tail: reader.varint()?,
+        written_at: 0,
         latest: reader.varint()?,
         undecided: reader.list(|reader| reader.varint())?,
         horizon: Default::default(),

@@ -406,7 +406,8 @@ impl Responder {
             let mut dependencies = Vec::from_iter(head.needs.iter().map(|need| (*need, false)));
             dependencies.retain(|(need, _)| need.as_fellow_copy_of(writer).is_none());
             if !head.needs_only(peer_holdings) {
-                let copies = snapshot.fellow_copies(&head)?;
+                let mut copies = snapshot.fellow_copies(&head)?;
+                copies.extend(&head.redoable);
                 dependencies.extend(copies.into_iter().map(|copy| (copy, true)));
             }
             for (dependency, is_fellow) in dependencies {

@@ -372,7 +372,7 @@ impl Payload {
     ) -> Result<()> {
         let (scope, writer) = span.lane;
         head.position = span.to;
-        if head.needs.len() > HEAD_NEEDS_MAX || head.undecided.len() > HEAD_UNDECIDED_MAX {
+        if head.condition_count() > HEAD_NEEDS_MAX || head.undecided.len() > HEAD_UNDECIDED_MAX {
             return Err(Error::Malformed("it has a head that is too large"));
         }
         if !checker.is_checked_already() && !head.is_authentic(checker.store.fleet(), scope, writer)
@@ -405,15 +405,15 @@ impl Payload {
             addition.requirements.listed_copies.extend(&fellow_copies);
         }
         // A node that holds all that they were copied from makes the copies itself.
-        if !fellow_copies.is_empty() && !head.needs_only(&checker.store.snapshot().shown_scopes()) {
+        if head.awaits_forwarding() && !head.needs_only(&checker.store.snapshot().shown_scopes()) {
             addition.fellow_copies.append(&mut fellow_copies);
+            addition.fellow_copies.extend(&head.redoable);
         }
         addition
             .requirements
             .writers
             .insert((head.origin.node, scope));
-        addition.memory +=
-            KEPT_BYTES + size_of_val(&head.undecided[..]) + size_of_val(&head.needs[..]);
+        addition.memory += KEPT_BYTES + head.list_bytes();
         self.heads.insert(span.lane, head);
         Ok(())
     }

@@ -14,12 +14,7 @@ fn add_past_writers(fleet: &Fleet, count: u64) {
         let origin = Origin { node, nonce };
         let head = Head {
             position: 1 + nonce % 900,
-            needs: Vec::new(),
-            latest: 0,
-            undecided: Vec::new(),
-            horizon: Default::default(),
-            origin,
-            signature: None,
+            ..Head::new(origin)
         };
         (
             (

@@ -98,8 +98,8 @@ fn an_edit_to_a_dragged_child_is_whole_without_the_other_half_of_the_drag() {
                 shows(&fleet, SECOND, child, b"both")
             );
         }
-        // It waits for the rest of the parent's move, which is a transaction. The drag proves itself.
-        assert_eq!(shows(&fleet, SECOND, child, b"both"), from != IN_B);
+        // The depot redoes the old halves of the parent's move and of the drag.
+        assert!(shows(&fleet, SECOND, child, b"both"));
     }
 }
 
@@ -601,4 +601,109 @@ fn a_staged_batch_that_overtakes_brings_no_half_to_a_node_that_gains_the_other_s
     assert_eq!(shown(&fleet), [false; 2]);
     fleet.sync(READER, FIRST);
     assert_eq!(shown(&fleet), [true; 2]);
+}
+
+/// The first depot is lost before any node of scope a has heard of its moves. Earlier runs have left more lanes there than a head names.
+#[test]
+fn the_old_halves_of_moves_can_be_lost_with_their_depot() {
+    for earlier_runs in [0, 40] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
+        for _ in 0..earlier_runs {
+            fleet.insert(IN_A, "a", 1);
+            fleet.restart(IN_A);
+        }
+        fleet.sync(IN_A, FIRST);
+        let keys = fleet.insert(FIRST, "a", 3);
+        fleet.sync(IN_A, FIRST);
+        fleet.insert(IN_A, "a", 1);
+        fleet.sync(IN_A, FIRST);
+        fleet.sync(SECOND, FIRST);
+        for key in &keys[..2] {
+            scatter(&fleet, FIRST, &[(*key, 'b')]);
+        }
+        if earlier_runs == 0 {
+            fleet.restart(FIRST);
+        }
+        scatter(&fleet, FIRST, &[(keys[2], 'b')]);
+        fleet.sync(IN_B, FIRST);
+
+        let status = fleet.sync(IN_B, SECOND).ends[1].session.status();
+        assert!(status.in_sync, "held back after {earlier_runs} runs");
+        fleet.sync(IN_A, SECOND);
+        assert_eq!(fleet.rows(IN_A), earlier_runs + 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "held back")] // Open bug: SYNC-18
+fn the_old_half_of_a_move_can_be_lost_after_many_lanes_have_moved() {
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
+    let key = fleet.insert(FIRST, "a", 1)[0];
+    for _ in 0..40 {
+        fleet.insert(IN_A, "a", 1);
+        fleet.restart(IN_A);
+    }
+    fleet.sync(IN_A, FIRST);
+    fleet.sync(SECOND, FIRST);
+    scatter(&fleet, FIRST, &[(key, 'b')]);
+    fleet.sync(IN_B, FIRST);
+    let status = fleet.sync(IN_B, SECOND).ends[1].session.status();
+    assert!(status.in_sync, "held back");
+}
+
+#[test]
+fn a_move_waits_for_what_it_could_read_in_the_old_scope() {
+    for writer in [FIRST, IN_A] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
+        let keys = fleet.insert(FIRST, "a", 2);
+        fleet.sync(IN_A, FIRST);
+        fleet.sync(SECOND, FIRST);
+        fleet.update(writer, &keys[1..], b"read");
+        fleet.sync(IN_A, FIRST);
+        scatter(&fleet, FIRST, &[(keys[0], 'b')]);
+        fleet.sync(IN_B, FIRST);
+
+        let link = fleet.connect(IN_B, SECOND);
+        fleet.settle();
+        assert!(fleet.status(link, 1).holding_back);
+        fleet.sync(IN_A, SECOND);
+        assert!(fleet.status(link, 1).in_sync && shows(&fleet, SECOND, keys[1], b"read"));
+    }
+}
+
+/// One transaction moves a row from a to b, and updates another. The reader lacks b, so it cannot tell by itself that the row has left.
+#[test]
+fn a_node_that_cannot_redo_an_old_half_waits_for_it_or_for_another_depots() {
+    let (in_b, mate, reader) = (2, 3, 4);
+    for other in ["c", "*"] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "bc", "c", "ac"]);
+        let moved = fleet.insert(FIRST, "a", 1)[0];
+        let updated = fleet.insert(FIRST, other, 1)[0];
+        fleet.sync(SECOND, FIRST);
+        fleet.sync(reader, FIRST);
+        let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
+        let mut draft = store.draft(&snapshot);
+        let seen = snapshot.document(moved).unwrap();
+        let in_new_scope = Location::of(scope('b'));
+        draft
+            .update::<&[u8]>(moved, &seen, in_new_scope, [])
+            .unwrap();
+        let seen = snapshot.document(updated).unwrap();
+        let location = seen.location().unwrap();
+        draft
+            .update(updated, &seen, location, [(VALUE, b"moved")])
+            .unwrap();
+        store.commit(draft).unwrap();
+        fleet.sync(in_b, FIRST);
+        fleet.sync(mate, FIRST);
+        fleet.sync(in_b, SECOND);
+
+        for peer in [mate, SECOND] {
+            fleet.sync(peer, reader);
+            let row = fleet.store(reader).snapshot().document(moved).unwrap();
+            assert_eq!(!row.is_visible(), peer == SECOND, "in {other}");
+            assert_eq!(shows(&fleet, reader, updated, b"moved"), peer == SECOND);
+        }
+        assert!(fleet.sync(mate, reader).ends[1].session.status().in_sync);
+    }
 }

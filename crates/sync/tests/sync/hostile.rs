@@ -186,12 +186,7 @@ fn a_head_that_is_far_beyond_its_rows_does_not_hold_a_hand_over_up() {
     };
     let head = Head {
         position: 1 << 50,
-        needs: Vec::new(),
-        latest: 0,
-        undecided: Vec::new(),
-        horizon: Default::default(),
-        origin,
-        signature: None,
+        ..Head::new(origin)
     };
     for node in [0, 1] {
         let heads = VersionVector::from([((scope('b'), origin.writer()), head.clone())]);
