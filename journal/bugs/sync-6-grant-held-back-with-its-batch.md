@@ -4,7 +4,7 @@
 
 **Cause.** Only the node's own rights were foreseen from held batches.
 
-**Fix.** The senders' rights to write are foreseen too, from the same signed records. What they may read changes only once those are applied.
+**Fix.** The senders' rights to write are foreseen too, from the same signed records. What they may read was left until those are applied, which was [SYNC-112](sync-112-hubs-grant-held-back-on-its-tablet.md).
 
 **Test.** The case `grant_is_held_back_with_its_batch`.
 

@@ -219,6 +219,31 @@ def grant_is_held_back_with_its_batch(f):
     comes_to(f, "converges", depot, "SELECT id FROM defects ORDER BY id", [("1",), ("2",)])
 
 
+def take_a_region_from_the_hub(f):
+    """A tablet of regions 1 and 2 is behind a regional depot that has lost region 1."""
+    depot = founder(f, *DEFECTS, NOTES, TWO_DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1, 2))
+    f.settle()
+    depot.rows("SELECT siding.set_scopes('hub', ARRAY['2'])")
+    comes_to(f, "set-up", hub, "SELECT id FROM defects", [("2",)])
+    f.settle()
+    return depot, hub, tablet
+
+
+@case("stuck", "SYNC-112")
+def hubs_grant_is_held_back_on_its_tablet(f):
+    """A regional depot is given the scope that its tablet needs. The tablet holds back the batch that says so."""
+    depot, hub, tablet = take_a_region_from_the_hub(f)
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    depot.rows("INSERT INTO defects VALUES (3, 1, 'new'); INSERT INTO notes VALUES (1, 'see defect 3')")
+    comes_to(f, "set-up", hub, "SELECT note FROM defects UNION ALL SELECT note FROM notes", [("mended",), ("see defect 3",)])
+    depot.rows("SELECT siding.set_scopes('hub', ARRAY['1', '2'])")
+    for node in (depot, hub, tablet):
+        if not comes_to(f, "converges", node, "SELECT note FROM defects ORDER BY id", [("mended",), ("mended",), ("new",)]):
+            break
+
+
 @case("stuck", "SYNC-5")
 def scope_that_nobody_takes_stops_downloads(f):
     """A region is taken from a regional depot and from its tablet, which is offline. The tablet never gets another row of the region that it keeps."""

@@ -93,7 +93,8 @@ pub trait Authority: Send + Sync {
     /// Is given all unapplied catalog items while a batch is held back. If they take a scope from
     /// this node, its [rights](Self::rights) must say so now: the peers no longer send that scope,
     /// so the batch waits for it to be given up. Likewise if they give a scope to one of the
-    /// `senders` of held batches, which must be allowed to send it. Tells whether any of those
+    /// `senders` of held batches, which must be allowed to send it, and to fetch it: the sender may
+    /// need this node's rows there before it can take the scope on. Tells whether any of those
     /// rights have changed.
     fn foresee(&self, _held_back: &[&Item], _senders: &BTreeSet<NodeId>) -> bool {
         false

@@ -21,8 +21,8 @@ pub(crate) struct Authority {
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
     foreseen: Mutex<Option<ScopeSet>>,
-    /// The scopes that peers may write in according to such a batch, where that is more than now.
-    foreseen_grants: Mutex<HashMap<NodeId, ScopeSet>>,
+    /// The rights of peers according to such a batch, where those are more than now.
+    foreseen_grants: Mutex<HashMap<NodeId, Rights>>,
     cache: Mutex<Cache>,
 }
 
@@ -117,17 +117,22 @@ impl Authority {
         Some(member)
     }
 
-    /// Where `peer` may write by `roster`, if that is anywhere new.
-    fn wider_grant(&self, peer: NodeId, roster: &Roster) -> Option<ScopeSet> {
+    /// The rights of `peer` by `roster`, if it may then read or write anywhere new.
+    fn wider_grant(&self, peer: NodeId, roster: &Roster) -> Option<Rights> {
         let present = self.member(peer)?;
         let credential = self.credentials.lock().get(&peer).cloned();
         let future = match credential {
             Some(credential) => roster.bearer(&credential).ok()?,
             None => roster.member(peer).ok()??,
         };
-        let (present, granted) = (present.writable(self.now()), future.writable(self.now()));
-        let is_wider = future.shut_out.is_none() && present.union(granted) != *present;
-        is_wider.then(|| granted.clone())
+        let granted = Rights {
+            read: future.holdings.clone(),
+            write: future.writable(self.now()).clone(),
+        };
+        let adds_to = |present: &ScopeSet, new: &ScopeSet| present.union(new) != *present;
+        let is_wider = adds_to(&present.holdings, &granted.read)
+            || adds_to(present.writable(self.now()), &granted.write);
+        (future.shut_out.is_none() && is_wider).then_some(granted)
     }
 
     fn narrowed(&self, own: Member) -> Member {
@@ -161,14 +166,15 @@ impl siding_sync::Authority for Authority {
         let member = self
             .member(*node)
             .filter(|member| member.shut_out.is_none() || *node == self.store.node())?;
-        let mut write = member.writable(self.now()).clone();
-        if let Some(granted) = self.foreseen_grants.lock().get(node) {
-            write = write.union(granted);
-        }
-        Some(Rights {
+        let mut rights = Rights {
             read: member.holdings.clone(),
-            write,
-        })
+            write: member.writable(self.now()).clone(),
+        };
+        if let Some(granted) = self.foreseen_grants.lock().get(node) {
+            rights.read = rights.read.union(&granted.read);
+            rights.write = rights.write.union(&granted.write);
+        }
+        Some(rights)
     }
 
     /// A depot may. A node that was given no depot to call has to trust the peers that it was given,
