@@ -231,6 +231,45 @@ def take_a_region_from_the_hub(f):
     return depot, hub, tablet
 
 
+def give_a_hidden_region_back(f, scopes, grant):
+    """A regional depot that is cut off hears from a mate that it has lost region 1, and hides it. It takes half of its tablet's transaction."""
+    depot = founder(f, *DEFECTS, NOTES, "INSERT INTO defects VALUES (1, 1, 'a'), (2, 2, 'a'), (3, 3, 'a')")
+    hub = listening(f, "hub", [depot], scopes)
+    tablet = behind(f, "tablet", depot, hub, (1,))
+    f.add("mate", [depot, hub], (2,))
+    f.settle()
+    leave(hub, depot)
+    depot.rows("SELECT siding.set_scopes('hub', ARRAY['2'])")
+    for node in (hub, tablet):
+        comes_to(f, "set-up", node, "SELECT scopes FROM siding.nodes WHERE name = 'hub'", [("{2}",)])
+    tablet.rows("UPDATE defects SET note = 'mended' WHERE id = 1; INSERT INTO notes VALUES (1, 'see defect 1')")
+    comes_to(f, "set-up", hub, "SELECT count(*) FROM notes", [("1",)])
+    depot.rows(grant)
+    hub.heal()
+    for node in (depot, hub):
+        if not comes_to(f, "converges", node, "SELECT note FROM defects WHERE id = 1 UNION ALL SELECT note FROM notes", [("mended",), ("see defect 1",)]):
+            break
+    f.sync()
+
+
+@case("stuck", "SYNC-113")
+def hidden_region_that_is_given_back_is_never_fetched(f):
+    """The regional depot is given the region back. It cannot hand it over without the tablet's rows there, and did not fetch them."""
+    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_scopes('hub', ARRAY['1', '2'])")
+
+
+@case("stuck", "SYNC-113")
+def hidden_region_that_is_given_back_alone_is_never_fetched(f):
+    """The same if that is its only region."""
+    give_a_hidden_region_back(f, (1,), "SELECT siding.set_scopes('hub', ARRAY['1'])")
+
+
+@case("stuck", "SYNC-113")
+def hidden_region_that_is_given_back_with_all_is_never_fetched(f):
+    """The same if it is to hold everything."""
+    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_all_scopes('hub')")
+
+
 @case("stuck", "SYNC-112")
 def hubs_grant_is_held_back_on_its_tablet(f):
     """A regional depot is given the scope that its tablet needs. The tablet holds back the batch that says so."""

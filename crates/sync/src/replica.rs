@@ -319,9 +319,11 @@ impl Replica {
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
         }
         for &scope in view.snapshot.hidden_scopes() {
+            let is_carried = self.wants.scopes_to_carry.lock().contains(&scope);
             let reaches_it = |transfer: &Transfer| {
                 let mut repaired = transfer.manifest.repairs.iter();
-                transfer.scopes.contains(scope) || repaired.any(|scopes| scopes.contains(scope))
+                (transfer.scopes.contains(scope) && !is_carried)
+                    || repaired.any(|scopes| scopes.contains(scope))
             };
             unwanted.extend(view.transfers.select(reaches_it));
         }

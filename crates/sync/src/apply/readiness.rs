@@ -313,6 +313,11 @@ impl<'a> Judge<'a> {
             return Ok(Some(Blocker::Scope));
         }
         if self.heeds_dependencies {
+            // Rows of a hidden scope are here only to be passed on.
+            let mut hidden = self.view.snapshot.hidden_scopes().iter();
+            if hidden.any(|scope| transfer.scopes.contains(*scope)) {
+                return Ok(Some(Blocker::Scope));
+            }
             for dependency in self.dependencies_of(transfer)?.iter() {
                 if scopes.contains(dependency.scope) && !join.meets(dependency)? {
                     return Ok(Some(Blocker::Dependency(*dependency)));

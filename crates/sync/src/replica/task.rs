@@ -155,6 +155,7 @@ fn drop_scopes(replica: &Replica, scopes: &ScopeDrop) -> Result<()> {
     drop(replica.inbox.lock_after_loans(|_, _| true));
 
     replica.retention.clear();
+    replica.wants.scopes_to_carry.lock().clear();
     let dropped = StagingFile::remove_all(&replica.config().staging_directory).and_then(|()| {
         let ScopeDrop {
             keep, delivered, ..

@@ -1,13 +1,13 @@
 //! What this node's held batches wait for, and what its peers have said of theirs and of their own
 //! peers'. `session/passing.rs` tells it on and acts on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use siding_store::{Dependency, NodeId, ScopeSet};
+use siding_store::{Dependency, NodeId, ScopeId, ScopeSet};
 
 use crate::apply::readiness::Judge;
 use crate::error::Result;
@@ -27,6 +27,12 @@ pub(crate) struct Wants {
     changes: AtomicU64,
     /// By the number of the round's `Passer` that heard them.
     pub heard: Mutex<BTreeMap<u64, (NodeId, Vec<Want>)>>,
+    /// The scopes in which peers have waited for something since this node began to hide a scope.
+    ///
+    /// A hidden scope that is given back is not fetched before a depot has taken it over. But the
+    /// depot may hold this node's batch back for rows of that very scope, from a tablet that reaches
+    /// it only through this node. So those rows are fetched, held back, and passed on.
+    pub scopes_to_carry: Mutex<BTreeSet<ScopeId>>,
     survey: Mutex<Option<Arc<Survey>>>,
 }
 

@@ -86,6 +86,10 @@ impl Passer {
                 "it waits for a scope that the two nodes do not share".into(),
             ));
         }
+        if !self.replica.store.snapshot().hidden_scopes().is_empty() {
+            let to_carry = &mut self.replica.wants.scopes_to_carry.lock();
+            to_carry.extend(wants.iter().map(|want| want.span.lane.0));
+        }
         let mut heard = self.replica.wants.heard.lock();
         if wants.is_empty() {
             heard.remove(&self.number);

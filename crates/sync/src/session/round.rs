@@ -12,7 +12,6 @@ use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Store};
 
-use crate::authority::Authority;
 use crate::error::{Error, Result};
 use crate::fanout::sharing::Setbacks;
 use crate::gc::collector::EpochAnnouncer;
@@ -42,6 +41,8 @@ pub(crate) struct Permissions {
     /// The scopes whose heads may be compared.
     pub scopes: ScopeSet,
     reads: ScopeSet,
+    /// Those, and the scopes that this node fetches only to pass them on (`Wants::scopes_to_carry`).
+    fetches: ScopeSet,
     pub peer_reads: ScopeSet,
     /// The scopes that both nodes have the right to, even if one of them does not fetch them now.
     shared: ScopeSet,
@@ -52,7 +53,8 @@ pub(crate) struct Permissions {
 }
 
 impl Permissions {
-    pub(crate) fn new(store: &Store, authority: &dyn Authority, peer: &NodeId) -> Result<Self> {
+    pub(crate) fn new(replica: &Replica, peer: &NodeId) -> Result<Self> {
+        let (store, authority) = (&replica.store, &*replica.authority);
         let rights = |node, who| {
             authority
                 .rights(node)
@@ -60,6 +62,8 @@ impl Permissions {
         };
         let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
         let shared = ours.read.intersection(&theirs.read);
+        let to_carry = ScopeSet::only(replica.wants.scopes_to_carry.lock().iter().copied());
+        let to_carry = to_carry.intersection(&ours.read);
         let snapshot = store.snapshot();
         // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
         let hidden = snapshot.hidden_scopes();
@@ -76,8 +80,14 @@ impl Permissions {
         let peer_may_go_back = authority.may_go_back(peer);
         let may_hand_over =
             !is_within(&involved, &ours.read) && authority.may_take_over(peer) && !peer_may_go_back;
+        // A peer that can take the hidden scopes over needs nothing carried to itself.
+        let mut fetches = ours.read.clone();
+        if !hidden.is_empty() && !may_hand_over {
+            fetches = fetches.union(&to_carry);
+        }
         Ok(Self {
             scopes,
+            fetches,
             reads: ours.read,
             peer_reads: theirs.read,
             shared,
@@ -153,7 +163,7 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let reads = permissions.reads.intersection(&scopes);
+        let reads = permissions.fetches.intersection(&scopes);
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -543,11 +553,16 @@ impl Round {
             }
         }
         let Permissions {
-            reads, peer_reads, ..
+            fetches,
+            peer_reads,
+            ..
         } = &self.setting.permissions;
         let mut scopes = ScopeSet::only([]);
-        if self.setting.follows && passing::is_worth_telling(reads, peer_reads) {
-            scopes = self.mutual_scopes();
+        // A peer whose own batch is held may be the only way to the rest, however few scopes it has.
+        let may_help =
+            passing::is_worth_telling(fetches, peer_reads) || self.receiver.is_holding_back();
+        if self.setting.follows && may_help {
+            scopes = self.scopes.intersection(fetches).intersection(peer_reads);
         }
         let wants = self.passer.news(&scopes, now)?;
         Ok(wants.map(|wants| Body::Awaits { wants }))
