@@ -87,6 +87,28 @@ def full_tablet_never_reaches_depot(f):
         (disk / "ballast").unlink()
 
 
+@case("stuck", "PROM-85")
+def start_on_a_full_disk_makes_the_folder_old(f):
+    """Fault seed 610001. A tablet has met its depot in a run that stored nothing. It is merely behind at its next start, and must answer."""
+    depot, tablet = f.pair(*SITES)
+    with small_disk(f, tablet, 150) as disk:
+        tablet.cut()
+        tablet.rows("INSERT INTO sites VALUES (1, 1, 'the last commit')")
+        tablet.stop()
+        fill(disk)
+        tablet.start()
+        tablet.heal()
+        f.require(until(lambda: depot.rows("TABLE sites"), 60), f"delivers: {errors(tablet)}")
+        tablet.stop()
+        (disk / "ballast").unlink()
+        depot.rows("INSERT INTO sites SELECT n, 1, md5(n::text) FROM generate_series(2, 200000) n")
+        tablet.heal(Profile(0.128, 20, 0))
+        tablet.start(wait=False)
+        f.expect(until(tablet.usable, 60, 0.2), f"answers: {getattr(tablet, 'refusal', None)}")
+        tablet.heal(LAN)
+        tablet.ready()
+
+
 @case("wrong", "KNOWN-6")
 def seen_update_listed_after_overtaking(f):
     """Like fault seed 70721. A tablet updates a row and deletes it. After two restores the update is listed as update_delete."""

@@ -34,6 +34,7 @@ pub const GREETINGS: Target = Target {
         let hello = Hello {
             credential,
             run,
+            is_read_only: true,
             joining: true,
             may_go_back: true,
             strict: true,

@@ -39,6 +39,9 @@ pub struct Run {
 pub struct Hello {
     pub credential: Credential,
     pub run: Run,
+    /// Whether the sender started on a full disk, and stores nothing in this run. Its next run then has the same
+    /// number, so this one is not remembered.
+    pub is_read_only: bool,
     /// Whether the sender has yet to get its first copy.
     pub joining: bool,
     /// Whether the sender is mending, and may yet go back to its damaged database and forget what it is sent.

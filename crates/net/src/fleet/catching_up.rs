@@ -114,7 +114,7 @@ impl CatchUp {
             local::read(store, local::JOINING)? != Some(true) && !store.needs_salvage();
         let mut saved: Saved = local::read(store, local::SELF)?.unwrap_or_default();
         saved.runs += 1;
-        // A start that goes uncounted only makes the next one look like that of an old folder.
+        // Peers do not remember a read-only run. Any other that goes uncounted makes the next look like that of an old folder.
         local::write_if_possible(store, local::SELF, &saved)?;
         let state = State {
             saved,
@@ -258,7 +258,7 @@ impl State {
             self.advanced_at = Some(Instant::now());
         }
         self.rows_received = rows;
-        // A node that started on a full disk can store nothing, and only looks old if its last start was like that too.
+        // A node that started on a full disk can store nothing.
         let patience = if sources.is_empty() || is_read_only {
             RETURN_PATIENCE
         } else {

@@ -265,6 +265,7 @@ impl Node {
         Ok(Hello {
             credential: self.membership.credential()?,
             run: self.catch_up.run,
+            is_read_only: self.store.is_read_only(),
             joining: self.catch_up.is_joining(),
             may_go_back: self.store.may_go_back(),
             strict: self.strict.is_some(),
@@ -328,10 +329,10 @@ impl Node {
             self.catch_up.note_strict_caller(peer);
         }
         let reply = self.hello(peer, admitted.witness)?;
-        if reply
+        let is_new_run = reply
             .your_last_run
-            .is_none_or(|last| last.number < hello.run.number)
-        {
+            .is_none_or(|last| last.number < hello.run.number);
+        if is_new_run && !hello.is_read_only {
             local::write_if_possible(&self.store, &local::run_key(peer), &hello.run)?;
         }
         // A count of starts that has gone back tells of a restore before any comparison does.
