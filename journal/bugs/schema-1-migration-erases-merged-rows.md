@@ -41,7 +41,11 @@ what counts as a copy, and for how long.
 The tests are `drop_destroys_what_a_function_or_a_using_missed`, `drop_forgets_a_batch_of_another_session`, `drop_destroys_what_a_copy_in_small_batches_missed` and `removal_erases_what_a_clients_copy_to_an_older_table_missed`.
 A session's first small copy of a table now reads the node's heads too, unless nothing was merged into the table since the last one.
 
+**A copy on another depot.** A depot now passes each record on to the other depots, as a row in the scope that only they hold (`tables/src/transaction/shared_copies.rs`). Their DROP goes by it too, and then
+also lists their own sessions' writes that the copy lacks. The tests are `drop_destroys_what_another_depots_copy_missed` and the case after it. In a fleet with several depots, each new record costs one more commit,
+and a version vector is sent to each of them. The rows are in a new system table, on disk, in backups and between depots. A crash between the two commits leaves the others untold.
+
 **What is left.** A node cannot protect a copy that it does not know of. These histories look the same to it: a client reads a table, stores the rows outside or by later transactions in some older place, and later removes
 them; and a client reads a table for a report, goes on with its work, and later removes rows that nobody wants. Listing in both would list nearly every row that is ever dropped. The same goes for
 a DELETE that follows other writes or comes from another session. PostgreSQL loses other sessions' writes in all of these too. A copy is also not remembered for over 30 days (SCHEMA-76).
-Carrying the record to other depots has not been tried. The open cases are `drop_destroys_what_an_unknown_copy_missed` and `drop_destroys_what_another_depots_copy_missed`.
+Nor does a depot know of one that was made before it joined, or whose record has yet to reach it. The open case is `drop_destroys_what_an_unknown_copy_missed`.

@@ -1915,7 +1915,6 @@ def drop_destroys_what_an_unknown_copy_missed(f):
         expect_late_update_kept(f, depot, tablet, admin)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_another_depots_copy_missed(f):
     """One depot copies a table, and another drops it. An update arrives on both in between."""
@@ -1925,6 +1924,25 @@ def drop_destroys_what_another_depots_copy_missed(f):
     north.rows("INSERT INTO rebuilt TABLE readings")
     with connect(south.port) as admin:
         expect_late_update_kept(f, north, tablet, admin)
+
+
+@case("loss", "SCHEMA-1")
+def drop_lists_just_what_another_depots_copy_lacks(f):
+    """The same for a column, and for the dropping depot's own write. What the copy has is not listed, and neither is what a second copy has made up for."""
+    tables = ["readings", "gauges", "twice"]
+    north, south = two_depots(f, *[f"CREATE TABLE {table} AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i" for table in tables])
+    south.run([f"UPDATE {table} SET mm = 7001 WHERE id = 1" for table in tables])
+    f.settle()
+    north.run(["CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE gauges ADD depth int", "UPDATE gauges SET depth = mm", "CREATE TABLE again AS TABLE twice"])
+    f.settle()
+    south.run([f"UPDATE {table} SET mm = 7002 WHERE id = 2" for table in tables])
+    f.settle()
+    north.rows("TRUNCATE again; INSERT INTO again TABLE twice")
+    f.settle()
+    south.run(["DROP TABLE readings, twice", "ALTER TABLE gauges DROP mm"])
+    f.settle()
+    for node in north, south:
+        arrives(f, node, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gauges", "7002"), ("readings", "7002")])
 
 
 @case("loss", "SCHEMA-1")

@@ -23,6 +23,7 @@ mod renumber;
 mod repair;
 mod rescoping;
 mod rows;
+mod shared_copies;
 mod twins;
 mod unique;
 mod validate;

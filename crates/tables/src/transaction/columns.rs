@@ -9,10 +9,10 @@
 
 use std::sync::Arc;
 
-use siding_store::DotSet;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
+use super::copy_records::EarlierCopies;
 use super::{Transaction, conversions};
 use crate::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
 use crate::errors::vanished;
@@ -131,7 +131,7 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        let copy = self.seen_by_copies(column.oid, table.oid)?;
+        let copy = self.copies_before_drop(column.oid, table.oid)?;
         self.sweep_at_commit(
             table,
             &self.latest(),
@@ -148,7 +148,7 @@ impl Transaction {
         table: &Arc<Table>,
         rows: &Snapshot,
         kind: SweepKind,
-        copy: Option<Arc<DotSet>>,
+        copy: Option<EarlierCopies>,
     ) {
         let was_used = copy.is_some() || self.reader.first_uses.lock().contains_key(&table.oid);
         let sweep = Sweep {

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use siding_store::DotSet;
+use siding_store::{DotSet, NodeId};
 use siding_values::{Error, Result, timestamp_now};
 
 use crate::catalog::{Catalog, Definition, Oid, Table};
@@ -45,7 +45,13 @@ pub(super) struct CopyRecord {
     /// When the first and the last batch were committed.
     pub first_at: i64,
     pub last_at: i64,
+    /// The node that made it, unless this one did.
+    #[serde(skip)]
+    pub other_depot: Option<NodeId>,
 }
+
+/// The earlier transactions' copies that a removal goes by. A write is late if one of them lacks it.
+pub(super) type EarlierCopies = Arc<[CopyRecord]>;
 
 /// How likely a copy is to be where the values live on, from least to most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,16 +134,14 @@ impl CopyRecord {
 }
 
 impl Removal<'_> {
-    /// The writes that all of the copies which matter have seen. `None` if no copy does.
-    pub fn seen_by_copies(&self) -> Option<Arc<DotSet>> {
+    /// The copies that matter, if there are any.
+    pub fn copies(&self) -> Option<EarlierCopies> {
         let mut all = self.earlier.iter().chain(&self.own);
         if !all.any(|it| it.objects.contains(&self.object)) {
             return None;
         }
         let needed = self.earlier.iter().filter(|it| self.must_go_by(it));
-        needed
-            .map(|it| Arc::clone(&it.seen))
-            .reduce(|one, other| Arc::new(intersection(&one, &other)))
+        Some(EarlierCopies::from_iter(needed.cloned())).filter(|it| !it.is_empty())
     }
 
     fn must_go_by(&self, copy: &CopyRecord) -> bool {
@@ -218,17 +222,4 @@ pub(super) fn stored_records(
     let records = stored.locals(&prefix(table));
     let records = records.decoded(|_, bytes| Ok(CopyRecord::decode(bytes)));
     records.map(|it| it.map_err(from_store)?).collect()
-}
-
-fn intersection(one: &DotSet, other: &DotSet) -> DotSet {
-    let mut both = DotSet::default();
-    for (lane, from, to) in one.ranges() {
-        for (other_from, other_to) in other.ranges_of(lane) {
-            let (from, to) = (from.max(other_from), to.min(other_to));
-            if from < to {
-                both.insert_range(lane, from, to);
-            }
-        }
-    }
-    both
 }

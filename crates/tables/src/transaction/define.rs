@@ -320,7 +320,7 @@ impl Transaction {
                 if let Some(table) = catalog.table(oid) {
                     self.require_all_rows(table)?;
                 }
-                self.remove_rows(oid, self.seen_by_copies(oid, oid)?)?;
+                self.remove_rows(oid, self.copies_before_drop(oid, oid)?)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {

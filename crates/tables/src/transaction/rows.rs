@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use siding_store::{ColumnId, DotSet, Location, RowId, TableId};
+use siding_store::{ColumnId, Location, RowId, TableId};
 use siding_values::{Context, NoSession, Result, Value, Volatility, bail};
 
 use super::commit::SweepKind;
+use super::copy_records::EarlierCopies;
 use super::{LockedRow, Transaction};
 use crate::catalog::{ConstraintKind, Oid, ScopeRule, Table};
 use crate::conflicts::checks::Hearing;
@@ -308,7 +309,7 @@ impl Transaction {
     }
 
     /// The same, where `copy` is what an earlier transaction had seen when it copied them.
-    pub(super) fn remove_rows(&self, table: Oid, copy: Option<Arc<DotSet>>) -> Result<()> {
+    pub(super) fn remove_rows(&self, table: Oid, copy: Option<EarlierCopies>) -> Result<()> {
         // REFRESH CONCURRENTLY must let readers in. The other statements that empty a view have locked those out already.
         let is_view = (self.catalog().table(table)).is_some_and(|it| it.materialized.is_some());
         let mode = if is_view {
