@@ -12,5 +12,9 @@ The rows restore, and only the index is missing.
 **Casts to and from text.** One between text and a date, a time or an enum has no immutable form. No query uses such an index (SCHEMA-65), so a plain one is now shown with NULL in the
 cast's place, and restores. The test is `index_that_casts_back_to_text_does_not_restore`.
 
-**What is left.** A unique index or a generated column with such a cast still fails with 42P17. NULL would restore there too, but would silently drop the rule or the values,
-so the error stays. `unique_index_that_casts_back_to_text_does_not_restore` and `generated_column_that_casts_back_to_text_does_not_restore` are expected to fail.
+In a unique index or a generated column, NULL would silently drop the rule or the values. There the cast is now spelled out with immutable functions (`sql/src/ddl/text_casts.rs`): a date or a timestamp from its parts,
+and an enum by a CASE over its labels. PostgreSQL 15 takes those too. The tests are `unique_index_that_casts_back_to_text_does_not_restore`, the case after it, and `cast_back_to_or_from_text_restores_with_its_meaning`.
+The restored form reads only texts in ISO style, and fails on others. It knows only the labels that the enum had when it was dumped.
+
+**What is left.** Other casts between text and a type whose text depends on the session still fail with 42P17: an interval, an array, or text that is read as a time of day or with a zone. Each would need a formula of its own, and none has been written.
+`cast_back_of_an_interval_to_text_does_not_restore` is expected to fail.

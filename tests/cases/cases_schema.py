@@ -1137,14 +1137,12 @@ def index_that_casts_back_to_text_does_not_restore(f):
     expect_index_of_text_restores(f, "CREATE INDEX by_year ON visits (left(seen, 4)) WHERE seen <> ''")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def unique_index_that_casts_back_to_text_does_not_restore(f):
     """The same for a unique index, which a dump must not replace by one that enforces nothing."""
     expect_index_of_text_restores(f, "CREATE UNIQUE INDEX by_year ON visits (left(seen, 4))")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def generated_column_that_casts_back_to_text_does_not_restore(f):
     """The same for a generated column, without which its whole table is not restored."""
@@ -1154,6 +1152,39 @@ def generated_column_that_casts_back_to_text_does_not_restore(f):
     year = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
     table = f"CREATE TABLE restored (seen date, year text GENERATED ALWAYS AS ({year}) STORED)"
     f.expect(not (state := north.state(table)), f"restores: {table} gets {state}")
+
+
+def expect_casts_back_restore(f, forms):
+    """Each form has a column's old and new type, an expression of the old one, and values of the new. The restored column must compute what the original does."""
+    north, _ = apart(f, [SPARES[0], *[f"CREATE TABLE visits{n} (seen {old})" for n, (old, *_) in enumerate(forms)]],
+                     [f"ALTER TABLE visits{n} ALTER seen TYPE {new} USING seen::{new}" for n, (_, new, *_) in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ADD part text GENERATED ALWAYS AS ({part}) STORED" for n, (_, _, part, _) in enumerate(forms)])
+    f.settle()
+    for n, (_, new, _, values) in enumerate(forms):
+        part = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits{n}'::regclass")
+        sql = f"CREATE TABLE restored{n} (seen {new}, part text GENERATED ALWAYS AS ({part}) STORED)"
+        f.require(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+        rows = ", ".join(["(NULL)", *(f"('{value}')" for value in values)])
+        north.run(["SET timezone = 'America/Denver'; SET datestyle = German", *(f"INSERT INTO {table}{n} VALUES {rows}" for table in ("visits", "restored"))])
+        parts = [north.rows(f"SELECT part FROM {table}{n} ORDER BY seen") for table in ("visits", "restored")]
+        f.expect(parts[0] == parts[1] and len(set(parts[0])) == len(values) + 1, f"same: {part} gives {parts}")
+
+
+@case("promise", "SCHEMA-70")
+def cast_back_to_or_from_text_restores_with_its_meaning(f):
+    """The same for other pairs of types, and for odd values."""
+    times = ["2027-07-01 23:30", "0044-03-15 01:02:03.25 BC", "12345-01-02 00:00:00.000001", "infinity", "-infinity"]
+    expect_casts_back_restore(f, [*[(old, new, "upper(seen)", times) for old, new in [("text", "date"), ("varchar(40)", "timestamp"), ("text", "timestamptz")]],
+                                  ("text", "sev", "upper(seen)", ["low", "high"]), ("sev", "text", "(seen > 'low')::text", ["low", "high"]),
+                                  ("date", "text", "(seen - date '2027-01-01')::text", ["2027-07-01", "0999-01-02"]),
+                                  ("timestamp", "varchar(40)", "extract(epoch FROM seen)::text", ["2027-07-01 23:30:01.25", "2027-07-01T00:00:00"])])
+
+
+@expected_failure
+@case("promise", "SCHEMA-70")
+def cast_back_of_an_interval_to_text_does_not_restore(f):
+    """The same for a cast that is not spelled out."""
+    expect_casts_back_restore(f, [("text", "interval", "upper(seen)", ["1 day"])])
 
 
 @case("wrong", "SCHEMA-65")

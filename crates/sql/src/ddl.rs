@@ -22,6 +22,7 @@ mod routine;
 mod sequence;
 mod storage;
 mod table;
+mod text_casts;
 mod types;
 mod view;
 

@@ -234,6 +234,11 @@ impl Runner {
         if is_only_for_look_ups(table, expression) {
             declared.walk_mut(&mut blank_cast_by_settings);
         }
+        declared.walk_mut(&mut |node| {
+            if let Some(spelled) = self.spell_out_text_cast(node) {
+                *node = spelled;
+            }
+        });
         declared
     }
 
