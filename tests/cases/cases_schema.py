@@ -2033,7 +2033,6 @@ def delete_destroys_what_an_earlier_transactions_export_missed(f):
     expect_kept(f, merged_during(f, ["TABLE readings", "BEGIN"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-34")
 def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
     """One table is rewritten after a snapshot, and another gets a column. A statement that uses both must be answered, as in PostgreSQL."""
@@ -2043,6 +2042,24 @@ def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
         conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int"])
         f.expect((got := ask(conn, "SELECT seen, pages FROM visits, notes")) == [], f"as-postgresql: {got}")
+
+
+@case("wrong", "SCHEMA-34")
+def one_statement_joins_old_rows_and_new_objects(f):
+    """The same with rows, a new table, a replaced one, and a type that the migration has dropped. Each table shows the snapshot's rows, and later statements are as before."""
+    node = f.add("alone")
+    node.run([*VISITS, SPARES[0], "ALTER TABLE visits ADD sev sev", "INSERT INTO visits VALUES (1, 10, 'high')", "INSERT INTO notes VALUES ('a')",
+              "CREATE TABLE limits AS SELECT 60 AS speed"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2 + id, ALTER sev TYPE text", "DROP TYPE sev", "ALTER TABLE notes ADD pages int DEFAULT 3",
+                  "BEGIN; CREATE TABLE rebuilt AS SELECT speed + 1 AS speed FROM limits; DROP TABLE limits; ALTER TABLE rebuilt RENAME TO limits; COMMIT",
+                  "CREATE TABLE fresh AS SELECT 1 AS n", "INSERT INTO notes VALUES ('later')"])
+        joined = "SELECT seen, sev, speed, pages, (SELECT count(*) FROM fresh) FROM visits, limits, notes WHERE id = 1"
+        got = [ask(conn, sql) for sql in (joined, "SELECT count(*) FROM pg_class WHERE relname = 'fresh'", joined, "TABLE limits", "INSERT INTO notes VALUES ('own', 4)",
+                                          "SELECT sum(pages) FROM notes", "COMMIT", "SELECT seen, speed FROM visits, limits")]
+    row = [("10", "high", "60", "3", "0")]
+    f.expect(got == [row, [("0",)], row, [("60",)], "INSERT 0 1", [("7",)], "COMMIT", [("21", "61")]], f"one-snapshot: {got}")
 
 
 @case("held", "SCHEMA-28")

@@ -100,7 +100,7 @@ impl Prepared {
     ///
     /// A reader whose node has rewritten a table since its snapshot needs the snapshot's schema for that table, and for
     /// the catalogs. Names and labels that it has from those must keep their meaning, or a dump would not fit together. So
-    /// it takes the newest schema only for what the snapshot's lacks.
+    /// it takes the newest schema only for what the snapshot's lacks, and a mixture only for a statement that needs both.
     pub fn under_fitting_schema(host: &dyn Host, bind: impl Fn() -> Result<Self>) -> Result<Self> {
         let transaction = host.transaction();
         if !transaction.has_two_schemas() {
@@ -118,7 +118,15 @@ impl Prepared {
                 transaction.take_newer_schema();
                 Ok(newer)
             }
-            (older, None) => older,
+            (Ok(older), None) => Ok(older),
+            (Err(error), None) => {
+                transaction.take_mixed_schema();
+                let mixed = bind().ok().filter(|plan| plan.can_read_snapshot(host));
+                mixed.filter(|plan| !plan.writes()).ok_or_else(|| {
+                    transaction.take_snapshots_schema();
+                    error
+                })
+            }
         }
     }
 
