@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use siding_store::{Ceiling, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove, Version};
+use siding_store::{Ceiling, Departure, Dependency, Item, NodeId, ScopeId, ScopeSet, SignedMove};
 
 /// What a node may do with rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,12 @@ pub trait Authority: Send + Sync {
     fn may_take_over(&self, peer: &NodeId) -> bool {
         self.rights(peer)
             .is_some_and(|rights| rights.read == ScopeSet::Everything)
+    }
+
+    /// Whether that word is good enough for this node to delete its own copy. If not, it only hides
+    /// the scope, until it meets a peer whose word is.
+    fn is_trusted(&self, peer: &NodeId) -> bool {
+        self.may_take_over(peer)
     }
 
     /// Whether this peer is mending, and may yet go back to its damaged database. It would then
@@ -93,7 +99,8 @@ pub trait Authority: Send + Sync {
     /// Is given all unapplied catalog items while a batch is held back. If they take a scope from
     /// this node, its [rights](Self::rights) must say so now: the peers no longer send that scope,
     /// so the batch waits for it to be given up. Likewise if they give a scope to one of the
-    /// `senders` of held batches, which must be allowed to send it. Tells whether any of those
+    /// `senders` of held batches, which must be allowed to send it, and to fetch it: the sender may
+    /// need this node's rows there before it can take the scope on. Tells whether any of those
     /// rights have changed.
     fn foresee(&self, _held_back: &[&Item], _senders: &BTreeSet<NodeId>) -> bool {
         false
@@ -118,8 +125,8 @@ pub trait Review: Send + Sync {
     /// Whether the node is, or was, a member that may write in `scope`.
     fn check_writer(&self, node: NodeId, scope: ScopeId) -> Result<(), String>;
 
-    /// Whether `node` has never had the rows that `transaction` took out of the global scope.
-    fn has_joined_after(&self, _node: NodeId, _transaction: Version) -> bool {
+    /// Whether `node` has never had the rows that left the global scope in this way.
+    fn has_joined_after(&self, _node: NodeId, _departure: Departure) -> bool {
         false
     }
 
