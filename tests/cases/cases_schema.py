@@ -1872,6 +1872,25 @@ def migration_supersedes_an_earlier_backup(f):
     f.expect(not (wrong := listed_after(f, [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)])), f"listed-unless-seen: after {wrong}")
 
 
+@case("wrong", "SCHEMA-100")
+def drop_lists_a_copied_value_that_was_converted_since(f):
+    """A USING copies a column, or a copied column is rewritten. A drop lists a tablet's write that came after the copy, and not one that came before."""
+    migrations = {"gauges": ("ALTER TABLE gauges ALTER day TYPE bigint USING mm", "ALTER TABLE gauges DROP mm"),
+                  "readings": ("CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE readings ALTER mm TYPE bigint USING mm + 0 * id; COMMIT; DROP TABLE readings")}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} (id int PRIMARY KEY, day int, mm int)" for table in migrations])
+    for table, (copy, removal) in migrations.items():
+        tablet.run([f"INSERT INTO {table} VALUES (1, 1, 10), (2, 2, 20)", f"UPDATE {table} SET mm = 7001 WHERE id = 1"])
+        f.settle()
+        depot.rows(copy)
+        f.settle()
+        tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 2")
+        f.settle()
+        depot.rows(removal)
+        f.settle()
+    entries = depot.rows("SELECT table_name::text, row_data->>'id', row_data->>'mm' FROM siding.conflicts ORDER BY 1, 2")
+    f.expect(entries == [("gauges", "2", "7002"), ("readings", "2", "7002")], f"listed-unless-seen: {entries}")
+
+
 @case("loss", "SCHEMA-1")
 def drop_forgets_a_batch_of_another_session(f):
     """Each batch of a copy has a session of its own. An update that arrives between two must be listed."""

@@ -368,7 +368,7 @@ impl Document {
 
     /// Whether the row has ever left the scope of its insert.
     #[inline]
-    pub(crate) fn has_moved(&self) -> bool {
+    pub fn has_moved(&self) -> bool {
         // Locations come first in a fragment, and links last. Any may have been collected.
         let mut own_cells = self
             .cells

@@ -169,7 +169,7 @@ impl Version {
     }
 
     /// This version, and then each that it may have been [`converted`](Self::converted) from.
-    pub(crate) fn sources(self) -> impl Iterator<Item = Self> {
+    pub fn sources(self) -> impl Iterator<Item = Self> {
         (0..=Self::CONVERSIONS_MAX).map(move |steps| self.offset(-steps))
     }
 

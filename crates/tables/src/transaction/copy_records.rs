@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{DotSet, NodeId};
+use siding_store::{Cell, Document, Dot, DotSet, NodeId, Snapshot, WriterId};
 use siding_values::{Error, Result, timestamp_now};
 
 use crate::catalog::{Catalog, Definition, Oid, Table};
@@ -40,8 +40,8 @@ pub(super) struct CopyRecord {
     pub traced: BTreeSet<Oid>,
     /// Whether one transaction wrote as many rows as the table had.
     pub is_whole: bool,
-    /// The places of all writes that the first batch can have copied.
-    pub seen: Arc<DotSet>,
+    /// All writes that the first batch can have copied.
+    pub seen: Arc<SeenWrites>,
     /// When the first and the last batch were committed.
     pub first_at: i64,
     pub last_at: i64,
@@ -52,6 +52,44 @@ pub(super) struct CopyRecord {
 
 /// The earlier transactions' copies that a removal goes by. A write is late if one of them lacks it.
 pub(super) type EarlierCopies = Arc<[CopyRecord]>;
+
+/// The writes that one snapshot had.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SeenWrites {
+    places: DotSet,
+    /// The same with each writer's times in the place of its positions.
+    times: DotSet,
+}
+
+impl SeenWrites {
+    pub fn of(stored: &Snapshot) -> Result<Self> {
+        let mut seen = Self::default();
+        for scope in stored.scopes().map_err(from_store)? {
+            for head in stored.heads(scope, WriterId::MIN..=WriterId::MAX) {
+                let (writer, head) = head.map_err(from_store)?;
+                seen.places.insert_range((scope, writer), 0, head.position);
+                let first_undecided = head.undecided.iter().min();
+                let latest = first_undecided.map_or(head.latest, |it| it.saturating_sub(1));
+                seen.times
+                    .insert_range((scope, writer), 0, latest.min(head.latest));
+            }
+        }
+        Ok(seen)
+    }
+
+    /// Whether the snapshot had `cell`, which is one of `document`'s, or the write that it was converted from.
+    ///
+    /// A conversion gives a value a new place, but keeps its time. That tells nothing if the write may have been made in another scope.
+    pub fn has(&self, document: &Document, cell: &Cell) -> bool {
+        let mut sources = cell.version.sources().skip(1);
+        self.places.contains(cell.scope, cell.place)
+            || !document.has_moved()
+                && sources.any(|it| {
+                    self.times
+                        .contains(cell.scope, Dot::new(it.author, it.time.micros))
+                })
+    }
+}
 
 /// How likely a copy is to be where the values live on, from least to most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -215,10 +253,7 @@ fn prefix(table: Oid) -> Vec<u8> {
 }
 
 /// The records of a table's copies, expired ones included.
-pub(super) fn stored_records(
-    stored: &siding_store::Snapshot,
-    table: Oid,
-) -> Result<Vec<CopyRecord>> {
+pub(super) fn stored_records(stored: &Snapshot, table: Oid) -> Result<Vec<CopyRecord>> {
     let records = stored.locals(&prefix(table));
     let records = records.decoded(|_, bytes| Ok(CopyRecord::decode(bytes)));
     records.map(|it| it.map_err(from_store)?).collect()
