@@ -1137,14 +1137,12 @@ def index_that_casts_back_to_text_does_not_restore(f):
     expect_index_of_text_restores(f, "CREATE INDEX by_year ON visits (left(seen, 4)) WHERE seen <> ''")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def unique_index_that_casts_back_to_text_does_not_restore(f):
     """The same for a unique index, which a dump must not replace by one that enforces nothing."""
     expect_index_of_text_restores(f, "CREATE UNIQUE INDEX by_year ON visits (left(seen, 4))")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def generated_column_that_casts_back_to_text_does_not_restore(f):
     """The same for a generated column, without which its whole table is not restored."""
@@ -1154,6 +1152,39 @@ def generated_column_that_casts_back_to_text_does_not_restore(f):
     year = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
     table = f"CREATE TABLE restored (seen date, year text GENERATED ALWAYS AS ({year}) STORED)"
     f.expect(not (state := north.state(table)), f"restores: {table} gets {state}")
+
+
+def expect_casts_back_restore(f, forms):
+    """Each form has a column's old and new type, an expression of the old one, and values of the new. The restored column must compute what the original does."""
+    north, _ = apart(f, [SPARES[0], *[f"CREATE TABLE visits{n} (seen {old})" for n, (old, *_) in enumerate(forms)]],
+                     [f"ALTER TABLE visits{n} ALTER seen TYPE {new} USING seen::{new}" for n, (_, new, *_) in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ADD part text GENERATED ALWAYS AS ({part}) STORED" for n, (_, _, part, _) in enumerate(forms)])
+    f.settle()
+    for n, (_, new, _, values) in enumerate(forms):
+        part = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits{n}'::regclass")
+        sql = f"CREATE TABLE restored{n} (seen {new}, part text GENERATED ALWAYS AS ({part}) STORED)"
+        f.require(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+        rows = ", ".join(["(NULL)", *(f"('{value}')" for value in values)])
+        north.run(["SET timezone = 'America/Denver'; SET datestyle = German", *(f"INSERT INTO {table}{n} VALUES {rows}" for table in ("visits", "restored"))])
+        parts = [north.rows(f"SELECT part FROM {table}{n} ORDER BY seen") for table in ("visits", "restored")]
+        f.expect(parts[0] == parts[1] and len(set(parts[0])) == len(values) + 1, f"same: {part} gives {parts}")
+
+
+@case("promise", "SCHEMA-70")
+def cast_back_to_or_from_text_restores_with_its_meaning(f):
+    """The same for other pairs of types, and for odd values."""
+    times = ["2027-07-01 23:30", "0044-03-15 01:02:03.25 BC", "12345-01-02 00:00:00.000001", "infinity", "-infinity"]
+    expect_casts_back_restore(f, [*[(old, new, "upper(seen)", times) for old, new in [("text", "date"), ("varchar(40)", "timestamp"), ("text", "timestamptz")]],
+                                  ("text", "sev", "upper(seen)", ["low", "high"]), ("sev", "text", "(seen > 'low')::text", ["low", "high"]),
+                                  ("date", "text", "(seen - date '2027-01-01')::text", ["2027-07-01", "0999-01-02"]),
+                                  ("timestamp", "varchar(40)", "extract(epoch FROM seen)::text", ["2027-07-01 23:30:01.25", "2027-07-01T00:00:00"])])
+
+
+@expected_failure
+@case("promise", "SCHEMA-70")
+def cast_back_of_an_interval_to_text_does_not_restore(f):
+    """The same for a cast that is not spelled out."""
+    expect_casts_back_restore(f, [("text", "interval", "upper(seen)", ["1 day"])])
 
 
 @case("wrong", "SCHEMA-65")
@@ -1841,6 +1872,25 @@ def migration_supersedes_an_earlier_backup(f):
     f.expect(not (wrong := listed_after(f, [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)])), f"listed-unless-seen: after {wrong}")
 
 
+@case("wrong", "SCHEMA-100")
+def drop_lists_a_copied_value_that_was_converted_since(f):
+    """A USING copies a column, or a copied column is rewritten. A drop lists a tablet's write that came after the copy, and not one that came before."""
+    migrations = {"gauges": ("ALTER TABLE gauges ALTER day TYPE bigint USING mm", "ALTER TABLE gauges DROP mm"),
+                  "readings": ("CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE readings ALTER mm TYPE bigint USING mm + 0 * id; COMMIT; DROP TABLE readings")}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} (id int PRIMARY KEY, day int, mm int)" for table in migrations])
+    for table, (copy, removal) in migrations.items():
+        tablet.run([f"INSERT INTO {table} VALUES (1, 1, 10), (2, 2, 20)", f"UPDATE {table} SET mm = 7001 WHERE id = 1"])
+        f.settle()
+        depot.rows(copy)
+        f.settle()
+        tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 2")
+        f.settle()
+        depot.rows(removal)
+        f.settle()
+    entries = depot.rows("SELECT table_name::text, row_data->>'id', row_data->>'mm' FROM siding.conflicts ORDER BY 1, 2")
+    f.expect(entries == [("gauges", "2", "7002"), ("readings", "2", "7002")], f"listed-unless-seen: {entries}")
+
+
 @case("loss", "SCHEMA-1")
 def drop_forgets_a_batch_of_another_session(f):
     """Each batch of a copy has a session of its own. An update that arrives between two must be listed."""
@@ -1948,7 +1998,6 @@ def drop_destroys_what_an_unknown_copy_missed(f):
         expect_late_update_kept(f, depot, tablet, admin)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_another_depots_copy_missed(f):
     """One depot copies a table, and another drops it. An update arrives on both in between."""
@@ -1958,6 +2007,25 @@ def drop_destroys_what_another_depots_copy_missed(f):
     north.rows("INSERT INTO rebuilt TABLE readings")
     with connect(south.port) as admin:
         expect_late_update_kept(f, north, tablet, admin)
+
+
+@case("loss", "SCHEMA-1")
+def drop_lists_just_what_another_depots_copy_lacks(f):
+    """The same for a column, and for the dropping depot's own write. What the copy has is not listed, and neither is what a second copy has made up for."""
+    tables = ["readings", "gauges", "twice"]
+    north, south = two_depots(f, *[f"CREATE TABLE {table} AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i" for table in tables])
+    south.run([f"UPDATE {table} SET mm = 7001 WHERE id = 1" for table in tables])
+    f.settle()
+    north.run(["CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE gauges ADD depth int", "UPDATE gauges SET depth = mm", "CREATE TABLE again AS TABLE twice"])
+    f.settle()
+    south.run([f"UPDATE {table} SET mm = 7002 WHERE id = 2" for table in tables])
+    f.settle()
+    north.rows("TRUNCATE again; INSERT INTO again TABLE twice")
+    f.settle()
+    south.run(["DROP TABLE readings, twice", "ALTER TABLE gauges DROP mm"])
+    f.settle()
+    for node in north, south:
+        arrives(f, node, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gauges", "7002"), ("readings", "7002")])
 
 
 @case("loss", "SCHEMA-1")
@@ -2017,7 +2085,6 @@ def delete_destroys_what_an_earlier_transactions_export_missed(f):
     expect_kept(f, merged_during(f, ["TABLE readings", "BEGIN"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-34")
 def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
     """One table is rewritten after a snapshot, and another gets a column. A statement that uses both must be answered, as in PostgreSQL."""
@@ -2027,6 +2094,24 @@ def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
         conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int"])
         f.expect((got := ask(conn, "SELECT seen, pages FROM visits, notes")) == [], f"as-postgresql: {got}")
+
+
+@case("wrong", "SCHEMA-34")
+def one_statement_joins_old_rows_and_new_objects(f):
+    """The same with rows, a new table, a replaced one, and a type that the migration has dropped. Each table shows the snapshot's rows, and later statements are as before."""
+    node = f.add("alone")
+    node.run([*VISITS, SPARES[0], "ALTER TABLE visits ADD sev sev", "INSERT INTO visits VALUES (1, 10, 'high')", "INSERT INTO notes VALUES ('a')",
+              "CREATE TABLE limits AS SELECT 60 AS speed"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2 + id, ALTER sev TYPE text", "DROP TYPE sev", "ALTER TABLE notes ADD pages int DEFAULT 3",
+                  "BEGIN; CREATE TABLE rebuilt AS SELECT speed + 1 AS speed FROM limits; DROP TABLE limits; ALTER TABLE rebuilt RENAME TO limits; COMMIT",
+                  "CREATE TABLE fresh AS SELECT 1 AS n", "INSERT INTO notes VALUES ('later')"])
+        joined = "SELECT seen, sev, speed, pages, (SELECT count(*) FROM fresh) FROM visits, limits, notes WHERE id = 1"
+        got = [ask(conn, sql) for sql in (joined, "SELECT count(*) FROM pg_class WHERE relname = 'fresh'", joined, "TABLE limits", "INSERT INTO notes VALUES ('own', 4)",
+                                          "SELECT sum(pages) FROM notes", "COMMIT", "SELECT seen, speed FROM visits, limits")]
+    row = [("10", "high", "60", "3", "0")]
+    f.expect(got == [row, [("0",)], row, [("60",)], "INSERT 0 1", [("7",)], "COMMIT", [("21", "61")]], f"one-snapshot: {got}")
 
 
 @case("held", "SCHEMA-28")
