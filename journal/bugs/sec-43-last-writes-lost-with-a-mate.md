@@ -17,6 +17,9 @@ broke, before it reached a depot, and the writes were on no node.
 and hands it over again when it meets such a node. `siding.fingerprint` and seeds leave a hidden scope out.
 `the_last_writes_in_a_scope_outlive_a_mate_that_relays_only_their_head` shows it.
 
+That at first kept the scope's undelivered attachments from a regional depot, since no shown cell referred to them. They now go to a peer that holds the hidden scope.
+`photographs_reach_a_depot_through_a_regional_one_after_their_scope_is_gone` showed it.
+
 Fingerprints in the statement would not do. The tablet no longer receives the scope, so it cannot tell a row that was overwritten from one that was left out, and
 deletes are in no fingerprint.
 

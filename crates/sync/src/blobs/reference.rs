@@ -131,11 +131,20 @@ pub(super) fn may_read(snapshot: &Snapshot, id: BlobId, scopes: &ScopeSet) -> Re
     if document.all_cells().any(|cell| refers(cell, false)) {
         return Ok(true);
     }
+    // A hidden scope's attachments may have yet to be delivered, as those of a dropped one may. Its
+    // cells are unproven here, so they give no right to a blob that a shown cell refers to.
+    let hidden = snapshot.hidden_scopes();
+    let names_it = |cell: &Cell| cell.blob(id.row).is_some_and(|(blob, _)| blob == id);
+    if !document.cells().iter().any(names_it) {
+        let mut cells = document.all_cells();
+        return Ok(cells.any(|cell| hidden.contains(&cell.scope) && refers(cell, true)));
+    }
     let Some(home) = document.scope() else {
         return Ok(false);
     };
     // A node that lacks the row's new scope has no blob from there, and may be the only one with
     // an attachment that was written before the move.
-    let is_entitled = scopes.contains(home) || !snapshot.holdings().contains(home);
+    let is_entitled =
+        scopes.contains(home) || !snapshot.holdings().contains(home) || hidden.contains(&home);
     Ok(is_entitled && document.cells().iter().any(|cell| refers(cell, true)))
 }
