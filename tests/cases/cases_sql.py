@@ -645,7 +645,6 @@ def parse(conn, sql):
     return state and state.decode()
 
 
-@expected_failure
 @case("wrong", "SQL-95")
 def parse_takes_no_snapshot(f):
     """Under REPEATABLE READ, the Parse of a first query fixes what the transaction sees."""
@@ -657,6 +656,31 @@ def parse_takes_no_snapshot(f):
         script(f, conn, ("SELECT count(*) FROM answers", "0"))
 
 
+@case("wrong", "SQL-95")
+def bind_takes_no_snapshot(f):
+    """So does a Parse that repeats an earlier one, and the Bind of a statement that an earlier transaction has prepared."""
+    node, query = f.add("node"), "SELECT count(*) FROM answers"
+    with psycopg.connect(host="127.0.0.1", port=node.port, user="siding", password=PASSWORD, sslmode="disable", autocommit=True) as conn:
+        script(f, conn, "CREATE TABLE answers (n int)")
+        f.require(not parse(conn, query), "set-up: Parse failed")
+        conn.pgconn.prepare(b"total", query.encode())
+        script(f, conn, "BEGIN ISOLATION LEVEL SERIALIZABLE")
+        f.require(not parse(conn, query), "set-up: Parse failed")
+        node.run(["INSERT INTO answers VALUES (1)"])
+        script(f, conn, (query, "0"), "COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ")
+        # No driver sends a Bind without its Execute.
+        bind = b"\0total\0" + bytes(6)
+        with socket.socket(fileno=os.dup(conn.pgconn.socket)) as raw:
+            raw.settimeout(120)
+            raw.sendall(b"B" + (4 + len(bind)).to_bytes(4, "big") + bind + b"S\0\0\0\4")
+            answers = b""
+            while not answers.endswith(b"Z\0\0\0\5T"):
+                answers += raw.recv(1000) or b"Z\0\0\0\5T"
+        f.require(answers.startswith(b"2"), f"set-up: Bind gets {answers}")
+        node.run(["INSERT INTO answers VALUES (2)"])
+        script(f, conn, (query, "1"))
+
+
 def expect_parse_does_not_wait(f, change, *statements):
     node = f.add("node")
     with connect(node.port) as admin, connect(node.port) as conn:
@@ -666,14 +690,12 @@ def expect_parse_does_not_wait(f, change, *statements):
             f.expect(not (state := parse(conn, sql)), f"no wait for {sql}: Parse gets {state}")
 
 
-@expected_failure
 @case("stuck", "SQL-96")
 def parse_waits_for_set_statistics(f):
     """An open transaction has set a column's statistics target, which keeps no reader out."""
     expect_parse_does_not_wait(f, "ALTER TABLE answers ALTER n SET STATISTICS 100", "TABLE answers")
 
 
-@expected_failure
 @case("stuck", "SQL-96")
 def parse_of_explain_waits_for_a_views_table(f):
     """Under EXPLAIN and DECLARE, a view's tables are locked only when the statement runs."""

@@ -318,10 +318,13 @@ impl Prepared {
     }
 
     /// Takes the table locks for a statement that is not to run yet, so that its parameters' types stay right.
+    /// Unless it `expands_views`, only the relations that it names are locked.
     /// False if the catalog has changed: then it must be prepared again.
-    pub fn reserve(&self, host: &dyn Host) -> Result<bool> {
+    pub fn reserve(&self, host: &dyn Host, expands_views: bool) -> Result<bool> {
         for (relation, mode) in &self.bound.uses.locks {
-            host.transaction().reserve_table(*relation, *mode)?;
+            if expands_views || self.bound.uses.dependencies.contains(relation) {
+                host.transaction().reserve_table(*relation, *mode)?;
+            }
         }
         Ok(self.is_current(host))
     }

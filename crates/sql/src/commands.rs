@@ -16,6 +16,24 @@ use crate::runner::{Effect, Runner};
 use crate::settings::{DEFINITIONS, parse_boolean};
 use crate::statement::{Inputs, PlanCache, Results};
 
+/// Whether a statement takes its transaction's one snapshot, as all do in PostgreSQL but these.
+fn counts_as_query(statement: &Statement) -> bool {
+    !matches!(
+        statement,
+        Statement::Transaction(_)
+            | Statement::Lock { .. }
+            | Statement::Set { .. }
+            | Statement::Reset(_)
+            | Statement::Show(_)
+            | Statement::SetConstraints { .. }
+            | Statement::Fetch { .. }
+            | Statement::Listen(_)
+            | Statement::Unlisten(_)
+            | Statement::Notify { .. }
+            | Statement::Checkpoint
+    )
+}
+
 impl Runner {
     /// Runs a statement, or for a query or a write only starts it.
     pub fn execute(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
@@ -28,6 +46,14 @@ impl Runner {
             self.check_reach(Reach::Everything, "run such a statement")?;
         }
         self.forget_snapshot();
+        let results = self.dispatch(statement, inputs)?;
+        if self.in_block.get() && self.depth.get() == 0 && counts_as_query(statement) {
+            self.pin_snapshot();
+        }
+        Ok(results)
+    }
+
+    fn dispatch(&self, statement: &Statement, inputs: Inputs) -> Result<Results> {
         match statement {
             Statement::Data(statement) => self.start(statement, inputs),
             Statement::Definition(definition) => self.define(definition, inputs).map(Results::done),

@@ -17,7 +17,7 @@ use elsa::FrozenVec;
 pub use ending::Mark;
 use siding_query::Prepared;
 use siding_syntax::ast::TransactionModes;
-use siding_tables::{Catalog, Oid, Snapshot, Transaction};
+use siding_tables::{Catalog, Isolation, Oid, Snapshot, Transaction};
 use siding_values::{Context, Error, Result, Settings, Type, bail, error};
 
 use crate::memory::Budget;
@@ -169,6 +169,14 @@ impl Runner {
         match &*current {
             Some(snapshot) if self.in_stable_function.get() => snapshot.clone(),
             _ => current.insert(self.transaction.snapshot()).clone(),
+        }
+    }
+
+    /// Above READ COMMITTED, fixes what the transaction sees from now on, unless an earlier statement has.
+    pub fn pin_snapshot(&self) {
+        if self.transaction.isolation() != Isolation::ReadCommitted {
+            self.has_queried.set(true);
+            self.transaction.snapshot();
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_query::{Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows};
 use siding_syntax::ast::{self, DataStatement};
-use siding_tables::{Oid, Snapshot, Table};
+use siding_tables::{Isolation, Oid, Snapshot, Table};
 use siding_values::{Context, Error, Result, Type, Value, bail, error};
 
 use crate::memory::{Budget, statement_bytes};
@@ -89,7 +89,20 @@ impl Statement {
     pub fn reserve(&self, runner: &Runner) -> Result<bool> {
         let plan = self.plan.0.borrow().as_ref().map(|it| Rc::clone(&it.plan));
         let plan = plan.filter(|_| !runner.transaction.has_two_schemas());
-        plan.map_or(Ok(false), |plan| plan.reserve(runner))
+        let expands_views = self.tree.as_ref().is_some_and(expands_views);
+        plan.map_or(Ok(false), |plan| plan.reserve(runner, expands_views))
+    }
+
+    /// At a Bind: if this is the transaction's first query, its one snapshot is taken now.
+    pub fn pin_snapshot(&self, runner: &Runner) -> Result<()> {
+        let is_due =
+            runner.transaction.isolation() != Isolation::ReadCommitted && !runner.has_queried.get();
+        if is_due && self.tree.as_ref().and_then(planned_part).is_some() {
+            // The locks come first, so that the snapshot has what their holders have committed.
+            self.reserve(runner)?;
+            runner.pin_snapshot();
+        }
+        Ok(())
     }
 
     /// The parameters' types as they are now. An enum or a domain may have been altered since it was prepared.
@@ -149,6 +162,11 @@ fn planned_part(tree: &ast::Statement) -> Option<Cow<'_, DataStatement>> {
     }
 }
 
+/// Whether preparing a statement locks the tables of its views. Under EXPLAIN or DECLARE that waits until it runs.
+fn expands_views(tree: &ast::Statement) -> bool {
+    matches!(tree, ast::Statement::Data(_))
+}
+
 impl Runner {
     /// Prepares a statement, inferring the types of the parameters that are `unknown` or not listed.
     pub fn prepare(
@@ -184,11 +202,12 @@ impl Runner {
                 });
                 self.binding_call.set(false);
                 let plan = plan?;
-                if plan.reserve(self)? {
+                if plan.reserve(self, expands_views(&tree))? {
                     break Rc::new(plan);
                 }
                 self.check_interrupt()?;
             };
+            self.pin_snapshot();
             let (catalog_version, search_path) =
                 (plan.catalog_version(), self.written_search_path());
             statement.parameter_types = plan.parameter_types().to_vec();

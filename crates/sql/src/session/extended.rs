@@ -78,6 +78,7 @@ impl Session {
         if !statement.reserve(runner)? {
             return Ok(false);
         }
+        runner.pin_snapshot();
         self.state
             .statements
             .borrow_mut()
@@ -115,6 +116,7 @@ impl Session {
             }
             check_formats(parameter_formats, given, "parameter")?;
             let bound = session.with_any_runner(|runner| {
+                prepared.pin_snapshot(runner)?;
                 let columns = match &prepared.tree {
                     Some(tree) => runner.columns_of(tree, prepared.columns.clone())?,
                     None => None,

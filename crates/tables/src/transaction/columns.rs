@@ -13,6 +13,7 @@ use siding_store::DotSet;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
+use super::define::lock_that_admits_readers;
 use super::{Transaction, conversions};
 use crate::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
 use crate::errors::vanished;
@@ -106,10 +107,15 @@ impl Transaction {
     ) -> Result<()> {
         column.number = old.number;
         column.storage = old.storage.clone();
-        self.lock_column(&column)?;
-        let definition = Definition::Column(column);
+        let (definition, old) = (
+            Definition::Column(column.clone()),
+            Definition::Column(old.clone()),
+        );
+        if lock_that_admits_readers(&old, &definition).is_none() {
+            self.lock_column(&column)?;
+        }
         self.write_definition(definition.clone())?;
-        self.validate(&definition, Some(&Definition::Column(old.clone())), context)
+        self.validate(&definition, Some(&old), context)
     }
 
     pub(super) fn prepare_to_drop(&self, catalog: &Catalog, column: &Column) -> Result<()> {

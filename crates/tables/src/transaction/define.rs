@@ -136,7 +136,7 @@ impl Transaction {
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
         }
         catalog.add_spellings(definition.clone(), &mut cells);
-        self.lock_definition(&definition, old.is_none())?;
+        self.lock_definition(&definition, old.as_ref())?;
 
         let heading = definition.heading();
         if old
@@ -230,13 +230,16 @@ impl Transaction {
         scopes.union(self.database().store().snapshot().holdings()) != *scopes
     }
 
-    fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
-        let heading = definition.heading();
+    fn lock_definition(&self, definition: &Definition, old: Option<&Definition>) -> Result<()> {
+        let (heading, is_new) = (definition.heading(), old.is_none());
         if !is_temporary(heading.oid) {
             self.database().require_schema_rights()?;
             self.require_newest_schema()?;
         }
         let lock = |oid, mode| self.lock_table(oid, mode, Wait::Block);
+        if let Some((table, mode)) = old.and_then(|old| lock_that_admits_readers(old, definition)) {
+            return lock(table, mode);
+        }
         match definition {
             Definition::Index(index) if is_new => lock(index.table, TableLock::Share),
             Definition::Trigger(trigger) if is_new => {
@@ -311,7 +314,7 @@ impl Transaction {
         let Some(definition) = self.catalog().definition(oid) else {
             return Ok(());
         };
-        self.lock_definition(&definition, false)?;
+        self.lock_definition(&definition, Some(&definition))?;
         let catalog = self.catalog();
         let mut cells = Cells::from([(stored::DROPPED, Vec::new())]);
         match &definition {
@@ -465,4 +468,39 @@ impl Catalog {
             Definition::Comment(_) | Definition::Extension(_) | Definition::Setting(_) => None,
         }
     }
+}
+
+/// The table and the lock that will do for a change which alters nothing that a query reads, such as `SET STATISTICS`.
+pub(super) fn lock_that_admits_readers(
+    old: &Definition,
+    new: &Definition,
+) -> Option<(Oid, TableLock)> {
+    let mut rest = new.clone();
+    let lock = match (&mut rest, old) {
+        (Definition::Column(column), Definition::Column(old)) => {
+            column.advice.clone_from(&old.advice);
+            (column.table, TableLock::ShareUpdateExclusive)
+        }
+        (Definition::Table(table), Definition::Table(old)) => {
+            table.advice.clone_from(&old.advice);
+            table.options.clone_from(&old.options);
+            (table.oid, TableLock::ShareUpdateExclusive)
+        }
+        (Definition::Index(index), Definition::Index(old)) => {
+            index.options.clone_from(&old.options);
+            (index.table, TableLock::ShareUpdateExclusive)
+        }
+        (Definition::Trigger(trigger), Definition::Trigger(old)) => {
+            trigger.enabled = old.enabled;
+            (trigger.table, TableLock::ShareRowExclusive)
+        }
+        // The rows must stand still while they are validated.
+        (Definition::Constraint(constraint), Definition::Constraint(old)) => {
+            constraint.validated = old.validated;
+            (constraint.table, TableLock::ShareRowExclusive)
+        }
+        _ => return None,
+    };
+    // If nothing differs, the object is being dropped.
+    (rest == *old && new != old).then_some(lock)
 }

@@ -1,0 +1,57 @@
+-- Under REPEATABLE READ any statement takes the snapshot, but for a few such as SET and LOCK.
+CREATE TABLE answers (n int);
+> CREATE TABLE
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+> BEGIN
+PREPARE total AS SELECT count(*) FROM answers;
+> PREPARE
+b: INSERT INTO answers VALUES (1);
+> INSERT 0 1
+EXECUTE total;
+> count int8
+> 0
+COMMIT;
+> COMMIT
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+> BEGIN
+CREATE TEMPORARY TABLE scratch (n int);
+> CREATE TABLE
+b: INSERT INTO answers VALUES (2);
+> INSERT 0 1
+EXECUTE total;
+> count int8
+> 1
+COMMIT;
+> COMMIT
+BEGIN ISOLATION LEVEL SERIALIZABLE;
+> BEGIN
+CREATE TABLE others (n int);
+> CREATE TABLE
+b: INSERT INTO answers VALUES (3);
+> INSERT 0 1
+EXECUTE total;
+> count int8
+> 2
+INSERT INTO others TABLE answers;
+> INSERT 0 2
+ALTER TABLE others ADD m int;
+> ALTER TABLE
+COMMIT;
+> COMMIT
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+> BEGIN
+SET LOCAL work_mem = '8MB';
+> SET
+SHOW work_mem;
+> work_mem text
+> 8MB
+> SHOW
+LOCK answers IN ACCESS SHARE MODE;
+> LOCK TABLE
+b: INSERT INTO answers VALUES (4);
+> INSERT 0 1
+EXECUTE total;
+> count int8
+> 4
+COMMIT;
+> COMMIT
