@@ -9,5 +9,10 @@ in place of the outer one, or the name was ambiguous. The dump of any view with 
 
 **Test.** `materialized_view_takes_up_a_later_column`. It cost nothing.
 
-**What is left.** `pg_get_viewdef` keeps NATURAL beside a function, a WITH query or a subquery with a star, and does not qualify the bare names of such a query. A view that is restored from that text
-can take up a later column of the same name. `dumped_view_takes_up_a_later_column` is expected to fail.
+**Later.** `pg_get_viewdef` kept NATURAL beside a function, a WITH query or a subquery with a star, and did not qualify the bare names of such a query. A view that was restored from that text
+could take up a later column of the same name. Now each column that the view has never used, and that a name or a NATURAL join in its query could mean, gets an alias: `FROM parts parts(id, unused_1)`.
+PostgreSQL does likewise. That goes for a function that gives a table's rows too.
+
+**Tests of that.** `dumped_view_takes_up_a_later_column`, and the script `ddl/views_keep_clear_of_later_columns`, which also found [SQL-100](sql-100-view-takes-up-a-renamed-column.md).
+
+**Cost.** A view that is restored from such a text depends on the columns that have aliases, so they cannot be dropped under it.

@@ -1305,7 +1305,6 @@ def materialized_view_takes_up_a_later_column(f):
     f.expect(node.rows(dumped) == [(1,)], f"restores: {dumped}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-81")
 def dumped_view_takes_up_a_later_column(f):
     """A view joins a table to a WITH query, and the table gains a column that the query has too. The view's dump must give the view's rows."""

@@ -90,6 +90,8 @@ pub struct Uses {
     pub reads_catalogs: bool,
     /// Whether the node held every scope, if the plan depends on that.
     pub held_everything: Option<bool>,
+    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    pub row_functions: Vec<(u32, Oid)>,
 }
 
 /// A bound query whose select list is not yet in slots: its user decides what types it needs, and where.

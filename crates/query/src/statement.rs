@@ -199,6 +199,11 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
+    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    pub fn row_functions(&self) -> &[(u32, Oid)] {
+        &self.bound.uses.row_functions
+    }
+
     /// Whether its latest run may read or write a table, itself or through views. A part that the planner dropped
     /// does not count.
     pub fn uses_table(&self, table: Oid) -> bool {

@@ -160,7 +160,7 @@ impl Binder<'_> {
             WholeRow::Fields(columns.clone())
         };
         if let [only] = &calls[..] {
-            self.keep_to_stored_columns(&only.call.ty, &mut columns);
+            self.keep_to_stored_columns(&functions[0].call, &only.call.ty, &mut columns);
         }
         let item = Item {
             name: Text::new(name),
@@ -175,7 +175,7 @@ impl Binder<'_> {
     }
 
     /// Where a function gives the rows of a table, a view depends on the columns that it had, and does not see later ones.
-    fn keep_to_stored_columns(&mut self, ty: &Type, columns: &mut Vec<Column>) {
+    fn keep_to_stored_columns(&mut self, call: &ast::Expr, ty: &Type, columns: &mut Vec<Column>) {
         let catalog = self.catalog.clone();
         let Some(table) = ty
             .oid()
@@ -194,6 +194,12 @@ impl Binder<'_> {
             .is_some_and(|fields| fields.len() == table.columns.len())
         {
             columns.drain(seen..table.columns.len());
+            if let ast::Expr::Call(call) = call
+                && let Some(offset) = call.name.position.0
+                && self.views.is_empty()
+            {
+                self.uses.row_functions.push((offset, table.oid));
+            }
             table.columns[..seen]
                 .iter()
                 .for_each(|column| self.depend_on(column.oid));

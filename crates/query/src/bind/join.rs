@@ -40,6 +40,7 @@ impl Binder<'_> {
             JoinCondition::Natural => {
                 let shared = sides[0]
                     .iter()
+                    .filter(|left| !left.name.is_empty())
                     .filter(|left| sides[1].iter().any(|right| right.name == left.name));
                 let names: Vec<String> = shared.map(|column| column.name.to_string()).collect();
                 self.using(join.kind, sides, &names)?

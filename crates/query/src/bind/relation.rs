@@ -147,6 +147,12 @@ impl Binder<'_> {
                 .iter()
                 .rposition(|column| used.contains(&column.oid));
             columns.truncate(last_used.map_or(0, |last| last + 1));
+            // The others that it does not use keep only their places, since they may have been renamed.
+            for (column, stored) in columns.iter_mut().zip(&table.columns) {
+                if !used.contains(&stored.oid) {
+                    column.name = Text::default();
+                }
+            }
         }
         let scan = Scan {
             slots: slots.clone(),

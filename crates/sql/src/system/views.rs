@@ -2,6 +2,9 @@
 //!
 //! A view is stored as it was written. To mean the same under any search path, and after columns have been added to
 //! its tables, the text has its names qualified, its stars expanded and each of its result columns named.
+//! A later column that a name or a NATURAL join could still come to mean is given an alias, as PostgreSQL does.
+
+use std::collections::BTreeSet;
 
 use siding_query::{Parameters, Prepared};
 use siding_syntax::ast::*;
@@ -15,21 +18,54 @@ use super::relations::{Attribute, Listed, Origin};
 use crate::extensions;
 use crate::runner::Runner;
 
-/// The query of a view or of a materialized view, as it must be written in this session.
+/// The query of a view or of a materialized view, as it must be written in this session. It must be bound
+/// against what the view [has used](Parameters::used).
 pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
+    rewritten_query(runner, oid, |reader, depends_on, statement| {
+        Qualifier::new(reader, depends_on).statement(statement)
+    })
+}
+
+fn rewritten_query(
+    runner: &Runner,
+    oid: Oid,
+    rewrite: fn(&Reader, &[Oid], &mut DataStatement),
+) -> Option<Box<Query>> {
     let reader = &Reader::new(runner);
     let view = reader.catalog.query(oid)?;
-    let Ok(Statement::Data(DataStatement::Query(mut query))) = parse_statement(&view.sql) else {
+    let Ok(Statement::Data(mut statement)) = parse_statement(&view.sql) else {
         return None;
     };
-    Qualifier::new(reader, &view.depends_on).query(&mut query);
+    rewrite(reader, &view.depends_on, &mut statement);
+    let DataStatement::Query(mut query) = statement else {
+        return None;
+    };
     name_results(&mut query, view, reader.relation(oid)?.name);
     Some(query)
 }
 
+/// Rewrites a stored statement so that, even if it is stored anew, it means what it meant when it came to depend on these objects.
+fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
+    // Only a trial shows which names stay without a qualifier.
+    let mut trial = Qualifier::new(reader, depends_on);
+    trial.statement(&mut statement.clone());
+    let mut qualifier = Qualifier::new(reader, depends_on);
+    qualifier.foreseen = trial.found;
+    if qualifier.foreseen.iter().any(|it| it.has_function) {
+        let parameters = Parameters {
+            used: Some(depends_on.to_vec()),
+            ..Parameters::default()
+        };
+        if let Ok(plan) = Prepared::new(reader.runner, statement, &parameters) {
+            qualifier.row_functions = plan.row_functions().to_vec();
+        }
+    }
+    qualifier.statement(statement);
+}
+
 impl Reader<'_> {
     pub(super) fn view_definition(&self, view: Oid, brackets: Brackets) -> Option<String> {
-        Some(view_query(self.runner, view)?.to_sql(brackets) + ";")
+        Some(rewritten_query(self.runner, view, qualify)?.to_sql(brackets) + ";")
     }
 
     /// A `RETURN` or `BEGIN ATOMIC` body.
@@ -40,7 +76,7 @@ impl Reader<'_> {
         );
         statements
             .iter_mut()
-            .for_each(|statement| Qualifier::new(self, &body.depends_on).statement(statement));
+            .for_each(|statement| qualify(self, &body.depends_on, statement));
         Some(match &mut statements[..] {
             [DataStatement::Query(query)] if body.is_return => {
                 format!("RETURN {}", first_select(query)?.targets.first()?.expr)
@@ -99,6 +135,85 @@ struct Qualifier<'a> {
     scope: Option<Scope>,
     /// Whether that SELECT has a star that could not be expanded.
     has_star: bool,
+    /// Those of each query that has been visited, in the order in which they began.
+    found: Vec<LooseNames>,
+    /// What a trial has found.
+    foreseen: Vec<LooseNames>,
+    /// The place in both of the query being visited.
+    current: usize,
+    /// See [`Prepared::row_functions`].
+    row_functions: Vec<(u32, Oid)>,
+    /// How many later columns have been given aliases.
+    aliases_made: usize,
+}
+
+/// The ways in which a query could come to mean a column that one of its sources has gained.
+#[derive(Default)]
+struct LooseNames {
+    /// The names of columns that have no qualifier, and those of USING.
+    bare: BTreeSet<String>,
+    /// The others, each after its qualifier.
+    qualified: BTreeSet<(String, String)>,
+    join_aliases: Vec<String>,
+    has_natural_join: bool,
+    has_function: bool,
+}
+
+impl LooseNames {
+    /// Whether the query could take up this column of the source called `label`.
+    fn may_mean(&self, label: &String, column: &String) -> bool {
+        let mut qualifiers = self.join_aliases.iter().chain([label]);
+        self.has_natural_join
+            || self.bare.contains(column)
+            || qualifiers.any(|it| self.qualified.contains(&(it.clone(), column.clone())))
+    }
+
+    fn has(&self, column: &String) -> bool {
+        self.bare.contains(column) || self.qualified.iter().any(|(_, name)| name == column)
+    }
+}
+
+impl Visitor for LooseNames {
+    fn query(&mut self, query: &mut Query) {
+        // In ORDER BY a bare name is first that of a result column.
+        let mut keys = std::mem::take(&mut query.order_by);
+        let targets = first_select(query).map_or(&[][..], |select| &select.targets);
+        let results = Vec::from_iter(targets.iter().map(result_name));
+        for key in &mut keys {
+            if !matches!(&key.expr, Expr::Column(parts, _) if parts.len() == 1 && results.contains(&parts[0]))
+            {
+                self.expression(&mut key.expr);
+            }
+        }
+        visit::walk_query(self, query);
+        query.order_by = keys;
+    }
+
+    fn source(&mut self, source: &mut FromItem) {
+        self.has_function |= matches!(source, FromItem::Functions { .. });
+        if let FromItem::Join(join) = source {
+            self.join_aliases
+                .extend(join.alias.iter().map(|alias| alias.name.clone()));
+            match &join.condition {
+                JoinCondition::Natural => self.has_natural_join = true,
+                JoinCondition::Using { columns, .. } => self.bare.extend(columns.iter().cloned()),
+                JoinCondition::On(_) | JoinCondition::Cross => {}
+            }
+        }
+        visit::walk_source(self, source);
+    }
+
+    fn expression(&mut self, expr: &mut Expr) {
+        if let Expr::Column(parts, _) = expr {
+            match &parts[..] {
+                [.., qualifier, name] => {
+                    _ = self.qualified.insert((qualifier.clone(), name.clone()))
+                }
+                bare => self.bare.extend(bare.iter().cloned()),
+            }
+        }
+        visit::walk_expression(self, expr);
+    }
 }
 
 impl<'a> Qualifier<'a> {
@@ -109,11 +224,16 @@ impl<'a> Qualifier<'a> {
             common_tables: Vec::new(),
             scope: None,
             has_star: false,
+            found: Vec::new(),
+            foreseen: Vec::new(),
+            current: 0,
+            row_functions: Vec::new(),
+            aliases_made: 0,
         }
     }
 
     /// Visits a WITH clause, and then by `rest` the statement that it was taken from.
-    fn within(&mut self, with: &mut Option<With>, rest: impl FnOnce(&mut Self)) {
+    fn within(&mut self, with: &mut Option<With>, rest: impl FnOnce(&mut Self) -> LooseNames) {
         let (outer_tables, outer_scope) = (self.common_tables.len(), self.scope.take());
         if let Some(with) = with {
             self.common_tables.extend(
@@ -127,7 +247,11 @@ impl<'a> Qualifier<'a> {
                 self.common_tables.push(table.name.clone());
             }
         }
-        rest(self);
+        let outer = std::mem::replace(&mut self.current, self.found.len());
+        self.found.push(LooseNames::default());
+        let loose_names = rest(self);
+        self.found[self.current] = loose_names;
+        self.current = outer;
         self.common_tables.truncate(outer_tables);
         self.scope = outer_scope;
     }
@@ -151,7 +275,7 @@ impl<'a> Qualifier<'a> {
             .find(is_meant)
     }
 
-    /// The columns of a relation that the view sees: those up to the last that it uses.
+    /// The columns of a relation that the view sees: those up to the last that it uses. One that it does not use has no name.
     fn columns(&self, relation: &Listed) -> Vec<String> {
         let mut columns = self.reader.attributes(relation);
         let is_used = |found: &Attribute| {
@@ -160,10 +284,108 @@ impl<'a> Qualifier<'a> {
                 .is_none_or(|column| self.depends_on.contains(&column.oid))
         };
         columns.truncate(columns.iter().rposition(is_used).map_or(0, |last| last + 1));
-        columns
-            .into_iter()
-            .map(|attribute| attribute.name)
-            .collect()
+        let name = |found: Attribute| {
+            if is_used(&found) {
+                found.name
+            } else {
+                String::new()
+            }
+        };
+        columns.into_iter().map(name).collect()
+    }
+
+    /// Keeps the query from seeing the columns of `relation` that it has never used, and that may be new or renamed.
+    /// `source` gives its rows, and is called `label` unless it has an alias.
+    fn hide_later_columns(&mut self, source: &mut FromItem, label: &str, relation: &Listed) {
+        let (alias, has_ordinality, lateral) = match source {
+            FromItem::Table { alias, .. } => (alias, false, false),
+            FromItem::Functions {
+                alias, ordinality, ..
+            } => (alias, *ordinality, true),
+            _ => return,
+        };
+        let name = alias.as_ref().map_or(label, |it| &it.name).to_owned();
+        let mut own = Vec::from_iter(
+            self.reader
+                .attributes(relation)
+                .into_iter()
+                .map(|it| it.name),
+        );
+        let mut columns = self.columns(relation);
+        let later = columns.len()..own.len();
+        for list in [&mut own, &mut columns] {
+            list.extend(has_ordinality.then(|| "ordinality".to_owned()));
+        }
+        for (column, given) in columns
+            .iter_mut()
+            .zip(alias.iter().flat_map(|it| &it.columns))
+        {
+            column.clone_from(given);
+        }
+        columns.splice(
+            later.start..later.start,
+            later.clone().map(|_| String::new()),
+        );
+
+        let mut is_any_hidden = false;
+        for (column, own_name) in columns.iter_mut().zip(&own).filter(|(it, _)| it.is_empty()) {
+            let loose_names = self.foreseen.get(self.current);
+            if loose_names.is_some_and(|it| it.may_mean(&name, own_name)) {
+                *column = self.unused_name(&own);
+                is_any_hidden = true;
+            } else {
+                column.clone_from(own_name);
+            }
+        }
+        let is_wrapped = self.has_star && !later.is_empty();
+        if !is_any_hidden && !is_wrapped {
+            return;
+        }
+        // A view that is restored from this text depends on each column that has an alias.
+        let last_renamed = columns.iter().zip(&own).rposition(|(it, own)| it != own);
+        let aliases = columns[..last_renamed.map_or(0, |last| last + 1)].to_vec();
+        let needs_alias = lateral || !aliases.is_empty();
+        *alias = needs_alias.then(|| Alias {
+            name: name.clone(),
+            columns: aliases,
+        });
+        // No alias hides a column from a star.
+        if is_wrapped {
+            columns.drain(later);
+            let query = selection(columns.into_iter().map(Expr::column), source.clone());
+            *source = FromItem::Subquery {
+                query: Box::new(query),
+                lateral,
+                alias: Some(Alias {
+                    name,
+                    columns: Vec::new(),
+                }),
+            };
+        }
+    }
+
+    /// A name for a later column that neither the query nor one of its `neighbours` has.
+    fn unused_name(&mut self, neighbours: &[String]) -> String {
+        loop {
+            self.aliases_made += 1;
+            let name = format!("unused_{}", self.aliases_made);
+            if !self.foreseen.iter().any(|it| it.has(&name)) && !neighbours.contains(&name) {
+                return name;
+            }
+        }
+    }
+
+    /// The name of the function that a source calls, and the table whose rows that gives, if it does.
+    fn table_of_function(&self, source: &FromItem) -> Option<(String, Listed<'a>)> {
+        let FromItem::Functions { functions, .. } = source else {
+            return None;
+        };
+        let Expr::Call(call) = &functions.first()?.call else {
+            return None;
+        };
+        let is_this = |(offset, _): &&(u32, Oid)| Some(*offset) == call.name.position.0;
+        let (_, table) = self.row_functions.iter().find(is_this)?;
+        Some((call.name.name.clone(), self.reader.relation(*table)?))
     }
 
     /// A relation that is named in a string is stored as its OID, which means nothing in another database.
@@ -239,7 +461,7 @@ impl<'a> Qualifier<'a> {
     /// The columns that a NATURAL join matches rows by. Those that were added later are not among them.
     fn shared_names(&self, join: &Join) -> Option<Vec<String>> {
         let (mut left, right) = (self.names_in(&join.left)?, self.names_in(&join.right)?);
-        left.retain(|name| right.contains(name));
+        left.retain(|name| !name.is_empty() && right.contains(name));
         Some(left)
     }
 
@@ -269,14 +491,22 @@ impl Visitor for Qualifier<'_> {
     fn statement(&mut self, statement: &mut DataStatement) {
         let mut with = statement.with_mut().take();
         self.within(&mut with, |visitor| {
-            visit::walk_statement(visitor, statement)
+            visit::walk_statement(visitor, statement);
+            let mut loose_names = LooseNames::default();
+            loose_names.statement(statement);
+            loose_names
         });
         *statement.with_mut() = with;
     }
 
     fn query(&mut self, query: &mut Query) {
         let mut with = query.with.take();
-        self.within(&mut with, |visitor| visit::walk_query(visitor, query));
+        self.within(&mut with, |visitor| {
+            visit::walk_query(visitor, query);
+            let mut loose_names = LooseNames::default();
+            loose_names.query(query);
+            loose_names
+        });
         query.with = with;
     }
 
@@ -327,7 +557,11 @@ impl Visitor for Qualifier<'_> {
                 alias: None,
             };
         }
-        let FromItem::Table { name, alias } = source else {
+        if let Some((label, table)) = self.table_of_function(source) {
+            visit::walk_source(self, source);
+            return self.hide_later_columns(source, &label, &table);
+        }
+        let FromItem::Table { name, .. } = source else {
             return visit::walk_source(self, source);
         };
         let Some(relation) = self.relation(name) else {
@@ -338,25 +572,7 @@ impl Visitor for Qualifier<'_> {
             .relation_name(relation.oid)
             .filter(|shown| !self.common_tables.contains(&shown.name));
         *name = shown.unwrap_or_else(|| self.reader.qualified(relation.schema, relation.name));
-        let columns = self.columns(&relation);
-        if self.has_star && columns.len() < self.reader.attributes(&relation).len() {
-            // The star must not come to mean the columns that were added later.
-            let alias = alias.take().or_else(|| {
-                Some(Alias {
-                    name: name.name.clone(),
-                    columns: Vec::new(),
-                })
-            });
-            let query = Box::new(selection(
-                columns.into_iter().map(Expr::column),
-                source.clone(),
-            ));
-            *source = FromItem::Subquery {
-                query,
-                lateral: false,
-                alias,
-            };
-        }
+        self.hide_later_columns(source, relation.name, &relation);
     }
 
     fn expression(&mut self, expr: &mut Expr) {
@@ -462,14 +678,8 @@ fn name_results(query: &mut Query, view: &ViewQuery, label: &str) {
             .iter()
             .any(|target| matches!(target.expr, Expr::Star(..) | Expr::AllFields(_)))
     {
-        let own_name = |target: &Target| {
-            target
-                .alias
-                .clone()
-                .unwrap_or_else(|| siding_query::column_name(&target.expr))
-        };
         // Other clauses may refer to a result by the name that it had.
-        let is_renamed = !select.targets.iter().map(own_name).eq(names().cloned());
+        let is_renamed = !select.targets.iter().map(result_name).eq(names().cloned());
         if !is_renamed
             || !(is_sorted || !select.group_by.is_empty() || select.distinct != Default::default())
         {
@@ -495,6 +705,11 @@ fn name_results(query: &mut Query, view: &ViewQuery, label: &str) {
             alias,
         },
     );
+}
+
+fn result_name(target: &Target) -> String {
+    let own_name = || siding_query::column_name(&target.expr);
+    target.alias.clone().unwrap_or_else(own_name)
 }
 
 fn selection(columns: impl Iterator<Item = Expr>, source: FromItem) -> Query {

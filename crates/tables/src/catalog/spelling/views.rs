@@ -4,7 +4,7 @@ use siding_syntax::ast::{self, FromItem, Name};
 use siding_syntax::visit::Visitor;
 
 use super::Change;
-use super::walk::{Each, Node, column_of};
+use super::walk::{Each, Node};
 use crate::catalog::{ObjectKind, Oid, row_type_oid};
 
 /// `depends_on` tells which of a table's columns the view uses.
@@ -25,6 +25,13 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
                 .map(|(_, name, _)| name.clone()),
         )
     };
+    // The places of the primary key's columns, if the view groups by that.
+    let key = change
+        .primary_key
+        .iter()
+        .filter(|(constraint, _)| depends_on.contains(constraint));
+    let place_of = |column: &Oid| change.members().position(|(oid, ..)| oid == *column);
+    let key = Vec::from_iter(key.flat_map(|(_, columns)| columns).filter_map(place_of));
     while let Some(first) = columns.iter().position(|(_, old, new)| old != new) {
         let is_free = |name: &str| columns.iter().all(|(_, other, _)| other != name);
         // Columns that have swapped names go by way of a third, which is longer than any real one.
@@ -36,21 +43,24 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
             relation,
             uses_whole_rows,
             used: used(&columns),
+            key: key.iter().map(|place| &*columns[*place].1).collect(),
             old: &columns[place].1,
             new: &new,
         }
         .apply(query);
         columns[place].1 = new;
     }
-    // A `*` must go on meaning the columns that a view had.
+    // A `*` must go on meaning the columns that a view had, and no name may come to mean a later one.
     let mut has_star = false;
     Each(|node: Node| has_star |= matches!(node, Node::Expression(ast::Expr::Star(..))))
         .query(query);
-    if has_star && is_view && change.now.members.len() > change.then.members.len() {
+    let mut later = change.now.members.iter().skip(change.then.members.len());
+    if is_view && later.any(|(_, name)| has_star || could_take_up(query, name)) {
         ColumnRenaming {
             relation,
             uses_whole_rows,
             used: used(&columns),
+            key: Vec::new(),
             old: "",
             new: "",
         }
@@ -161,6 +171,8 @@ struct ColumnRenaming<'a> {
     uses_whole_rows: bool,
     /// The relation's columns that the view uses, by their old names.
     used: Vec<String>,
+    /// Those of its primary key, if the view groups by that and reads others.
+    key: Vec<&'a str>,
     old: &'a str,
     new: &'a str,
 }
@@ -168,8 +180,8 @@ struct ColumnRenaming<'a> {
 impl ColumnRenaming<'_> {
     fn apply(&self, query: &mut ast::Query) {
         match self.alias_if_plain(query) {
-            _ if !self.used.iter().any(|name| name == self.old)
-                && !mentions_in_query(query, self.new) => {}
+            // The view is bound without the columns that it does not use.
+            _ if !self.used.iter().any(|name| name == self.old) => {}
             Some(alias) => self.rename_references(query, &alias),
             None => self.restore_names(query),
         }
@@ -262,6 +274,42 @@ impl ColumnRenaming<'_> {
         .query(query);
     }
 
+    /// A subquery has no primary key. So where a SELECT groups by the relation's, it must list the other columns too.
+    fn group_by_all_columns(&self, select: &mut ast::Select, shadows: &[String]) {
+        let (mut sources, mut labels) = (Vec::from_iter(&select.from), Vec::new());
+        while let Some(source) = sources.pop() {
+            match source {
+                FromItem::Join(join) if join.alias.is_none() => {
+                    sources.extend([&join.left, &join.right])
+                }
+                FromItem::Table { name, alias }
+                    if means(name, self.relation, shadows)
+                        && alias.as_ref().is_none_or(|it| it.columns.is_empty()) =>
+                {
+                    labels.extend(name_in_query(source).cloned())
+                }
+                _ => {}
+            }
+        }
+        for label in labels {
+            if self.key.is_empty()
+                || !self
+                    .key
+                    .iter()
+                    .all(|column| groups_by(select, &label, column))
+            {
+                continue;
+            }
+            for column in &self.used {
+                let path = vec![label.clone(), column.clone()];
+                let key = ast::GroupBy::Expr(ast::Expr::Column(path, ast::Position::default()));
+                if !select.group_by.contains(&key) {
+                    select.group_by.push(key);
+                }
+            }
+        }
+    }
+
     /// Reads the relation through a subquery that gives the columns their old names. That is right for any query but
     /// one that uses whole rows, which is left as it is.
     fn restore_names(&self, query: &mut ast::Query) {
@@ -269,6 +317,14 @@ impl ColumnRenaming<'_> {
             return;
         }
         let shadows = common_table_names(query);
+        Each(|node: Node| {
+            if let Node::Query(query) = node
+                && let ast::QueryBody::Select(select) = &mut query.body
+            {
+                self.group_by_all_columns(select, &shadows);
+            }
+        })
+        .query(query);
         let target = |name: &String| match name == self.old {
             true => ast::Target {
                 expr: ast::Expr::column(self.new),
@@ -304,8 +360,49 @@ impl ColumnRenaming<'_> {
     }
 }
 
-fn mentions_in_query(query: &mut ast::Query, name: &str) -> bool {
-    let mut found = false;
-    Each(|node: Node| found |= column_of(node).is_some_and(|column| column == name)).query(query);
-    found
+/// Whether a query could come to mean a column of this name, in a source that it does not name for it.
+fn could_take_up(query: &mut ast::Query, name: &str) -> bool {
+    let (mut is_loose, mut is_qualified, mut has_join_alias) = (false, false, false);
+    Each(|node: Node| match node {
+        Node::Expression(ast::Expr::Column(path, _))
+            if path.last().is_some_and(|it| it == name) =>
+        {
+            is_loose |= path.len() == 1;
+            is_qualified |= path.len() > 1;
+        }
+        Node::Source(FromItem::Join(join)) => {
+            has_join_alias |= join.alias.is_some();
+            is_loose |= match &join.condition {
+                ast::JoinCondition::Natural => true,
+                ast::JoinCondition::Using { columns, .. } => columns.iter().any(|it| it == name),
+                ast::JoinCondition::On(_) | ast::JoinCondition::Cross => false,
+            };
+        }
+        _ => {}
+    })
+    .query(query);
+    is_loose || (is_qualified && has_join_alias)
+}
+
+/// Whether each of a SELECT's grouping sets has this column of the source called `label`.
+fn groups_by(select: &ast::Select, label: &str, column: &str) -> bool {
+    let is_column = |expr: &ast::Expr| match expr {
+        ast::Expr::Column(path, _) => {
+            *path == [column] || path.ends_with(&[label.to_owned(), column.to_owned()])
+        }
+        _ => false,
+    };
+    select.group_by.iter().any(|key| {
+        let ast::GroupBy::Expr(key) = key else {
+            return false;
+        };
+        // It may stand for a result, by that one's number or name.
+        let is_meant = |(number, target): &(i32, &ast::Target)| match key {
+            ast::Expr::Literal(ast::Literal::Integer(given), _) => given == number,
+            ast::Expr::Column(path, _) => *path == target.alias.as_slice(),
+            _ => false,
+        };
+        let result = (1..).zip(&select.targets).find(is_meant);
+        is_column(key) || result.is_some_and(|(_, target)| is_column(&target.expr))
+    })
 }
