@@ -622,7 +622,6 @@ def locking_the_documents_of_a_view_runs_out_of_memory(f):
                ("SELECT sum(size) FROM (SELECT a.size + b.size AS size FROM sizes a JOIN sizes b USING (id) FOR UPDATE) s", "448000000"))
 
 
-@expected_failure
 @case("wrong", "SQL-93")
 def upsert_does_not_cascade_to_a_child_that_it_inserts(f):
     """An upsert changes a key, and inserts a child of the old key into the same table. The child follows its parent."""

@@ -497,7 +497,16 @@ impl<'p> Execution<'p> {
             self.root.open(run, &mut self.frame)?;
             return Ok(Phase::Streaming);
         }
-        *self.shared.effects.borrow_mut() = Some(effects::Effects::new(host, &self.shared.memory));
+        let mut filled_tables = Vec::new();
+        plan.walk(&mut |node| {
+            if let Step::Write(write) = &node.step
+                && write.command != crate::Command::Delete
+            {
+                filled_tables.push(write.target.oid());
+            }
+        });
+        let effects = effects::Effects::new(host, &self.shared.memory, filled_tables);
+        *self.shared.effects.borrow_mut() = Some(effects);
         let (mut rows, mut row) = (
             Buffer::new(plan.outputs.len(), &self.shared.memory),
             Vec::new(),

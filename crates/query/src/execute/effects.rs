@@ -8,9 +8,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use siding_tables::catalog::{Constraint, ForeignKey, ReferentialAction, Timing, Trigger};
+use siding_tables::catalog::{
+    Constraint, Deferral, ForeignKey, ReferentialAction, Timing, Trigger,
+};
 use siding_tables::{
-    Catalog, Locked, LockedRow, PendingChecks, RowId, RowLock, Table, Wait, is_stand_in,
+    Catalog, Locked, LockedRow, Oid, PendingChecks, RowId, RowLock, Table, Wait, is_stand_in,
 };
 use siding_values::{Coercion, Error, Expr, Result, SqlState, Type, Value};
 
@@ -31,6 +33,8 @@ pub struct Effects {
     /// For each of those rows and each of its AFTER triggers, whether the WHEN condition held as the row was written.
     conditions_held: Vec<bool>,
     actions: VecDeque<Orphans>,
+    /// The tables that the statement itself inserts into or updates.
+    filled_tables: Vec<Oid>,
     /// The rows that the statement itself updated or deleted. They move to the set only when one is looked for.
     changed: (Vec<RowId>, BTreeSet<RowId>),
     reservation: Reservation,
@@ -52,6 +56,16 @@ struct Orphans {
     children: Vec<(RowId, Vec<Value>)>,
     /// The parent's new key, unless it was deleted.
     new_key: Option<Vec<Value>>,
+    /// Set if the rest of the statement may write further children of the old key.
+    former_parent: Option<FormerParent>,
+}
+
+/// A row that has given up a key.
+struct FormerParent {
+    id: RowId,
+    old_key: Vec<Value>,
+    /// When its children were listed.
+    listed_at: PendingChecks,
 }
 
 impl Writer {
@@ -146,7 +160,7 @@ impl Writer {
 }
 
 impl Effects {
-    pub fn new(host: &dyn Host, memory: &Memory) -> Self {
+    pub fn new(host: &dyn Host, memory: &Memory, filled_tables: Vec<Oid>) -> Self {
         Self {
             catalog: host.transaction().catalog(),
             checks: host.transaction().start_writing(),
@@ -155,6 +169,7 @@ impl Effects {
             sequence: Vec::new(),
             conditions_held: Vec::new(),
             actions: VecDeque::new(),
+            filled_tables,
             changed: Default::default(),
             reservation: memory.reserve(),
         }
@@ -414,15 +429,22 @@ impl Effects {
             // The child's table has only now been locked, and may have been altered before that.
             self.catalog = host.transaction().catalog();
             // A cascade is a statement on the child's table, and fires those triggers even if it finds no rows.
-            let fires_anyway = self
-                .catalog
-                .triggers(constraint.table)
-                .iter()
-                .any(|it| !it.for_each_row)
-                && key.parent_columns.iter().all(|it| !old[*it].is_null());
-            if !children.is_empty() || fires_anyway {
+            let has_key = key.parent_columns.iter().all(|it| !old[*it].is_null());
+            let fires_anyway = has_key && self.has_statement_triggers(constraint.table);
+            // A function or a trigger can write a child without its parent only if the check is deferred.
+            let may_gain_children = self.filled_tables.contains(&constraint.table)
+                || constraint.deferral != Deferral::NotDeferrable;
+            let former_parent = (has_key && may_gain_children).then(|| FormerParent {
+                id: parent.id,
+                old_key: saved(old, &key.parent_columns).collect(),
+                listed_at: host.transaction().start_writing(),
+            });
+            if !children.is_empty() || fires_anyway || former_parent.is_some() {
                 self.reservation.grow(
                     size_of::<Orphans>()
+                        + former_parent
+                            .as_ref()
+                            .map_or(0, |it| size_of_row(&it.old_key))
                         + children.len() * (64 + key.columns.len() * size_of::<Value>()),
                 )?;
                 let new_key = new.map(|new| saved(new, &key.parent_columns).collect());
@@ -430,13 +452,55 @@ impl Effects {
                     constraint: constraint.clone(),
                     children,
                     new_key,
+                    former_parent,
                 });
             }
         }
         Ok(())
     }
 
-    fn act_on(&mut self, host: &dyn Host, orphans: Orphans) -> Result<()> {
+    fn has_statement_triggers(&self, table: Oid) -> bool {
+        self.catalog
+            .triggers(table)
+            .iter()
+            .any(|it| !it.for_each_row)
+    }
+
+    /// Adds the children of the old key that were written after the others had been listed.
+    fn add_later_children(&self, host: &dyn Host, orphans: &mut Orphans) -> Result<()> {
+        let (Some(former), Some(key)) = (
+            orphans.former_parent.take(),
+            orphans.constraint.foreign_key(),
+        ) else {
+            return Ok(());
+        };
+        let width = key.parent_columns.iter().max().map_or(0, |last| last + 1);
+        let mut old = vec![Value::Null; width];
+        for (position, value) in key.parent_columns.iter().zip(former.old_key) {
+            old[*position] = value;
+        }
+        let cascades = orphans.new_key.is_some() && key.on_update == ReferentialAction::Cascade;
+        let rows = host.transaction().referencing_rows(
+            &orphans.constraint,
+            (former.id, &old),
+            cascades,
+        )?;
+        let listed = BTreeSet::from_iter(orphans.children.iter().map(|(id, _)| *id));
+        for row in rows {
+            if former.listed_at.covers(&row) && !listed.contains(&row.id) {
+                orphans
+                    .children
+                    .push((row.id, saved(&row.values, &key.columns).collect()));
+            }
+        }
+        Ok(())
+    }
+
+    fn act_on(&mut self, host: &dyn Host, mut orphans: Orphans) -> Result<()> {
+        self.add_later_children(host, &mut orphans)?;
+        if orphans.children.is_empty() && !self.has_statement_triggers(orphans.constraint.table) {
+            return Ok(());
+        }
         let (Some(key), Some(table)) = (
             orphans.constraint.foreign_key(),
             self.catalog.table(orphans.constraint.table).cloned(),
@@ -592,7 +656,7 @@ impl Loader {
         let defaults = others
             .map(|position| Ok((position, binder.default_of(table, position)?)))
             .collect::<Result<_>>()?;
-        let mut effects = Effects::new(host, host.memory());
+        let mut effects = Effects::new(host, host.memory(), vec![table.oid]);
         let writer = effects.begin(host, &WriteTarget::Table(table.clone()), Event::Insert, &[])?;
         Ok(Self {
             effects,
