@@ -630,7 +630,6 @@ def upsert_does_not_cascade_to_a_child_that_it_inserts(f):
             ("TABLE parts ORDER BY id", "2|10;10|NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-94")
 def costly_condition_fails_first_under_or_false(f):
     """A cheaper condition guards a cast also if `OR false` follows them, as query builders write."""

@@ -329,9 +329,30 @@ fn is_guarded(conditions: &[Expr], error: &Error, frame: &[Value], run: &Run) ->
     let Some(cost) = plain_cost(&conditions[0]).filter(|_| is_data_exception) else {
         return false;
     };
-    conditions[1..].iter().any(|later| {
-        plain_cost(later).is_some_and(|it| it < cost) && matches!(later.test(frame, run), Ok(false))
-    })
+    let rules_out = |condition| is_never(true, condition, cost, frame, run);
+    conditions.iter().any(rules_out)
+}
+
+/// Whether the parts of a condition that cost less than `limit` show that it cannot have this `truth`.
+///
+/// PostgreSQL brings such parts to the top: `(a AND b) OR false` becomes `a AND b`, and so does `NOT (NOT a OR NOT b)`.
+fn is_never(truth: bool, condition: &Expr, limit: usize, frame: &[Value], run: &Run) -> bool {
+    let is_ruled_out = |part| is_never(truth, part, limit, frame, run);
+    match (&condition.kind, truth) {
+        (ExprKind::And(parts), true) | (ExprKind::Or(parts), false) => {
+            parts.iter().any(is_ruled_out)
+        }
+        (ExprKind::And(parts), false) | (ExprKind::Or(parts), true) => {
+            parts.iter().all(is_ruled_out)
+        }
+        (ExprKind::Not(operand), _) => is_never(!truth, operand, limit, frame, run),
+        _ => {
+            plain_cost(condition).is_some_and(|cost| cost < limit)
+                && condition
+                    .eval(frame, run)
+                    .is_ok_and(|value| value.as_bool() != Some(truth))
+        }
+    }
 }
 
 /// How many operations a condition takes, if it is sure to have no effect.
