@@ -12,10 +12,9 @@ fails, and the error is raised if the column is used for that row.
 what its functions did, as an EXCEPTION block does. A subquery that failed starts anew, and a query of WITH gives its error to each reader. A query that locks rows
 attempts the columns that read none of those rows.
 
-A join that locks the rows with the documents still keeps them, for the recheck, and can fail with 53200. It did so before ENGINE-6 too. The case
-`locking_the_documents_of_a_view_runs_out_of_memory` is expected to fail.
+A join that locked the rows with the documents still kept them, for the recheck. Now the step that locks a row takes its long values from that row, which it has read anyway, so nothing below keeps them.
 
-**Tests.** The cases of SQL-34, and the scripts `queries/attempted_view_columns` and `queries/attempted_functions_and_subqueries`.
+**Tests.** The cases of SQL-34, and the scripts `queries/attempted_view_columns`, `queries/attempted_functions_and_subqueries` and `queries/locked_rows_supply_documents`.
 
 **Cost.** Such a column is evaluated twice for a row where it is NULL or fails, and also for rows that are then left out, so a function's notices can repeat.
 EXPLAIN shows it as a CASE.

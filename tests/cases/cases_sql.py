@@ -610,7 +610,6 @@ def view_column_in_a_correlated_with_query_is_computed_early(f):
             ("SELECT (WITH n AS MATERIALIZED (SELECT number WHERE kind = 'number') SELECT * FROM n) FROM numbers", "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-34")
 def locking_the_documents_of_a_view_runs_out_of_memory(f):
     """A join keeps the number that a view reads from a document, and not the document, also if its row is then locked."""

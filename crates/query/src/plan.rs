@@ -316,6 +316,8 @@ pub struct Limit {
 pub struct Lock {
     pub tables: Vec<(TableSlots, RowLock, Wait)>,
     pub recheck: Vec<Recheck>,
+    /// The slots that it fills from the rows that it has locked, so that no step below has to keep them.
+    pub supplied: Vec<Slot>,
     /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
     pub only_watches: bool,
     /// If so, the columns whose values are in that query's result.

@@ -101,6 +101,7 @@ fn with_locks(mut node: Node, mut tables: TablesToLock) -> Node {
     node.then(Step::Lock(Lock {
         tables,
         recheck,
+        supplied: Vec::new(),
         only_watches: false,
         shown: Vec::new(),
     }))
@@ -129,6 +130,7 @@ pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool, shown: Vec<Oid>) 
     plan.root = plan.root.then(Step::Lock(Lock {
         tables,
         recheck: Vec::new(),
+        supplied: Vec::new(),
         only_watches: true,
         shown,
     }));

@@ -6,7 +6,7 @@ use siding_values::{Result, Value};
 use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
-use crate::plan::{Lock, Node, Recheck};
+use crate::plan::{Lock, Node, Recheck, TableSlots};
 
 pub struct LockRows<'p> {
     input: Input<'p>,
@@ -18,11 +18,15 @@ pub struct LockRows<'p> {
 
 impl<'p> LockRows<'p> {
     pub fn new(input: Input<'p>, lock: &'p Lock, node: &Node) -> Self {
-        let tables = lock.tables.iter();
+        let read = lock.tables.iter().map(|(slots, ..)| {
+            let mut read = node.columns_read(slots.first);
+            read.extend(supplied_positions(lock, slots));
+            read
+        });
         Self {
             input,
             lock,
-            read: Vec::from_iter(tables.map(|(slots, ..)| node.columns_read(slots.first))),
+            read: read.collect(),
             overwritten: Overwritten::default(),
         }
     }
@@ -52,7 +56,13 @@ impl<'p> LockRows<'p> {
                 *mode,
                 *wait,
             )? {
-                Locked::Same(row) => run.session().transaction().keep_as_seen(&row, read)?,
+                Locked::Same(mut row) => {
+                    run.session().transaction().keep_as_seen(&row, read)?;
+                    for position in supplied_positions(self.lock, slots) {
+                        let value = std::mem::take(&mut row.values[position]);
+                        self.overwritten.set(frame, slots.first + position, value);
+                    }
+                }
                 Locked::Changed(row) => {
                     run.session().transaction().keep_as_seen(&row, read)?;
                     self.overwritten.set_row(frame, slots.first, row.values);
@@ -63,6 +73,15 @@ impl<'p> LockRows<'p> {
         }
         Ok(!has_changed || still_qualifies(&self.lock.recheck, run, frame, &mut self.overwritten)?)
     }
+}
+
+/// The columns of one of its tables that a lock takes from the locked row.
+fn supplied_positions(lock: &Lock, table: &TableSlots) -> impl Iterator<Item = usize> {
+    let own = lock
+        .supplied
+        .iter()
+        .filter(|slot| table.columns().contains(slot));
+    own.map(|slot| slot - table.first)
 }
 
 impl<'p> Operator<'p> for LockRows<'p> {

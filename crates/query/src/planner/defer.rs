@@ -426,7 +426,7 @@ fn depth(expr: &Expr) -> usize {
     1 + expr.children().into_iter().map(depth).max().unwrap_or(0)
 }
 
-fn is_long(ty: &Type) -> bool {
+pub(super) fn is_long(ty: &Type) -> bool {
     ty.length() < 0 && !ty.base().is(&Type::NUMERIC)
 }
 

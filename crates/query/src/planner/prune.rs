@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use siding_values::{Expr, ExprKind};
 
-use super::defer::choice;
+use super::defer::{choice, is_long};
 use super::parallel::WORK_MIN;
 use super::{Planner, fetch};
 use crate::plan::{Node, Plan, Slot, SlotInfo, Slots, Step, Subquery, SubqueryKind, add_reads};
@@ -228,6 +228,17 @@ impl Planner<'_> {
             _ => {}
         }
         node.step.add_reads(&mut needed);
+        if let Step::Lock(lock) = &mut node.step
+            && !lock.only_watches
+        {
+            for (slots, ..) in &lock.tables {
+                for (slot, column) in slots.columns().zip(&slots.table.columns) {
+                    if is_long(&column.data_type) && needed.remove(&slot) {
+                        lock.supplied.push(slot);
+                    }
+                }
+            }
+        }
         match (&mut node.step, node.inputs.as_mut_slice()) {
             (Step::Join(join), [left, right]) => {
                 self.prune(right, needed.clone(), pending);
