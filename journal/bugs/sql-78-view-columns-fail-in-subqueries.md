@@ -14,5 +14,4 @@ heeded. The lateral lists are planned as plain select lists, and the unread wind
 **Cost.** Such an argument is evaluated twice, and EXPLAIN shows both subqueries. As in PostgreSQL, a query that is NOT MATERIALIZED runs for each reference.
 The copies count against ENGINE-6's bound. A statement that has used a tenth of SQL-14's allowance shares the rows of such a query, as before.
 
-**What is left.** A correlated query of WITH that is materialized is given its outer values already computed. The case
-`view_column_in_a_correlated_with_query_is_computed_early` is expected to fail.
+**Later.** A correlated query of WITH that is materialized is given its outer values already computed. Their errors are now [postponed](engine-6-view-columns-fail-on-other-rows.md).

@@ -581,7 +581,6 @@ def stable_function_in_a_suspended_portal_and_at_bind(f):
         replies.close()
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def large_view_column_that_is_used_often_is_computed_early(f):
     """A view's column of thousands of parts does not fail on a row for which nothing reads it, however often it is named."""
@@ -601,7 +600,6 @@ def wide_view_that_is_read_often_is_refused(f):
             (f"SELECT count(*) FROM ({reads}) s", "200"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def view_column_in_a_correlated_with_query_is_computed_early(f):
     """A view's column that a materialized query of WITH reads does not fail on a row for which that query has no rows."""

@@ -134,6 +134,8 @@ pub enum ExprKind {
         operand: Box<Expr>,
         /// Whether it may call a function of the user's, whose effects a failure must undo.
         runs_statements: bool,
+        /// Whether a failure gives, in place of NULL, a [lazy](Value::is_lazy) value that raises the error where it is used.
+        keeps_error: bool,
     },
     /// `(a, b) < (c, d)` and the like, with each field evaluated at most once. Pairs are as in `Compare`.
     RowOrder {

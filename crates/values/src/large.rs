@@ -11,9 +11,10 @@ use std::any::Any;
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::encoding::cell::{self, View, tag};
-use crate::{Context, NoSession, Result, Type, Value};
+use crate::{Context, Error, NoSession, Result, Type, Value};
 
 /// Where the bytes of a large value are.
 pub trait BlobSource: Any + Send + Sync + std::fmt::Debug {
@@ -36,6 +37,19 @@ pub struct LargeValue {
     pub source: Box<dyn BlobSource>,
 }
 
+/// No cell has this tag.
+const FAILED_TAG: u8 = u8::MAX - 1;
+
+/// The source of a value that [could not be computed](LargeValue::failed).
+#[derive(Debug)]
+struct Failure(Error);
+
+impl BlobSource for Failure {
+    fn read(&self, _: &dyn Context) -> Result<Vec<u8>> {
+        Err(self.0.clone())
+    }
+}
+
 thread_local! {
     /// The last value that was loaded, by its address, for as long as its [`LargeValue`] lives.
     /// Without it, `SELECT doc->'a', doc->'b'` would read and parse the document twice.
@@ -45,6 +59,20 @@ thread_local! {
 impl LargeValue {
     /// About what one takes in memory, with its source.
     pub(crate) const MEMORY_SIZE: usize = 320;
+
+    /// What stands for a value that could not be computed. Loading it raises the error.
+    pub(crate) fn failed(error: Error, data_type: Type) -> Self {
+        // Two values with one hash count as equal without being loaded.
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let number = COUNT.fetch_add(1, Ordering::Relaxed);
+        Self {
+            tag: FAILED_TAG,
+            length: 0,
+            hash: blake3::hash(&number.to_be_bytes()).into(),
+            data_type,
+            source: Box::new(Failure(error)),
+        }
+    }
 
     /// The value itself. One that is not of its type reads as NULL, like any other cell.
     pub fn load(&self, context: &dyn Context) -> Result<Value> {

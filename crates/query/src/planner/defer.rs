@@ -6,6 +6,8 @@
 //!
 //! A hash table, a sort or a window would then keep a whole document in place of the one number that is read from it.
 //! So below those steps such a column is attempted, and the document is kept only for a row where that fails.
+//!
+//! Where a column cannot be put in the place of its uses, it is computed early, and only its error is postponed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -121,6 +123,9 @@ impl Planner<'_> {
         substitute_throughout(&mut copy.node, &moved);
         substitute(&mut copy.result, &moved);
         let (outer, mut passed): (Vec<Slot>, Vec<Expr>) = kept.into_iter().unzip();
+        for argument in &mut passed {
+            self.postpone_error(argument);
+        }
         passed.extend_from_slice(&arguments[original.outer.len()..]);
         Some(Detour {
             subquery: Subquery { outer, ..copy },
@@ -175,8 +180,16 @@ impl Planner<'_> {
                 .for_each_expression_mut(&mut |expr| substitute(expr, &deferred));
         }
         match &mut node.step {
-            Step::Project(assignments) => deferred
-                .extend(assignments.extract_if(.., |(slot, expr)| self.may_defer(*slot, expr))),
+            Step::Project(assignments) => {
+                deferred.extend(assignments.extract_if(.., |(slot, expr)| {
+                    self.should_defer(*slot, expr) && self.may_copy(*slot, expr)
+                }));
+                for (slot, expr) in assignments {
+                    if self.should_defer(*slot, expr) {
+                        self.postpone_error(expr);
+                    }
+                }
+            }
             // What is read above these is what they write.
             Step::Aggregate(_) | Step::Write(_) => deferred.clear(),
             _ => {}
@@ -197,6 +210,11 @@ impl Planner<'_> {
         }
         if !deferred.is_empty() {
             let passed_on = outer_slots_of_common_tables(right);
+            for (slot, expr) in &mut deferred {
+                if passed_on.contains(slot) {
+                    self.postpone_error(expr);
+                }
+            }
             compute_some(left, &mut deferred, |slot, _| passed_on.contains(&slot));
             substitute_throughout(right, &deferred);
         }
@@ -330,7 +348,7 @@ impl Planner<'_> {
         reads_any(expr, |slot| changing.contains(&slot))
     }
 
-    fn may_defer(&self, slot: Slot, expr: &Expr) -> bool {
+    fn should_defer(&self, slot: Slot, expr: &Expr) -> bool {
         // A slot with no name is a key that the binder computes so as to evaluate it only once.
         let is_column = self
             .bound
@@ -338,7 +356,18 @@ impl Planner<'_> {
             .get(slot)
             .is_some_and(|it| !it.name.is_empty());
         let can_fail = expr.as_column().is_none() && expr.as_constant().is_none();
-        is_column && can_fail && !self.is_volatile(expr) && self.may_copy(slot, expr)
+        is_column && can_fail && !self.is_volatile(expr)
+    }
+
+    /// Has an expression that must be computed early fail only where its value is used.
+    pub(super) fn postpone_error(&self, expr: &mut Expr) {
+        let cannot_fail = expr.as_column().is_some()
+            || expr.as_constant().is_some()
+            || matches!(expr.kind, ExprKind::Attempt { .. });
+        if !cannot_fail && self.may_attempt(expr) {
+            let operand = std::mem::replace(expr, Expr::boolean(true));
+            *expr = attempt_of(operand, true);
+        }
     }
 
     /// Whether a column may be copied to all of its uses. Stacked views could otherwise double a plan at each level.
@@ -453,12 +482,17 @@ fn is_users_call(part: &Expr) -> bool {
 }
 
 fn attempted(expr: Expr) -> Expr {
+    attempt_of(expr, false)
+}
+
+fn attempt_of(expr: Expr, keeps_error: bool) -> Expr {
     let ty = expr.ty.clone();
     let runs_statements =
         expr.any(&mut |part| is_users_call(part) || matches!(part.kind, ExprKind::Subquery { .. }));
     let kind = ExprKind::Attempt {
         operand: Box::new(expr),
         runs_statements,
+        keeps_error,
     };
     Expr::new(kind, ty)
 }

@@ -123,9 +123,12 @@ impl Planner<'_> {
         pending: &mut Pending,
     ) {
         let mut detour = None;
-        if let ExprKind::Subquery { id, arguments } = &expr.kind {
+        if let ExprKind::Subquery { id, arguments } = &mut expr.kind {
             pending.subqueries.push(*id);
             detour = self.defer_into_subquery(*id, arguments, slots);
+            for argument in &mut arguments[..self.subquery(*id).outer.len()] {
+                self.postpone_error(argument);
+            }
         }
         for child in expr.children_mut() {
             self.note_subqueries_in(child, slots, pending);

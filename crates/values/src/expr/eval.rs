@@ -88,6 +88,12 @@ impl Expr {
             ExprKind::Attempt {
                 operand,
                 runs_statements,
+                keeps_error: true,
+            } => operand.eval_or_keep_error(*runs_statements, row, context),
+            ExprKind::Attempt {
+                operand,
+                runs_statements,
+                keeps_error: false,
             } => {
                 let work = || operand.eval_lazily(row, context);
                 let outcome = match runs_statements {
@@ -132,6 +138,33 @@ impl Expr {
                 Ok(Value::Null)
             }
             _ => self.eval(row, context),
+        }
+    }
+
+    /// The value, or one that stands for its error. See [`ExprKind::Attempt`].
+    fn eval_or_keep_error(
+        &self,
+        runs_statements: bool,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> Result<Value> {
+        let failure = std::cell::Cell::new(None);
+        let work = || {
+            self.eval_lazily(row, context)
+                .inspect_err(|error| failure.set(Some(error.clone())))
+        };
+        let outcome = match runs_statements {
+            true => context.undoing_on_error(&work),
+            false => work(),
+        };
+        match (outcome, failure.take()) {
+            (Ok(value), _) => Ok(value),
+            (Err(error), _) if ends_the_statement(&error) => Err(error),
+            (Err(_), Some(error)) if !ends_the_statement(&error) => {
+                Ok(crate::LargeValue::failed(error, self.ty.clone()).into())
+            }
+            // The attempt was refused, or stopped before an effect.
+            (Err(_), _) => self.eval_lazily(row, context),
         }
     }
 
