@@ -5,9 +5,12 @@
 
 **Cause.** `insert_label` (`sql/src/ddl/types.rs`) gives a new label the midpoint of its neighbours' orders, so both got the same.
 
-**Fix.** Labels with one order are sorted by their OIDs. So the new label takes that order too, and an OID between theirs. No stored order changes, and it cost nothing.
+And at any one place there was room for about twenty labels, since an order is a `float4`. PostgreSQL then numbers all labels anew. Here a label that another
+depot adds meanwhile would keep its old number, and silently get another place.
 
-**Test.** The case `no_label_fits_between_two_concurrent_ones`.
+**Fix.** Where no order is free, the new label takes that of the one before it, and a *suborder*. That is a list of integers, which ends with the label's OID and is compared as a word is, so there is always room between two.
+No label ever moves. If any labels share an order, `pg_enum` shows them all numbered from 1, so that a dump has them in their places.
 
-**What is left.** At any one place there is room for about twenty labels, and the next is refused with 54000. PostgreSQL then numbers all labels anew. That was not tried here: a label that another
-depot adds meanwhile would keep its old number, and silently get another place in the order. `thirty_labels_do_not_fit_at_one_place` is expected to fail.
+**Tests.** The cases `no_label_fits_between_two_concurrent_ones` and `thirty_labels_do_not_fit_at_one_place`, and the script `ddl/many_labels_at_one_place`.
+
+**Cost.** The formats of a label and of its index key have changed. The key is one byte longer.

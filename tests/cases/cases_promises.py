@@ -619,7 +619,6 @@ def no_label_fits_between_two_concurrent_ones(f):
         f.expect(labels[2:] == ["today", "tonight", third, "high"], f"in-order: {labels}")
 
 
-@expected_failure
 @case("promise", "PROM-16")
 def thirty_labels_do_not_fit_at_one_place(f):
     """D41: each new label goes before the last one, as with a label for "other". PostgreSQL numbers them anew when it must."""

@@ -348,12 +348,6 @@ impl Catalog {
         identity::stable_hash(&bodies)
     }
 
-    /// An OID for a new label that lies between two others, if there is one. Another node that asks the same gets the same.
-    pub fn label_oid_between(&self, low: Oid, high: Oid, name: &str) -> Option<Oid> {
-        let oid = identity::oid_between(low, high, name)?;
-        self.label_ever(oid).is_none().then_some(oid)
-    }
-
     /// The text of an enum's label, even if its type was dropped.
     pub(crate) fn label_ever(&self, oid: Oid) -> Option<&str> {
         self.objects.all().find_map(|definition| match definition {

@@ -199,7 +199,9 @@ pub(crate) fn has_labels_of(data_type: &Type, other: &Type) -> bool {
     if let (Some(ours), Some(theirs)) = (data_type.as_enum(), other.as_enum()) {
         return theirs.labels.iter().all(|label| {
             let mut known = ours.labels.iter();
-            known.any(|it| it.oid == label.oid && it.order == label.order)
+            known.any(|it| {
+                it.oid == label.oid && it.order == label.order && it.suborder == label.suborder
+            })
         });
     }
     if let (Some(ours), Some(theirs)) = (data_type.fields(), other.fields()) {

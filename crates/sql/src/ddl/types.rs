@@ -43,6 +43,32 @@ fn check_position(domain: &Domain, name: &str) -> Result<usize> {
     })
 }
 
+/// The order and the suborder that put a new label between two others, whatever its OID.
+fn place_between(low: &EnumLabel, high: &EnumLabel) -> (f32, Vec<i64>) {
+    let middle = low.order.midpoint(high.order);
+    if low.order < middle && middle < high.order {
+        return (middle, Vec::new());
+    }
+    // There is no number in between, or two nodes have each added a label at this place.
+    let lows = Vec::from_iter(low.tiebreak());
+    let highs = Vec::from_iter(high.tiebreak().filter(|_| high.order == low.order));
+    let shared = lows
+        .iter()
+        .zip(&highs)
+        .take_while(|(low, high)| low == high)
+        .count();
+    let mut suborder = lows[..shared].to_vec();
+    match (lows.get(shared), highs.get(shared)) {
+        (None, next) => suborder.push(next.map_or(0, |next| next.saturating_sub(1))),
+        (Some(&last), Some(&next)) if last.saturating_add(1) >= next => {
+            let following = lows.get(shared + 1);
+            suborder.extend([last, following.map_or(0, |it| it.saturating_add(1))]);
+        }
+        (Some(last), _) => suborder.push(last.saturating_add(1)),
+    }
+    (low.order, suborder)
+}
+
 impl Runner {
     /// The schema and OID for a new type. `shape` stands for how its values are stored.
     fn place_type(&self, name: &Name, kind: ObjectKind, shape: &str) -> Result<(Oid, Oid)> {
@@ -111,32 +137,12 @@ impl Runner {
     fn insert_label(&self, definition: &mut Enum, position: usize, name: &str) -> Result<()> {
         check_label(&definition.labels, name)?;
         let (before, after) = definition.labels.split_at(position);
-        // Labels that two nodes added at one place have one order, and are sorted by their OIDs.
-        if let (Some(low), Some(high)) = (before.last(), after.first())
-            && low.order == high.order
-            && let Some(oid) = self.catalog().label_oid_between(low.oid, high.oid, name)
-        {
-            let (name, order) = (name.to_owned(), low.order);
-            let label = EnumLabel { oid, name, order };
-            definition.labels.insert(position, label);
-            return Ok(());
-        }
-        let order = match (
-            before.last().map(|label| label.order),
-            after.first().map(|label| label.order),
-        ) {
-            (Some(low), Some(high)) => {
-                Some(low.midpoint(high)).filter(|&middle| low < middle && middle < high)
-            }
-            (None, Some(high)) => Some(high - 1.0),
-            (low, None) => Some(low.unwrap_or(0.0) + 1.0),
+        let (order, suborder) = match (before.last(), after.first()) {
+            (Some(low), Some(high)) => place_between(low, high),
+            (None, Some(high)) => (high.order - 1.0, Vec::new()),
+            (Some(low), None) => (low.order + 1.0, Vec::new()),
+            (None, None) => (1.0, Vec::new()),
         };
-        let order = order.ok_or_else(|| {
-            error!(
-                PROGRAM_LIMIT_EXCEEDED,
-                "there is no room for another label at this place"
-            )
-        })?;
         let oid = self
             .transaction
             .new_oid(ObjectKind::EnumLabel, definition.oid, name)?;
@@ -146,6 +152,7 @@ impl Runner {
                 oid,
                 name: name.to_owned(),
                 order,
+                suborder,
             },
         );
         Ok(())

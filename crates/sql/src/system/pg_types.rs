@@ -135,9 +135,19 @@ impl Reader<'_> {
             let UserType::Enum(definition) = ty else {
                 continue;
             };
-            for label in &definition.labels {
+            // Clients sort by this number. Where labels share one, they are all numbered anew, as in PostgreSQL.
+            let has_ties = definition
+                .labels
+                .windows(2)
+                .any(|pair| pair[0].order == pair[1].order);
+            for (position, label) in definition.labels.iter().enumerate() {
+                let order = if has_ties {
+                    position as f32 + 1.0
+                } else {
+                    label.order
+                };
                 row!(rows,
-                    oid: label.oid, enumtypid: definition.oid, enumsortorder: label.order, enumlabel: &label.name,
+                    oid: label.oid, enumtypid: definition.oid, enumsortorder: order, enumlabel: &label.name,
                 );
             }
         }

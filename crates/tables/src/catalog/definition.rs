@@ -112,8 +112,16 @@ pub struct Enum {
 pub struct EnumLabel {
     pub oid: Oid,
     pub name: String,
-    /// PostgreSQL's `enumsortorder`. It never changes.
+    /// With `suborder`, its place among the labels. Neither ever changes.
     pub order: f32,
+    pub suborder: Vec<i64>,
+}
+
+impl EnumLabel {
+    /// As [`siding_values::EnumLabel::tiebreak`].
+    pub fn tiebreak(&self) -> impl Iterator<Item = i64> {
+        self.suborder.iter().copied().chain([self.oid.into()])
+    }
 }
 
 /// A composite type that is not the row type of a relation.

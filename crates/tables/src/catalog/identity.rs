@@ -72,12 +72,6 @@ pub(crate) fn oid(kind: ObjectKind, parent: Oid, name: &str, generation: u32) ->
         * SPACING
 }
 
-/// An OID near the middle of the gap between two others, which leaves room on both sides.
-pub(crate) fn oid_between(low: Oid, high: Oid, name: &str) -> Option<Oid> {
-    let third = high.checked_sub(low)? / 3;
-    (third >= SPACING).then(|| hash_within(&name, low + third, high - third) / SPACING * SPACING)
-}
-
 pub(crate) fn temporary_oid(count: u32) -> Oid {
     FIRST_TEMPORARY_OID + count % (((1 << 31) - FIRST_TEMPORARY_OID) / SPACING) * SPACING
 }

@@ -197,6 +197,7 @@ impl Catalog {
                     Arc::new(siding_values::EnumLabel {
                         oid: label.oid,
                         order: label.order,
+                        suborder: label.suborder.clone(),
                         text: label.name.clone(),
                     })
                 };
@@ -509,7 +510,10 @@ fn distinct_labels(stored: &Enum) -> Enum {
         let name = free_name(&label.name, label.oid, |name| {
             labels.iter().any(|other| other.name == name)
         });
-        labels.push(EnumLabel { name, ..*label });
+        labels.push(EnumLabel {
+            name,
+            ..label.clone()
+        });
     }
     Enum {
         labels,

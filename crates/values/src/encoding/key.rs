@@ -162,7 +162,8 @@ fn write(value: &Value, out: &mut Vec<u8>) {
         Value::Range(range) => write_list(&range.sort_key(), out),
         Value::Enum(label) => {
             write_float(label.order.into(), out);
-            write_integer(label.oid.into(), out);
+            write_integers(label.tiebreak(), out);
+            out.push(0);
         }
         Value::Inet(inet) => {
             let (width, network, prefix, address) = inet.sort_key();

@@ -182,7 +182,7 @@ impl Ord for Value {
             (Self::Enum(left), Self::Enum(right)) => left
                 .order
                 .total_cmp(&right.order)
-                .then(left.oid.cmp(&right.oid)),
+                .then_with(|| left.tiebreak().cmp(right.tiebreak())),
             (Self::Text(left), Self::Text(right)) => left.as_str().cmp(right.as_str()),
             _ => self.compare_uncommon(other),
         }

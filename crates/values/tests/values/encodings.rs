@@ -66,6 +66,7 @@ fn mood(labels: &[(u32, f32, &str)]) -> Type {
         Arc::new(EnumLabel {
             oid,
             order,
+            suborder: Vec::new(),
             text: text.into(),
         })
     });
