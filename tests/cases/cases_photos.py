@@ -1527,8 +1527,32 @@ def lost_attachment_of_an_author_behind_a_mate_is_never_listed(f):
         node.kill()
 
 
+@by_hand("it waits until a silent peer counts as disconnected")
+@case("held", "PROM-83")
+def attachment_comes_when_a_mates_lost_peer_is_back(f):
+    """The author only falls silent. A depot that was told that the attachment cannot be had must get it when the author is back."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    mate = f.add("mate", [depot], (1,), start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    author = f.add("author", [mate], (1,), start=False)
+    author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    author.start()
+    f.settle()
+    depot.stop()
+    take(author, [1])
+    f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
+    author.cut()
+    f.require(until(lambda: mate.one("SELECT NOT bool_or(connected) FROM siding.peers WHERE name = 'author'"), 120), "set-up: the author seems connected")
+    depot.start()
+    f.require(until(lambda: count(depot), 120), f"converges: {errors(mate)}")
+    f.require(depot.state("SELECT md5(jpeg) FROM photos") == "58P01", "set-up: the depot has the attachment")
+    author.heal()
+    f.expect(until(lambda: local(depot) == 1, 60), "delivered: the depot lacks the attachment")
+
+
 @by_hand("nothing shows that the offer has reached the mate, so it waits for a fixed time")
-@expected_failure
 @case("promise", "PROM-83")
 def query_waits_for_an_attachment_that_a_mates_dead_peer_offered(f):
     """An author offers its attachment through a mate, and dies. Nobody can supply it, so the depot's query must fail at once, as the mate's does."""

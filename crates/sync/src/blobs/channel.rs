@@ -78,9 +78,19 @@ impl BlobChannel {
             state.pass_over(self.id, false);
             state.rule_out_everywhere(self.id);
         } else {
+            if std::mem::take(&mut state.link(self.id).is_lost) {
+                state.pass_offers_on_again(self.id);
+            }
             state.ask_new_link(self.id);
             (state.link(self.id).wake)();
         }
+    }
+
+    /// Takes in that a silent peer now counts as disconnected, until it is no longer silent.
+    pub fn note_lost(&self) {
+        let mut state = self.exchange.state.lock();
+        state.link(self.id).is_lost = true;
+        state.pass_over(self.id, false);
     }
 
     /// The next frame of the control stream. It does not read the disk.
@@ -363,6 +373,7 @@ impl BlobChannel {
                 fetch,
                 idle_reviews,
                 is_ordinary,
+                received_before: blobs.received(&id),
             },
         );
         state.wait_for(id, reference.as_ref(), waiter);

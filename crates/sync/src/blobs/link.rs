@@ -28,6 +28,8 @@ pub(super) struct Link {
     /// Whether it says that it is a keeper, which counts only while it is known to hold everything.
     pub claims_to_keep: bool,
     pub is_silent: bool,
+    /// Whether it has been silent for so long that it counts as disconnected.
+    pub is_lost: bool,
     /// Its connection has ended, although its channel has yet to be dropped.
     pub is_closed: bool,
     /// Whether it has sent its share of attachments for today.
@@ -76,6 +78,8 @@ pub(super) struct Relayed {
     pub idle_reviews: u32,
     /// Whether it is an ordinary value, which this node should have had.
     pub is_ordinary: bool,
+    /// How much of it was here when the peer asked.
+    pub received_before: u64,
 }
 
 impl Link {
@@ -86,6 +90,7 @@ impl Link {
             role: Role::default(),
             claims_to_keep: false,
             is_silent: false,
+            is_lost: false,
             is_closed: false,
             is_over_quota: false,
             is_out_of_credit: false,

@@ -339,7 +339,9 @@ impl State {
         for fetch in want.fetches() {
             let is_hopeless = match fetch.purpose {
                 Purpose::Query => !want.has_hope(None),
-                Purpose::Relay(asker, _) => !want.has_hope(Some(asker)),
+                Purpose::Relay(asker, _) => {
+                    !want.has_hope(Some(asker)) || self.waits_for_lost_peers(id, &fetch, asker)
+                }
                 // Rows wait for as long as their sender is away.
                 Purpose::RowsOf(peer) => {
                     let mut senders = want.answers.iter().filter(|(link, _)| {
@@ -359,6 +361,25 @@ impl State {
         if !failed.is_empty() && self.wants[&id].current_priority().is_none() {
             self.forget(id);
         }
+    }
+
+    /// Whether an attachment that is being fetched for `asker` could come only from peers that count as disconnected.
+    /// A query of this node's would then fail, and so must one of the asker's.
+    fn waits_for_lost_peers(&self, id: BlobId, fetch: &Fetch, asker: LinkId) -> bool {
+        let want = &self.wants[&id];
+        let Some(relayed) = self
+            .links
+            .get(&asker)
+            .and_then(|link| link.relayed.get(&id))
+        else {
+            return false;
+        };
+        // Once bytes have come for a query, an outage is waited out.
+        let has_begun = fetch.priority() == Priority::Query
+            && want.received.max(want.received_by_relay) > relayed.received_before;
+        let mut suppliers = want.suppliers().filter(|link| *link != asker);
+        // The failure of an ordinary value would let its rows go on without it.
+        !relayed.is_ordinary && !has_begun && suppliers.all(|link| self.links[&link].is_lost)
     }
 
     fn fail(&mut self, id: BlobId, fetch: &Fetch, failure: Failure) {
