@@ -6,7 +6,7 @@ until the row is deleted.
 **Cause.** The row's fragment in the old scope keeps its cell, which counts as a reference.
 
 **Fix, for attachments.** Such a cell is no reference on a node that has a later write of its column (`Document::blob_cells`). The file then goes just as if the row had stayed,
-and a keeper tells an author who offers it that it is obsolete. No cell changes. A tablet that lacks the new scope cannot know, and evicts its copy when it needs the room.
+and a keeper tells an author who offers it that it is obsolete. No cell changes. A tablet that lacks the new scope [asks a keeper](prom-80-unreferenced-value-is-kept.md).
 
 **Tests.** `replaced_attachment_of_a_moved_row_is_never_freed`, and the control `late_attachments_of_a_moved_row_are_delivered_unless_overwritten`. It cost nothing.
 

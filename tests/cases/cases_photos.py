@@ -404,6 +404,24 @@ def late_attachments_of_a_moved_row_are_delivered_unless_overwritten(f):
     f.expect([read(depot, 1), read(depot, 2)] == [digest(5), digest(4)] and not listed(depot), f"kept: the depot lists {listed(depot)}")
 
 
+@case("promise", "PROM-80")
+def tablet_keeps_what_was_replaced_in_another_scope(f):
+    """A tablet with room to spare has written some photographs, and read others. Their rows leave it, and two are removed. Just those must go."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    take(tablet, [0, 1])
+    take(depot, [2, 3])
+    f.sync()
+    f.require(until(lambda: delivered(tablet), 60), "set-up: the photographs were not delivered")
+    f.require([read(tablet, n) for n in (2, 3)] == [digest(2), digest(3)], "set-up: the tablet cannot read the depot's")
+    depot.run(["UPDATE photos SET region = 2", "UPDATE photos SET jpeg = NULL WHERE id % 2 = 1"])
+    f.sync()
+    tablet.stop()  # It asks after each start, and then every hour.
+    tablet.start()
+    f.expect(until(lambda: len(files(tablet)) <= 2, 60), f"freed: the tablet has {len(files(tablet))} files")
+    kept = [n for n in range(4) for path in files(tablet) if jpeg(n)[:1000] in path.read_bytes()]
+    f.expect(kept == [0, 2], f"kept: {kept}")
+
+
 @case("stuck", "PHOTO-53")
 def author_never_evicts_what_was_replaced_in_another_scope(f):
     """A tablet's rows leave it, and all photographs but one are removed where it cannot hear of that. It needs the room, and must let just those go."""

@@ -31,11 +31,22 @@ impl Blobs {
 
     /// Whether any snapshot that is still in use refers to the blob.
     pub fn is_in_any_snapshot(&self, id: &BlobId) -> Result<bool> {
+        self.any_snapshot(|snapshot| snapshot.refers_to(id))
+    }
+
+    /// Whether any snapshot that is still in use refers to the blob from a row that has not left this node's scopes.
+    pub fn is_in_sight_of_any_snapshot(&self, id: &BlobId) -> Result<bool> {
+        self.any_snapshot(|snapshot| {
+            Ok(snapshot.refers_to(id)? && snapshot.document(id.row)?.is_here())
+        })
+    }
+
+    fn any_snapshot(&self, test: impl Fn(&Snapshot) -> Result<bool>) -> Result<bool> {
         let tracked = self.snapshots.lock();
         let snapshots = Vec::from_iter(tracked.iter().filter_map(|it| it.upgrade()));
         drop(tracked);
         for snapshot in snapshots {
-            if snapshot.refers_to(id)? {
+            if test(&snapshot)? {
                 return Ok(true);
             }
         }

@@ -30,6 +30,8 @@ const LONGEST_REST_REVIEWS: u32 = 128;
 const RELAY_LIFE_REVIEWS: u32 = 12;
 /// How soon it is tried again to evict a blob that was in use.
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a keeper is asked about the attachments whose rows have left this node's scopes.
+const DEPARTED_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct Chores {
@@ -47,6 +49,8 @@ pub(super) struct Chores {
     pub spared: BTreeSet<BlobId>,
     reviewed_at: Option<Instant>,
     reviews: u32,
+    /// When those are next looked for, unless that has not been done since the start.
+    departed_due: Option<Instant>,
     /// The count of backups when the offers were last answered.
     backups: u64,
     /// Whether a blob has arrived since the last review, which may then have to take back a loss.
@@ -107,6 +111,14 @@ impl Exchange {
             self.review_keepers();
         }
         let is_keeper = self.state.lock().role.is_keeper;
+        if !is_keeper
+            && chores.scan == Scan::Done
+            && chores.departed_due.is_none_or(|due| due <= now)
+        {
+            chores.departed_due = Some(now + DEPARTED_INTERVAL);
+            self.find_departed()?;
+        }
+        self.evict_obsolete()?;
         let is_any_in_use = !is_keeper && self.evict()?;
         self.look_at_disk();
 
@@ -119,6 +131,7 @@ impl Exchange {
         let is_busy = !state.wants.is_empty()
             || may_offer_in_vain
             || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
+        let has_attachments = !is_keeper && state.custody.total_bytes > 0;
         drop(state);
         self.erase_spared(&mut chores)?;
         self.save_custody(&mut chores.writes)?;
@@ -134,7 +147,7 @@ impl Exchange {
         {
             chores.reviewed_at.map(|at| at + REVIEW_INTERVAL)
         } else {
-            None
+            chores.departed_due.filter(|_| has_attachments)
         })
     }
 
