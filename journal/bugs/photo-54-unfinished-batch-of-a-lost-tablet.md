@@ -10,4 +10,4 @@
 
 **Cost.** A revoked node that joins again sends that batch's rows from the start.
 
-**What is left.** If the sender comes back as an older copy under the same key, an interrupted transfer still keeps its values for its 14 days.
+**Later.** [PHOTO-70](photo-70-unfinished-batch-of-a-restored-tablet.md) is the same for a sender that comes back as an older copy under the same key.

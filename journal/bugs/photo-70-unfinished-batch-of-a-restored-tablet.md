@@ -1,4 +1,4 @@
-# PHOTO-70: a restored tablet's unfinished batch keeps the files of deleted values (open)
+# PHOTO-70: a restored tablet's unfinished batch keeps the files of deleted values
 
 **How it shows.** A depot has the start of a tablet's batch, whose rows refer to a photograph that the depot has. The tablet is restored from an older backup, and never sends the rest.
 The photograph is deleted, and its file stays on the depot.
@@ -6,6 +6,10 @@ The photograph is deleted, and its file stays on the depot.
 **Cause.** What is left of [PHOTO-54](photo-54-unfinished-batch-of-a-lost-tablet.md). An interrupted transfer pins its values for 14 days, and `keeps_values_in_vain` gives it up sooner
 only if its sender has left the fleet.
 
-**Fix.** None has been tried.
+**Fix.** A peer that is in sync has sent all that it has, so it will never go on with a transfer that broke off before that round began. Such a transfer is thrown away if it refers to large values
+(`discard_forsaken_transfers` in `sync/src/session/round.rs`). That waits while any batch is held back, since that one may need its rows.
 
-**Test.** `restored_tablets_unfinished_batch_keeps_a_deleted_value` is expected to fail.
+**Test.** `restored_tablets_unfinished_batch_keeps_a_deleted_value`, which is run by hand. It used to copy the photograph to new rows. Those copies are other values, which arrived for rows that never came, and
+[wait a week](../../docs/attachments.md#in-sql) in case a mate brings the rows. The batch now refers to the very value that is then deleted. The case fails before the fix.
+
+**Cost.** If a mate has the rest of such a batch, it sends all of its rows.

@@ -481,26 +481,27 @@ def staged_bytes(node):
 
 
 @by_hand("it must cut the link in the midst of a batch")
-@expected_failure
 @case("promise", "PHOTO-70")
 def restored_tablets_unfinished_batch_keeps_a_deleted_value(f):
-    """A tablet is restored while a depot has the start of its batch, which refers to the depot's photograph. When that is deleted, its file must go."""
-    depot, tablet = f.pair(TABLE, SCOPE, flags=PROMPT)
-    take(depot, [0])
+    """A tablet is restored while a depot has the start of its batch, which refers to a photograph that the depot has. When that is deleted, its file must go."""
+    depot, tablet = f.pair(TABLE, SCOPE, "ALTER TABLE photos ADD spare bytea", flags=PROMPT)
+    take(tablet, [0])
     f.settle()
     back_up(f, tablet)
     tablet.cut()
-    tablet.rows("INSERT INTO photos SELECT n, 1, md5(n::text), CASE n % 1000 WHEN 1 THEN jpeg END FROM photos, generate_series(1, 200000) n")
+    tablet.run(["BEGIN", "UPDATE photos SET spare = jpeg", "INSERT INTO photos SELECT n, 1, md5(n::text) FROM generate_series(1, 200000) n", "COMMIT"])
     tablet.heal(Profile(8, 20, 0))
     f.require(until(lambda: staged_bytes(depot) > 1.5 * MB, 60, 0.01), "set-up: no batch came")
     tablet.cut()
     restore(f, tablet)
-    f.require(count(depot) == 1, "set-up: the batch was applied")
+    depot.stop()  # The silent connection would keep the photograph for ten minutes.
+    depot.start()
+    f.require(count(depot) == 1 and staged_bytes(depot) > MB, "set-up: the batch was applied, or is gone")
     tablet.heal(Profile(1000, 1, 0))
     f.settle()
     depot.rows("DELETE FROM photos")
     f.settle()
-    f.expect(until(lambda: not files(depot), 10), "freed: the file is still there")
+    f.expect(until(lambda: not files(depot), 30), "freed: the file is still there")
 
 
 @case("held", "PHOTO-54")

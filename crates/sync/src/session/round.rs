@@ -30,6 +30,7 @@ use crate::session::receiver::Receiver;
 use crate::session::resume::{self, Resumption};
 use crate::session::sender::{Opening, Sender};
 use crate::staging::retained::Retained;
+use crate::staging::transfer::Transfer;
 
 /// How many of the heads that changed last are sent unasked. They are usually all that differ.
 const GUESSES: usize = 32;
@@ -133,6 +134,7 @@ pub(crate) struct Round {
     acknowledged: (u64, bool),
     pub is_over_peers_quota: bool,
     has_settled: bool,
+    began: Instant,
     hand_over: Option<HandOver>,
     has_handed_over: bool,
 }
@@ -222,6 +224,7 @@ impl Round {
             acknowledged: (0, false),
             is_over_peers_quota: false,
             has_settled: false,
+            began: now,
             hand_over: None,
             has_handed_over: false,
             scopes,
@@ -670,6 +673,34 @@ impl Round {
         (self.receiver.is_idle() || !self.setting.has_room)
             && self.sender.as_ref().is_some_and(Sender::is_idle)
             && !self.audit.is_repairing()
+    }
+
+    /// Once the peer has sent all that it has, it will never go on with a transfer that broke off: it has been restored
+    /// to a time before that. Such a transfer must not keep large values on the disk.
+    pub(crate) fn discard_forsaken_transfers(&self) {
+        let RoundSetting {
+            replica,
+            peer,
+            has_room,
+            is_over_quota,
+            ..
+        } = &self.setting;
+        if !has_room || *is_over_quota || !self.is_settled() {
+            return;
+        }
+        let mut inbox = replica.inbox.lock();
+        // Another peer's batch may have left out what the transfer has.
+        if inbox.transfers.iter().any(Transfer::is_held_back) {
+            return;
+        }
+        inbox.discard_where(|transfer| {
+            transfer.peer == *peer
+                && (transfer.is_interrupted() || transfer.is_receiving() && transfer.timing.is_silent)
+                // A later one may be from a clone, which has the same key.
+                && transfer.timing.last_arrival <= self.began
+                && !transfer.requirements.blobs.is_empty()
+                && !transfer.manifest.is_passed_on()
+        });
     }
 
     pub(crate) fn is_settled(&self) -> bool {
