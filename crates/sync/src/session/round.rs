@@ -5,14 +5,13 @@
 //! Nothing carries over but what is staged, so a new round on an old connection is no different
 //! from a new connection.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use siding_store::{NodeId, ScopeSet, Store};
 
-use crate::authority::Authority;
 use crate::error::{Error, Result};
 use crate::fanout::sharing::Setbacks;
 use crate::gc::collector::EpochAnnouncer;
@@ -43,17 +42,23 @@ pub(crate) struct Permissions {
     /// The scopes whose heads may be compared.
     pub scopes: ScopeSet,
     reads: ScopeSet,
+    /// Those, and the scopes that this node fetches only to pass them on (`Wants::scopes_to_carry`).
+    fetches: ScopeSet,
     pub peer_reads: ScopeSet,
     /// The scopes that both nodes have the right to, even if one of them does not fetch them now.
     shared: ScopeSet,
-    /// Whether this node holds more than it is to, and may give it to this peer.
+    /// The scopes that are not to be handed over to this peer.
+    keep: ScopeSet,
+    /// Whether this node holds more than those, and may give it to this peer.
     may_hand_over: bool,
+    is_peer_trusted: bool,
     /// When this ends, a new round finds out what the peer has for good.
     peer_may_go_back: bool,
 }
 
 impl Permissions {
-    pub(crate) fn new(store: &Store, authority: &dyn Authority, peer: &NodeId) -> Result<Self> {
+    pub(crate) fn new(replica: &Replica, peer: &NodeId) -> Result<Self> {
+        let (store, authority) = (&replica.store, &*replica.authority);
         let rights = |node, who| {
             authority
                 .rights(node)
@@ -61,9 +66,13 @@ impl Permissions {
         };
         let (mut ours, theirs) = (rights(&store.node(), "this node")?, rights(peer, "it")?);
         let shared = ours.read.intersection(&theirs.read);
+        let to_carry = ScopeSet::only(replica.wants.scopes_to_carry.lock().iter().copied());
+        let to_carry = to_carry.intersection(&ours.read);
         let snapshot = store.snapshot();
         // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
         let hidden = snapshot.hidden_scopes();
+        let still_lost = hidden.iter().copied().filter(|it| !ours.read.contains(*it));
+        let still_lost = ScopeSet::only(still_lost);
         if !hidden.is_empty() {
             ours.read = match &ours.read {
                 ScopeSet::Only(scopes) => ScopeSet::only(scopes.difference(hidden).copied()),
@@ -75,14 +84,28 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
+        let is_peer_trusted = authority.is_trusted(peer);
+        let keep = if is_peer_trusted {
+            ours.read.clone()
+        } else {
+            ours.read.union(&still_lost)
+        };
         let may_hand_over =
-            !is_within(&involved, &ours.read) && authority.may_take_over(peer) && !peer_may_go_back;
+            !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
+        // A peer that can take the hidden scopes over needs nothing carried to itself.
+        let mut fetches = ours.read.clone();
+        if !hidden.is_empty() && !may_hand_over {
+            fetches = fetches.union(&to_carry);
+        }
         Ok(Self {
             scopes,
+            fetches,
             reads: ours.read,
             peer_reads: theirs.read,
             shared,
+            keep,
             may_hand_over,
+            is_peer_trusted,
             peer_may_go_back,
         })
     }
@@ -155,7 +178,7 @@ impl Round {
             is_alone,
             ..
         } = &setting;
-        let reads = permissions.reads.intersection(&scopes);
+        let reads = permissions.fetches.intersection(&scopes);
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -411,7 +434,7 @@ impl Round {
                 self.hand_over = HandOver::plan(
                     &opening.compared,
                     &opening.scopes,
-                    &permissions.reads,
+                    &permissions.keep,
                     *peer,
                     bookmark,
                 )?;
@@ -546,11 +569,16 @@ impl Round {
             }
         }
         let Permissions {
-            reads, peer_reads, ..
+            fetches,
+            peer_reads,
+            ..
         } = &self.setting.permissions;
         let mut scopes = ScopeSet::only([]);
-        if self.setting.follows && passing::is_worth_telling(reads, peer_reads) {
-            scopes = self.mutual_scopes();
+        // A peer whose own batch is held may be the only way to the rest, however few scopes it has.
+        let may_help =
+            passing::is_worth_telling(fetches, peer_reads) || self.receiver.is_holding_back();
+        if self.setting.follows && may_help {
+            scopes = self.scopes.intersection(fetches).intersection(peer_reads);
         }
         let wants = self.passer.news(&scopes, now)?;
         Ok(wants.map(|wants| Body::Awaits { wants }))
@@ -595,7 +623,8 @@ impl Round {
     }
 
     /// Goes on with handing over the scopes that this node is no longer to hold, and has the
-    /// replica give them up once this peer has all of them.
+    /// replica give them up once this peer has all of them. On the word of a peer that is not trusted
+    /// they are only hidden, unless they have been given back and must make way for a new copy.
     pub(crate) fn hand_over(&mut self) -> Result<Option<Body>> {
         let is_applied = self
             .sender
@@ -609,11 +638,23 @@ impl Round {
         if !is_complete {
             return hand_over.next_inventory();
         }
-        replica.schedule.lock().scope_drop = Some(ScopeDrop {
-            peer: self.setting.peer,
-            keep: hand_over.keep.clone(),
-            delivered: hand_over.delivered.clone(),
-        });
+        let mut to_hide = BTreeSet::new();
+        if !self.setting.permissions.is_peer_trusted
+            && let ScopeSet::Only(shown) = hand_over.delivered.shown_scopes()
+        {
+            to_hide.extend(shown.into_iter().filter(|it| !hand_over.keep.contains(*it)));
+        }
+        if to_hide.is_empty() {
+            replica.schedule.lock().scope_drop = Some(ScopeDrop {
+                peer: self.setting.peer,
+                keep: hand_over.keep.clone(),
+                delivered: hand_over.delivered.clone(),
+            });
+        } else {
+            // Nothing would look again at the end of a pause, and this round waits for the hiding.
+            replica.schedule.lock().hide_after = None;
+            replica.hide_scopes(to_hide);
+        }
         self.hand_over = None;
         (replica.wake)();
         self.has_handed_over = true;
@@ -651,7 +692,7 @@ impl Round {
         replica.hide_scopes(lost);
     }
 
-    /// It stays so until dropping the scopes ends the round.
+    /// It stays so until dropping or hiding the scopes ends the round.
     pub(crate) fn is_handing_over(&self) -> bool {
         self.hand_over.is_some() || self.has_handed_over
     }
