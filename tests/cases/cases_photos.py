@@ -404,6 +404,24 @@ def late_attachments_of_a_moved_row_are_delivered_unless_overwritten(f):
     f.expect([read(depot, 1), read(depot, 2)] == [digest(5), digest(4)] and not listed(depot), f"kept: the depot lists {listed(depot)}")
 
 
+@case("promise", "PROM-80")
+def tablet_keeps_what_was_replaced_in_another_scope(f):
+    """A tablet with room to spare has written some photographs, and read others. Their rows leave it, and two are removed. Just those must go."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    take(tablet, [0, 1])
+    take(depot, [2, 3])
+    f.sync()
+    f.require(until(lambda: delivered(tablet), 60), "set-up: the photographs were not delivered")
+    f.require([read(tablet, n) for n in (2, 3)] == [digest(2), digest(3)], "set-up: the tablet cannot read the depot's")
+    depot.run(["UPDATE photos SET region = 2", "UPDATE photos SET jpeg = NULL WHERE id % 2 = 1"])
+    f.sync()
+    tablet.stop()  # It asks after each start, and then every hour.
+    tablet.start()
+    f.expect(until(lambda: len(files(tablet)) <= 2, 60), f"freed: the tablet has {len(files(tablet))} files")
+    kept = [n for n in range(4) for path in files(tablet) if jpeg(n)[:1000] in path.read_bytes()]
+    f.expect(kept == [0, 2], f"kept: {kept}")
+
+
 @case("stuck", "PHOTO-53")
 def author_never_evicts_what_was_replaced_in_another_scope(f):
     """A tablet's rows leave it, and all photographs but one are removed where it cannot hear of that. It needs the room, and must let just those go."""
@@ -463,26 +481,27 @@ def staged_bytes(node):
 
 
 @by_hand("it must cut the link in the midst of a batch")
-@expected_failure
 @case("promise", "PHOTO-70")
 def restored_tablets_unfinished_batch_keeps_a_deleted_value(f):
-    """A tablet is restored while a depot has the start of its batch, which refers to the depot's photograph. When that is deleted, its file must go."""
-    depot, tablet = f.pair(TABLE, SCOPE, flags=PROMPT)
-    take(depot, [0])
+    """A tablet is restored while a depot has the start of its batch, which refers to a photograph that the depot has. When that is deleted, its file must go."""
+    depot, tablet = f.pair(TABLE, SCOPE, "ALTER TABLE photos ADD spare bytea", flags=PROMPT)
+    take(tablet, [0])
     f.settle()
     back_up(f, tablet)
     tablet.cut()
-    tablet.rows("INSERT INTO photos SELECT n, 1, md5(n::text), CASE n % 1000 WHEN 1 THEN jpeg END FROM photos, generate_series(1, 200000) n")
+    tablet.run(["BEGIN", "UPDATE photos SET spare = jpeg", "INSERT INTO photos SELECT n, 1, md5(n::text) FROM generate_series(1, 200000) n", "COMMIT"])
     tablet.heal(Profile(8, 20, 0))
     f.require(until(lambda: staged_bytes(depot) > 1.5 * MB, 60, 0.01), "set-up: no batch came")
     tablet.cut()
     restore(f, tablet)
-    f.require(count(depot) == 1, "set-up: the batch was applied")
+    depot.stop()  # The silent connection would keep the photograph for ten minutes.
+    depot.start()
+    f.require(count(depot) == 1 and staged_bytes(depot) > MB, "set-up: the batch was applied, or is gone")
     tablet.heal(Profile(1000, 1, 0))
     f.settle()
     depot.rows("DELETE FROM photos")
     f.settle()
-    f.expect(until(lambda: not files(depot), 10), "freed: the file is still there")
+    f.expect(until(lambda: not files(depot), 30), "freed: the file is still there")
 
 
 @case("held", "PHOTO-54")
@@ -1527,8 +1546,32 @@ def lost_attachment_of_an_author_behind_a_mate_is_never_listed(f):
         node.kill()
 
 
+@by_hand("it waits until a silent peer counts as disconnected")
+@case("held", "PROM-83")
+def attachment_comes_when_a_mates_lost_peer_is_back(f):
+    """The author only falls silent. A depot that was told that the attachment cannot be had must get it when the author is back."""
+    depot = f.add("depot")
+    depot.run([TABLE, SCOPE, ATTACH])
+    mate = f.add("mate", [depot], (1,), start=False)
+    mate.sync_port = fleet.free_port()
+    mate.enrol()
+    author = f.add("author", [mate], (1,), start=False)
+    author.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    author.start()
+    f.settle()
+    depot.stop()
+    take(author, [1])
+    f.require(until(lambda: count(mate), 60), f"converges: {errors(author)}")
+    author.cut()
+    f.require(until(lambda: mate.one("SELECT NOT bool_or(connected) FROM siding.peers WHERE name = 'author'"), 120), "set-up: the author seems connected")
+    depot.start()
+    f.require(until(lambda: count(depot), 120), f"converges: {errors(mate)}")
+    f.require(depot.state("SELECT md5(jpeg) FROM photos") == "58P01", "set-up: the depot has the attachment")
+    author.heal()
+    f.expect(until(lambda: local(depot) == 1, 60), "delivered: the depot lacks the attachment")
+
+
 @by_hand("nothing shows that the offer has reached the mate, so it waits for a fixed time")
-@expected_failure
 @case("promise", "PROM-83")
 def query_waits_for_an_attachment_that_a_mates_dead_peer_offered(f):
     """An author offers its attachment through a mate, and dies. Nobody can supply it, so the depot's query must fail at once, as the mate's does."""

@@ -581,7 +581,6 @@ def stable_function_in_a_suspended_portal_and_at_bind(f):
         replies.close()
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def large_view_column_that_is_used_often_is_computed_early(f):
     """A view's column of thousands of parts does not fail on a row for which nothing reads it, however often it is named."""
@@ -601,7 +600,6 @@ def wide_view_that_is_read_often_is_refused(f):
             (f"SELECT count(*) FROM ({reads}) s", "200"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def view_column_in_a_correlated_with_query_is_computed_early(f):
     """A view's column that a materialized query of WITH reads does not fail on a row for which that query has no rows."""
@@ -610,7 +608,6 @@ def view_column_in_a_correlated_with_query_is_computed_early(f):
             ("SELECT (WITH n AS MATERIALIZED (SELECT number WHERE kind = 'number') SELECT * FROM n) FROM numbers", "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-34")
 def locking_the_documents_of_a_view_runs_out_of_memory(f):
     """A join keeps the number that a view reads from a document, and not the document, also if its row is then locked."""
@@ -622,7 +619,6 @@ def locking_the_documents_of_a_view_runs_out_of_memory(f):
                ("SELECT sum(size) FROM (SELECT a.size + b.size AS size FROM sizes a JOIN sizes b USING (id) FOR UPDATE) s", "448000000"))
 
 
-@expected_failure
 @case("wrong", "SQL-93")
 def upsert_does_not_cascade_to_a_child_that_it_inserts(f):
     """An upsert changes a key, and inserts a child of the old key into the same table. The child follows its parent."""
@@ -631,7 +627,6 @@ def upsert_does_not_cascade_to_a_child_that_it_inserts(f):
             ("TABLE parts ORDER BY id", "2|10;10|NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-94")
 def costly_condition_fails_first_under_or_false(f):
     """A cheaper condition guards a cast also if `OR false` follows them, as query builders write."""
@@ -645,7 +640,6 @@ def parse(conn, sql):
     return state and state.decode()
 
 
-@expected_failure
 @case("wrong", "SQL-95")
 def parse_takes_no_snapshot(f):
     """Under REPEATABLE READ, the Parse of a first query fixes what the transaction sees."""
@@ -657,6 +651,31 @@ def parse_takes_no_snapshot(f):
         script(f, conn, ("SELECT count(*) FROM answers", "0"))
 
 
+@case("wrong", "SQL-95")
+def bind_takes_no_snapshot(f):
+    """So does a Parse that repeats an earlier one, and the Bind of a statement that an earlier transaction has prepared."""
+    node, query = f.add("node"), "SELECT count(*) FROM answers"
+    with psycopg.connect(host="127.0.0.1", port=node.port, user="siding", password=PASSWORD, sslmode="disable", autocommit=True) as conn:
+        script(f, conn, "CREATE TABLE answers (n int)")
+        f.require(not parse(conn, query), "set-up: Parse failed")
+        conn.pgconn.prepare(b"total", query.encode())
+        script(f, conn, "BEGIN ISOLATION LEVEL SERIALIZABLE")
+        f.require(not parse(conn, query), "set-up: Parse failed")
+        node.run(["INSERT INTO answers VALUES (1)"])
+        script(f, conn, (query, "0"), "COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ")
+        # No driver sends a Bind without its Execute.
+        bind = b"\0total\0" + bytes(6)
+        with socket.socket(fileno=os.dup(conn.pgconn.socket)) as raw:
+            raw.settimeout(120)
+            raw.sendall(b"B" + (4 + len(bind)).to_bytes(4, "big") + bind + b"S\0\0\0\4")
+            answers = b""
+            while not answers.endswith(b"Z\0\0\0\5T"):
+                answers += raw.recv(1000) or b"Z\0\0\0\5T"
+        f.require(answers.startswith(b"2"), f"set-up: Bind gets {answers}")
+        node.run(["INSERT INTO answers VALUES (2)"])
+        script(f, conn, (query, "1"))
+
+
 def expect_parse_does_not_wait(f, change, *statements):
     node = f.add("node")
     with connect(node.port) as admin, connect(node.port) as conn:
@@ -666,14 +685,12 @@ def expect_parse_does_not_wait(f, change, *statements):
             f.expect(not (state := parse(conn, sql)), f"no wait for {sql}: Parse gets {state}")
 
 
-@expected_failure
 @case("stuck", "SQL-96")
 def parse_waits_for_set_statistics(f):
     """An open transaction has set a column's statistics target, which keeps no reader out."""
     expect_parse_does_not_wait(f, "ALTER TABLE answers ALTER n SET STATISTICS 100", "TABLE answers")
 
 
-@expected_failure
 @case("stuck", "SQL-96")
 def parse_of_explain_waits_for_a_views_table(f):
     """Under EXPLAIN and DECLARE, a view's tables are locked only when the statement runs."""

@@ -207,6 +207,11 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
+    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    pub fn row_functions(&self) -> &[(u32, Oid)] {
+        &self.bound.uses.row_functions
+    }
+
     /// Whether its latest run may read or write a table, itself or through views. A part that the planner dropped
     /// does not count.
     pub fn uses_table(&self, table: Oid) -> bool {
@@ -322,10 +327,13 @@ impl Prepared {
     }
 
     /// Takes the table locks for a statement that is not to run yet, so that its parameters' types stay right.
+    /// Unless it `expands_views`, only the relations that it names are locked.
     /// False if the catalog has changed: then it must be prepared again.
-    pub fn reserve(&self, host: &dyn Host) -> Result<bool> {
+    pub fn reserve(&self, host: &dyn Host, expands_views: bool) -> Result<bool> {
         for (relation, mode) in &self.bound.uses.locks {
-            host.transaction().reserve_table(*relation, *mode)?;
+            if expands_views || self.bound.uses.dependencies.contains(relation) {
+                host.transaction().reserve_table(*relation, *mode)?;
+            }
         }
         Ok(self.is_current(host))
     }
