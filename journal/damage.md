@@ -75,7 +75,7 @@ interface has no way to resume after anything else.
 A node that cannot open its database for writing opens it for reading, and still sends its commits to its peers.
 
 **Limits.** A transaction that no peer had, and that was
-partly in the damaged block or overwritten in part by later ones, is salvaged in part. Two nodes that are damaged at once, with no third that
-holds their scopes, wait for each other until an operator runs `siding salvage`, unless one has lost no row ([STORE-13](bugs/store-13-two-damaged-nodes.md)).
+partly in the damaged block or overwritten in part by later ones, is salvaged in part. Two tablets that are damaged at once, with no third node that
+holds their scopes, wait for each other until an operator runs `siding salvage`, unless one has lost no row ([STORE-13](bugs/store-13-two-damaged-nodes.md)). Two depots mend each other.
 
 **Serial values repeated after a salvage.** [sequences.md](sequences.md) has the cause.

@@ -12,7 +12,13 @@ Nodes that could still work go back to their damaged databases (STORE-6).
 
 **Cost.** None.
 
-**What is left: STORE-15, open.** Two nodes that have both lost blocks of rows are not mended without an operator, although between them they may have every row. Those that can work do so, apart from each attempt.
-The case is `two_depots_with_bad_blocks_never_mend_each_other`. It is enough for the operator to salvage one of them (STORE-20). Neither does so by itself, since it would show rows missing where it now gives an error.
-Two nodes with no copy refuse each other at the greeting, and have no roster by which to trust each other's word.
-No fix has been tried. A safe one has one node offer its salvage to the other while it still refuses logins and can still go back, which is a new state of the protocol.
+**STORE-15, fixed later.** Two depots that had both lost blocks of rows were not mended without an operator, although between them they had every row. Neither could salvage by itself, since it would have shown
+rows missing where it gave an error.
+
+Now the one with the lower id salvages *on trial* (`net/src/fleet/mutual_mending.rs`): into a database that its next start throws away, and that only another mending depot may see. The other mends from that,
+and fills its holes from its own damaged files (STORE-20). The first then mends from it. A depot that still works sets its database aside if it fails to supply a mending one, so that the two meet in that state.
+The tests are `two_depots_with_bad_blocks_never_mend_each_other`, `two_depots_mend_each_other_although_one_cannot_start`, `two_depots_mend_each_other_although_neither_can_start` and
+`tablet_sees_no_holes_while_its_depots_mend_each_other`.
+
+Both refuse logins meanwhile. If the other goes away, that lasts for up to 45 s where it was 15 s, and a peer that only claims to be mending can make it a minute, and a second for each MB of the database.
+The greeting has two new refusals. Nothing counts as delivered to any node that is mending, also one that has no way back. Two damaged tablets with no depot still wait for one, or for an operator.

@@ -328,24 +328,70 @@ def offline_tablet_gets_over_a_bad_footer(f):
     f.expect(depot.one("SELECT count(*) FROM readings") == 4001 and not listed(depot), "durable: rows are missing, or listed")
 
 
-@expected_failure
-@case("stuck", "STORE-15")
-def two_depots_with_bad_blocks_never_mend_each_other(f):
-    """Both depots of a fleet have one bad block, in different rows. Between them they have every row."""
+def two_depots(f):
     depot = f.add("depot")
     depot.run(READINGS + [insert(1, 20000)])
     other = f.add("other", [depot])
     f.settle()
+    return depot, other
+
+
+def mend_each_other(f, depot, other, cannot_start=()):
+    """Gives each depot a bad block, and waits until every node has all rows. None may show only some of them meanwhile."""
     for node in depot, other:
         node.stop()
     for node, percent in (depot, 10), (other, 30):
         flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+        if node in cannot_start:
+            flip(manifest(node), records(manifest(node))[1][0] + 9)
         node.start(wait=False)
-    query = "SELECT count(*), sum(length(note)) FROM readings"
-    is_mended = until(lambda: all(answer(node, query) == [("20000", "640000")] for node in (depot, other)), 30, 0.5)
-    f.expect(is_mended, f"mended: after 30 s {answer(depot, query)} and {answer(other, query)}")
-    for node in depot, other:
-        node.kill()
+    for tablet in f.nodes[2:]:
+        tablet.heal()
+
+    def is_whole(node):
+        found = answer(node, "SELECT count(*), coalesce(sum(length(note)), 0) FROM readings")
+        is_as_before = node not in (depot, other) and found == [("0", "0")]
+        f.require(isinstance(found, str) or is_as_before or found == [("20000", "640000")], f"whole: {node.name} shows {found}")
+        return found == [("20000", "640000")]
+    is_mended = lambda: all([is_whole(node) for node in f.nodes]) and all("salvaged the rows" in log(node) for node in (depot, other))  # noqa: E731
+    began = now()
+    f.require(until(is_mended, 300, 0.2), f"mended: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
+    f.note(f"mended in {now() - began:.0f} s, by an offer: {any('offers it' in log(node) for node in (depot, other))}")
+    f.expect(until(lambda: not any(listed(node) for node in f.nodes), 60, 0.5), f"listed-rightly: {listed(depot)}")
+
+
+@case("stuck", "STORE-15")
+def two_depots_with_bad_blocks_never_mend_each_other(f):
+    """Both depots of a fleet have one bad block, in different rows. Between them they have every row."""
+    mend_each_other(f, *two_depots(f))
+
+
+@case("stuck", "STORE-15")
+def two_depots_mend_each_other_although_one_cannot_start(f):
+    """The same, and one has a damaged list of files too."""
+    depots = two_depots(f)
+    mend_each_other(f, *depots, cannot_start=depots[:1])
+
+
+@case("stuck", "STORE-15")
+def two_depots_mend_each_other_although_neither_can_start(f):
+    """The same with both."""
+    depots = two_depots(f)
+    mend_each_other(f, *depots, cannot_start=depots)
+
+
+@case("stuck", "STORE-15")
+def tablet_sees_no_holes_while_its_depots_mend_each_other(f):
+    """The same, while a tablet that lacks the rows keeps calling both."""
+    depot = f.add("depot")
+    depot.run(READINGS)
+    other = f.add("other", [depot])
+    tablet = f.add("tablet", [depot, other], (1,))
+    f.settle()
+    tablet.cut()
+    depot.rows(insert(1, 20000))
+    f.require(until(lambda: other.one("SELECT count(*) FROM readings") == 20000, 60), "set-up: the other depot lacks the rows")
+    mend_each_other(f, depot, other)
 
 
 @contextmanager

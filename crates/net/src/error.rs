@@ -89,6 +89,8 @@ impl Trouble {
                 why,
                 Rejection::Membership(Refusal::UnknownIssuer)
                     | Rejection::BothJoining
+                    | Rejection::BothMending
+                    | Rejection::MendingAnother
                     | Rejection::Duplicate
             ),
             _ => false,

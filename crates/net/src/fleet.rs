@@ -5,4 +5,5 @@ pub(crate) mod catching_up;
 pub(crate) mod collection;
 pub(crate) mod delivery;
 pub(crate) mod last_seen;
+pub(crate) mod mutual_mending;
 pub(crate) mod standing;

@@ -70,6 +70,10 @@ pub enum Rejection {
     Itself,
     #[error("the two are already connected")]
     Duplicate,
+    #[error("both nodes are damaged, and wait for a new copy")]
+    BothMending,
+    #[error("one of the two is damaged, and is busy helping another damaged node")]
+    MendingAnother,
 }
 
 /// What may follow the hellos.

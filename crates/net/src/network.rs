@@ -36,7 +36,7 @@ const FULL_PEER_MEMORY: Duration = Duration::from_secs(3);
 
 /// A node's part in its fleet. Dropping it shuts it down.
 pub struct Network {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     local_address: Option<SocketAddr>,
     runtimes: Mutex<Option<Runtimes>>,
 }
@@ -93,6 +93,8 @@ pub struct CopyProgress {
     pub is_merging: bool,
     /// Whether a whole copy is here, and is being given a limited time to catch up.
     pub awaits_newer: bool,
+    /// Whether another damaged depot is being given a limited time to offer what it can read.
+    pub awaits_offer: bool,
     pub lacks_room: bool,
 }
 
@@ -292,6 +294,7 @@ impl Network {
     pub fn copy_progress(&self) -> CopyProgress {
         let mut progress = CopyProgress {
             awaits_newer: self.node.catch_up.awaits_newer_copy(),
+            awaits_offer: self.node.awaits_offer(),
             ..CopyProgress::default()
         };
         for connection in self.node.connections() {

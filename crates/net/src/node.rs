@@ -18,6 +18,7 @@ use crate::fleet::authority::Authority;
 use crate::fleet::catching_up::CatchUp;
 use crate::fleet::delivery::Deliveries;
 use crate::fleet::last_seen;
+use crate::fleet::mutual_mending::MutualMending;
 use crate::fleet::standing::Standing;
 use crate::greeting::Rejection;
 use crate::peer::connection::Connection;
@@ -86,6 +87,7 @@ pub(crate) struct Node {
     /// Never held while waiting for `catch_up`.
     pub peers: Mutex<Peers>,
     pub catch_up: CatchUp,
+    pub mutual_mending: MutualMending,
     pub standing: Standing,
     pub deliveries: Deliveries,
     pub dialling: Schedule,
@@ -193,6 +195,7 @@ impl Node {
             breakdown: watch::Sender::new(None),
             is_stopping: AtomicBool::new(false),
             full_peer_left_at: Mutex::default(),
+            mutual_mending: MutualMending::default(),
             spare: config
                 .join
                 .and_then(|text| Some((text.parse().ok()?, config.name))),

@@ -3,7 +3,7 @@
 //! Whatever needs a damaged part fails, and the rest goes on working. Once a peer that holds all of this node's scopes is
 //! connected, the node restarts itself: the store sets the damaged database aside, takes a new copy from the peer and saves the
 //! unsynced writes. If the copy stops coming or does not fit, it goes back to the damaged database.
-//! Without such a peer it salvages by itself if that loses nothing. Otherwise only an operator can choose between a backup and `siding salvage`.
+//! Two damaged depots mend each other. With no such peer a node salvages by itself if that loses nothing. Otherwise only an operator can choose between a backup and `siding salvage`.
 //!
 //! While writes fail, reads go on. If they still fail once the disk is good, the node restarts too, as PostgreSQL does after a
 //! failed fsync: only the files can then tell what was written. So it does, once, if compaction is about to fill the disk.
@@ -108,8 +108,8 @@ impl CopyWatch {
     }
 
     fn has_stalled(&mut self, progress: &CopyProgress) -> bool {
-        // Merging what has come needs no link, and the wait for a newer copy has its own limit.
-        let is_busy = progress.is_merging || progress.awaits_newer;
+        // Merging what has come needs no link, and the waits for a newer copy and for an offer have their own limits.
+        let is_busy = progress.is_merging || progress.awaits_newer || progress.awaits_offer;
         if progress.rows > self.rows || is_busy {
             self.advanced_at = Instant::now();
         }
@@ -150,6 +150,9 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
             return;
         }
         let is_mending = store.can_give_up_mending();
+        if network.should_offer_salvage() && store.begin_trial().unwrap_or(false) {
+            return offer_salvage(store, network);
+        }
         if is_mending {
             let progress = network.copy_progress();
             if copy.has_stalled(&progress)
@@ -197,6 +200,18 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
             }
         }
         std::thread::sleep(TROUBLE_INTERVAL);
+    }
+}
+
+/// Unless the other depot mends, the restart that follows goes back to the damaged database, or to waiting for a copy.
+fn offer_salvage(store: &Store, network: &Network) {
+    tracing::warn!("another depot is damaged too, so this one offers it what it can read");
+    let offer = || -> Result<()> {
+        ensure!(network.offer_salvage()?, "the other depot did not take it");
+        Ok(store.mend_afresh()?)
+    };
+    if let Err(error) = offer() {
+        tracing::warn!(%error, "the offer came to nothing, and will be made again");
     }
 }
 

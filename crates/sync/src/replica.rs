@@ -443,6 +443,13 @@ impl Replica {
         salvaged.map(drop)
     }
 
+    /// The same for [`Store::salvage_on_trial`].
+    pub fn salvage_on_trial(&self) -> siding_store::Result<()> {
+        let salvaged = self.store.salvage_on_trial();
+        self.chunks.clear(self.store.snapshot().sequence());
+        salvaged
+    }
+
     /// Collects the tombstones that are due, and says how many. Call it once in each `interval`,
     /// from one thread. On a node where nothing changes it reads nothing.
     pub fn collect(&self, interval: Duration) -> Result<u64> {

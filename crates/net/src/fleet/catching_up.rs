@@ -277,6 +277,10 @@ fn describe_dial(dial: &Dial) -> String {
 impl Node {
     /// Decides again whether to answer queries. Called whenever a connection has got further.
     pub fn review_catch_up(&self) -> Result<()> {
+        // Such a database is thrown away, and never answers a query.
+        if self.mutual_mending.is_on_trial() {
+            return Ok(());
+        }
         let mut state = self.catch_up.state.lock();
         if state.waiting.is_none() && !state.saved.behind {
             return Ok(());

@@ -151,7 +151,10 @@ async fn within_limits<T>(
     if let Err(Trouble::Failed(_)) = outcome {
         node.note_failure(line);
     }
-    outcome.inspect_err(|_| line.close())
+    outcome.inspect_err(|trouble| {
+        node.note_mending_peer(NodeId(line.peer_key), trouble);
+        line.close();
+    })
 }
 
 /// The dialler's side of the greeting.
@@ -265,7 +268,7 @@ impl Node {
         Ok(Hello {
             credential: self.membership.credential()?,
             run: self.catch_up.run,
-            joining: self.catch_up.is_joining(),
+            joining: self.has_no_copy_to_give(),
             may_go_back: self.store.may_go_back(),
             strict: self.strict.is_some(),
             clock: (self.store.options().clock)(),
@@ -304,8 +307,8 @@ impl Node {
         if peer == self.id && hello.run == self.catch_up.run {
             return Ok(Err(Rejection::Itself));
         }
-        if hello.joining && self.catch_up.is_joining() {
-            return Ok(Err(Rejection::BothJoining));
+        if let Some(rejection) = self.refusal_for_lack_of_copy(&line, hello) {
+            return Ok(Err(rejection));
         }
         let caller = if line.is_named {
             Caller::ThisNode

@@ -92,11 +92,9 @@ impl Store {
         self.needs_salvage() && self.shared.engine.folder.has(MENDING)
     }
 
-    /// Whether it could be or is about to be, so that whatever this database takes in may be forgotten.
+    /// Whether whatever this database takes in may yet be forgotten: the node may go back to the damaged one, or put it on trial.
     pub fn may_go_back(&self) -> bool {
-        // In this order, since giving up renames the one file to the other.
-        self.can_give_up_mending()
-            || (self.needs_salvage() && failed_attempt(&self.shared.engine.folder).is_some())
+        self.needs_salvage()
     }
 
     /// Has the next start put the damaged database back, and tells whether it will. It is too late while the salvage runs.
@@ -117,6 +115,35 @@ impl Store {
         fs::rename(self.folder().join(MENDING), self.folder().join(name))?;
         self.shared.engine.folder.sync()?;
         Ok(true)
+    }
+
+    /// Has the next start throw this database away, so that it can be used for [`Store::salvage_on_trial`]. The node then goes
+    /// back to the damaged one if that can be used. Tells whether it will, since it is too late while the salvage runs.
+    pub fn begin_trial(&self) -> Result<bool> {
+        if self.can_give_up_mending() {
+            return self.give_up_mending(false);
+        }
+        let turn = self.salvage_turn.try_lock();
+        if turn.is_none() || !self.needs_salvage() {
+            return Ok(false);
+        }
+        self.condemn()?;
+        Ok(true)
+    }
+
+    /// After a trial, has the next start begin another copy rather than go back.
+    pub fn mend_afresh(&self) -> Result<()> {
+        // In this order, so that this database is thrown away wherever a crash comes.
+        self.condemn()?;
+        if self.shared.engine.folder.has(GAVE_UP) {
+            fs::rename(self.folder().join(GAVE_UP), self.folder().join(MENDING))?;
+        }
+        self.shared.engine.folder.sync()
+    }
+
+    /// The size of the database that is set aside.
+    pub fn bytes_set_aside(&self) -> u64 {
+        room_for(&self.folder().join(DAMAGED)).used
     }
 
     /// For how long a peer should have been in reach before the next attempt. It doubles with each that has failed.
