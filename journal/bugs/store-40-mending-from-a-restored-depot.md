@@ -23,8 +23,11 @@ and `whatever_is_damaged_a_restored_depot_brings_no_deleted_row_back`, `salvage_
 
 **Cost.** Logins are refused for up to 10 s longer. The damaged files are read through once more, and their rows once again if the copy has missed deletes.
 
-**What is left of STORE-40.** Own writes still get new places if their head is unreadable, or if there is no live set: when a delete that the copy lacks may be lost, when a row inside a horizon is lost (STORE-60), or when a row has no witness.
-A mate can then wait until `siding.release`. `own_writes_keep_their_places_when_another_nodes_delete_is_lost` is expected to fail.
+**A remainder, fixed later.** With no live set, all heads of the scope were left out, although only one lane had a hole. Heads in other scopes still needed them, so the tablet itself could be held back too. Now a lane keeps its head unless it has such a hole itself,
+or has collected places that neither the copy covers nor the note names (`own_writes_keep_their_places_when_another_nodes_delete_is_lost`, `salvage_gives_up_places_that_its_own_heads_need`).
+
+**What is left of STORE-40.** In those two cases, and if their head is unreadable, own writes still get new places. A head that covered a lost delete would keep every peer from sending it.
+A mate can then wait until `siding.release`, which `release_ends_the_wait_for_places_that_a_salvage_gave_up` shows to work. `own_writes_keep_their_places_when_an_own_delete_is_lost` is expected to fail.
 A whole fix has the node tell its peers which places it has given up. That must count before the batch that brings it is applied, as only the membership does, and would let a thief add statements without end. It was not built.
 
 **What was left of STORE-50** is [STORE-63](store-63-a-copy-that-stays-behind.md).

@@ -429,9 +429,9 @@ def slow_copy_locks_a_damaged_tablet_out(f):
     tablet.kill()
 
 
-def mend_from_a_restored_depot(f):
+def mend_from_a_restored_depot(f, doomed=()):
     """A tablet's mate has one scope's part of its transaction. The tablet then mends from a depot that has lost the transaction,
-    and a delete in each scope that all had collected. Every row is saved."""
+    and a delete in each scope that all had collected. Every row is saved, but for an earlier commit in each of the scopes `doomed`."""
     flags = ["--collect-every-ms", "100"]
     depot = f.add("depot", flags=flags)
     depot.run(READINGS + [insert(1, 20000).replace("i, 1,", "i, 2,"), insert(20001, 20001)])
@@ -441,13 +441,19 @@ def mend_from_a_restored_depot(f):
     back_up(f, depot)
     if not CONTROL:
         collect(f, depot, "id >= 20000")
+    for region in doomed:
+        tablet.rows(f"INSERT INTO readings VALUES ({30000 + region}, {region}, 0, 'doomed commit {region}')")
     tablet.rows("INSERT INTO readings VALUES (-1, 1, 0, 'one part'), (-2, 2, 0, 'the other')")
     f.sync()
     mate.cut()
     tablet.stop()
     restore(f, depot)
-    flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
-    spoil_list(tablet)
+    for region in doomed:
+        newest_log = max((tablet.dir / "rows").glob("*.log"))
+        flip(newest_log, newest_log.read_bytes().index(f"doomed commit {region}".encode()))
+    if not doomed:
+        flip(tables(tablet)[-1], tables(tablet)[-1].stat().st_size // 5)
+        spoil_list(tablet)
     tablet.start(wait=False)
     is_mended(f, tablet)
     f.require(comes_to(f, "durable", depot, "SELECT id FROM readings WHERE id < 0 ORDER BY id", [("-2",), ("-1",)]), "set-up: rows are lost")
@@ -462,6 +468,25 @@ def mate_waits_for_places_that_a_salvage_gave_up(f):
     """Nothing is lost, so the mate's work must reach the depot with no siding.release. CONTROL: nothing is collected."""
     depot = mend_from_a_restored_depot(f)
     comes_to(f, "resumes", depot, "SELECT mm FROM readings WHERE id = -1", [("7",)], 20)
+
+
+@case("stuck", "STORE-40")
+def salvage_gives_up_places_that_its_own_heads_need(f):
+    """The tablet has lost an earlier commit in one scope. The depot's lost delete spans both, and must not hold the tablet back."""
+    depot = mend_from_a_restored_depot(f, doomed=(2,))
+    comes_to(f, "resumes", depot, "SELECT mm FROM readings WHERE id = -1", [("7",)])
+
+
+@case("held")
+def release_ends_the_wait_for_places_that_a_salvage_gave_up(f):
+    """The way out of what is left of STORE-40: the tablet has lost an earlier commit in each scope, and so gives its places up."""
+    depot = mend_from_a_restored_depot(f, doomed=(1, 2))
+    has_arrived = lambda: depot.one("SELECT mm FROM readings WHERE id = -1") == 7  # noqa: E731
+    f.require(not until(has_arrived, 5, 0.5), "set-up: the mate is not held back")
+    is_released = lambda: not depot.state("SELECT siding.release('mate')")  # noqa: E731
+    f.require(until(lambda: has_arrived() or is_released() and has_arrived(), 60, 1), f"released: {answer(depot, 'SELECT * FROM siding.peers')}")
+    f.sync()
+    f.agree(f.nodes, ["SELECT * FROM readings WHERE region = 1"])
 
 
 @case("wrong", "STORE-41")

@@ -44,8 +44,8 @@ pub(crate) struct MissedDeletes {
     pub(crate) live_sets: Vec<LiveSet>,
     /// Those that get no live set.
     to_delete_again: BTreeMap<ScopeId, BTreeMap<WriterId, Reach>>,
-    /// Those of them whose heads would say something false.
-    pub(crate) doubted: BTreeSet<ScopeId>,
+    /// Those of them whose heads, taken together, would say something false. With each, the writers of whom that is not so.
+    doubted: BTreeMap<ScopeId, BTreeSet<WriterId>>,
     /// Whether the copy may have collected rows that nothing here tells from live ones.
     pub(crate) may_revive_rows: bool,
 }
@@ -73,15 +73,16 @@ impl MissedDeletes {
         for (scope, writers) in scopes {
             if !witnesses.scopes_with_rows.contains_key(&scope) && witnesses.may_be_given_up(scope)
             {
-                missed.doubted.insert(scope);
+                missed.doubted.insert(scope, BTreeSet::new());
                 missed.to_delete_again.insert(scope, writers);
                 continue;
             }
             let deaths = DeathRecords::of_sorted(deaths.remove(&scope).unwrap_or_default());
             let gone = witnesses.collected_places(scope, &writers, &deaths)?;
             missed.may_revive_rows |= gone.is_none();
+            let holed = witnesses.writers_with_misleading_holes(scope, &writers)?;
             match gone {
-                Some(gone) if !witnesses.has_misleading_hole(scope, &writers)? => {
+                Some(gone) if holed.is_empty() => {
                     // With no head to carry a delete's horizon, the peers would keep the row, and repair would bring it back.
                     if !writers.values().any(|reach| reach.is_head_lost) {
                         let live_set = LiveSet::all_but(scope, writers, &gone, deaths);
@@ -89,11 +90,31 @@ impl MissedDeletes {
                         continue;
                     }
                 }
-                _ => _ = missed.doubted.insert(scope),
+                _ => {
+                    let mut sound = BTreeSet::new();
+                    for (writer, reach) in &writers {
+                        if !holed.contains(writer)
+                            && witnesses.is_note_enough(scope, *writer, reach)?
+                        {
+                            sound.insert(*writer);
+                        }
+                    }
+                    missed.doubted.insert(scope, sound);
+                }
             }
             missed.to_delete_again.insert(scope, writers);
         }
         Ok(missed)
+    }
+
+    /// Whether the salvage must leave this head out, since it would vouch for rows that may have been deleted. Without it, the
+    /// next peer that knows better sends a live set.
+    ///
+    /// But heads in other scopes may need its places, and nobody else may have them. So a lane is kept if it has lost nothing,
+    /// and all that was collected of it is [deleted anew](Self::delete_again).
+    pub(crate) fn doubts(&self, (scope, writer): (ScopeId, WriterId)) -> bool {
+        let sound = self.doubted.get(&scope);
+        sound.is_some_and(|sound| !sound.contains(&writer))
     }
 
     /// Where there is no live set, deletes anew the rows of the copy that this node is known to have collected.
@@ -236,30 +257,37 @@ impl Witnesses<'_> {
         self.old_database.has_gap_in(keys::HEAD) && self.scopes_with_rows.get(&scope) != Some(&true)
     }
 
-    /// Whether a place that the copy lacks has lost its cells, so that the heads would say something false of it.
+    /// Whether the note names every place of a lane that has been collected, and that the copy does not cover.
+    fn is_note_enough(&self, scope: ScopeId, writer: WriterId, reach: &Reach) -> Result<bool> {
+        let note = &self.old_database.collected;
+        let unnamed = note.unnamed_up_to((scope, writer), reach.horizon.position);
+        Ok(unnamed <= covered(self.copy, scope, writer)?)
+    }
+
+    /// The writers of whom a place that the copy lacks has lost its cells, so that their heads would say something false of it.
     ///
     /// If it had a tombstone, a head that covers it keeps every peer from sending that. If it had a live row and is within the
     /// horizon, this node's live sets would take the row from the peers that still have it.
-    fn has_misleading_hole(
+    fn writers_with_misleading_holes(
         &self,
         scope: ScopeId,
         writers: &BTreeMap<WriterId, Reach>,
-    ) -> Result<bool> {
-        let (old_database, items) = (self.old_database, self.items);
+    ) -> Result<BTreeSet<WriterId>> {
+        let (old_database, items, mut holed) = (self.old_database, self.items, BTreeSet::new());
         for (writer, reach) in writers {
             let last = if old_database.has_gap_in(keys::GRAVE) {
                 reach.head
             } else if old_database.has_gap_in(keys::DOCUMENT) {
                 reach.horizon.position
             } else {
-                return Ok(false);
+                break;
             };
             let range = ((scope, *writer), covered(self.copy, scope, *writer)?, last);
             if !items.missing(old_database, range, &self.places).is_empty() {
-                return Ok(true);
+                holed.insert(*writer);
             }
         }
-        Ok(false)
+        Ok(holed)
     }
 
     /// The places of the copy's items in `scope` whose rows the damaged database no longer had. `None` if that cannot be told.
@@ -274,9 +302,7 @@ impl Witnesses<'_> {
         let is_absence_proof = !old_database.has_gap_in(keys::HEAD) && !self.may_have_holes;
         let mut is_note_enough = true;
         for (writer, reach) in writers {
-            let note = &old_database.collected;
-            let unnamed = note.unnamed_up_to((scope, *writer), reach.horizon.position);
-            is_note_enough &= unnamed <= covered(self.copy, scope, *writer)?;
+            is_note_enough &= self.is_note_enough(scope, *writer, reach)?;
         }
         for item in self.copy.item_keys(scope, Dot::MIN..=Dot::MAX) {
             let (place, key) = item?;
