@@ -1253,7 +1253,6 @@ def drop_breaks_the_condition_of_a_trigger(f):
     spares_stay_while_used(f, TAG_TRIGGER, ("1", "tagged"), "DROP TRIGGER tag ON jobs")
 
 
-@expected_failure
 @case("promise", "SCHEMA-95")
 def index_that_names_a_dropped_type_does_not_restore(f):
     """One depot drops a type that another names in an index's expression. What pg_dump would write for the index must be valid."""
@@ -1262,6 +1261,21 @@ def index_that_names_a_dropped_type_does_not_restore(f):
     f.settle()
     index = north.one("SELECT pg_get_indexdef('by_tag'::regclass)").replace("by_tag", "again")
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
+
+
+@case("promise", "SCHEMA-95")
+def what_an_index_names_stays_as_long_as_the_index(f):
+    """The same for an enum in its predicate, and for a function. A drop that knows of the index asks for CASCADE, and they go with the index."""
+    twice = "CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * n'"
+    north, _ = apart(f, [SPARES[0], twice, "CREATE TABLE jobs (id int)"], ["DROP TYPE sev", "DROP FUNCTION twice"],
+                     ["CREATE INDEX by_id ON jobs (twice(id)) WHERE CASE WHEN id > 0 THEN 'high'::sev END > 'low'"])
+    f.settle()
+    index = north.one("SELECT pg_get_indexdef('by_id'::regclass)").replace("by_id", "again")
+    f.require(not (state := north.state(index)), f"restores: {index} gets {state}")
+    states = [north.state(drop) for drop in ("DROP TYPE sev", "DROP FUNCTION twice")]
+    f.require(states == ["2BP01"] * 2, f"in-use: the drops get {states}")
+    north.rows("DROP INDEX by_id, again")
+    arrives(f, north, "SELECT to_regtype('sev'), to_regproc('twice')", [(None, None)])
 
 
 @case("stuck", "SCHEMA-78")
@@ -1349,7 +1363,7 @@ def default_by_a_quoted_function_repeats_keys(f):
     default_by_a_function_repeats_keys(f, '"NextJob"')
 
 
-def expect_new_keys_after(f, *change):
+def expect_new_keys_after(f, *change, insert="INSERT INTO jobs SELECT FROM generate_series(1, 20)"):
     """A tablet takes keys offline, while `change` has them come from the sequence `numbers`."""
     depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
     tablet.cut()
@@ -1357,10 +1371,9 @@ def expect_new_keys_after(f, *change):
     depot.run(["CREATE SEQUENCE numbers AS int", *change])
     tablet.heal()
     f.settle()
-    f.expect(not (state := tablet.state("INSERT INTO jobs SELECT FROM generate_series(1, 20)")), f"unique-keys: an insert gets {state}")
+    f.expect(not (state := tablet.state(insert)), f"unique-keys: an insert gets {state}")
 
 
-@expected_failure
 @case("stuck", "SCHEMA-93")
 def trigger_with_a_new_sequence_repeats_keys(f):
     """A depot has a trigger fill a key from a new sequence. A tablet must not be given the keys that it took offline."""
@@ -1368,12 +1381,46 @@ def trigger_with_a_new_sequence_repeats_keys(f):
                           "CREATE TRIGGER number BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION number()", "ALTER TABLE jobs ALTER id DROP DEFAULT")
 
 
-@expected_failure
 @case("stuck", "SCHEMA-93")
 def default_by_a_nested_function_repeats_keys(f):
     """The same where the key's default calls a function, which calls the one that counts."""
     expect_new_keys_after(f, "CREATE FUNCTION next_number() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$",
                           "CREATE FUNCTION next_job() RETURNS bigint LANGUAGE sql AS 'SELECT next_number()'", "ALTER TABLE jobs ALTER id SET DEFAULT next_job()")
+
+
+@case("stuck", "SCHEMA-93")
+def trigger_that_is_given_a_new_sequence_repeats_keys(f):
+    """The same where a trigger overrules the old default, from the sequence that its argument names."""
+    expect_new_keys_after(f, "CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN SELECT NEXTVAL(TG_ARGV[0]) INTO NEW.id; RETURN NEW; END$$",
+                          "CREATE TRIGGER number BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION number('public.numbers')")
+
+
+@case("stuck", "SCHEMA-93")
+def function_that_inserts_from_a_new_sequence_repeats_keys(f):
+    """The same where a function makes the rows."""
+    expect_new_keys_after(f, "CREATE FUNCTION add_job() RETURNS void LANGUAGE sql AS $$INSERT INTO public.jobs VALUES (nextval('numbers'))$$",
+                          "ALTER TABLE jobs ALTER id DROP DEFAULT", insert="SELECT add_job() FROM generate_series(1, 20)")
+
+
+@case("stuck", "SCHEMA-93")
+def domain_with_a_new_sequence_repeats_keys(f):
+    """The same where the default is that of the key's domain."""
+    expect_new_keys_after(f, "CREATE DOMAIN number AS int DEFAULT nextval('numbers')", "ALTER TABLE jobs ALTER id DROP DEFAULT, ALTER id TYPE number")
+
+
+@case("held", "SCHEMA-93")
+def trigger_that_numbers_a_log_passes_over_no_keys_of_its_table(f):
+    """A trigger on a table counts for another one. The first table's keys must leave no gaps there."""
+    depot = f.add("founder")
+    depot.rows("CREATE TABLE jobs (id int PRIMARY KEY)")
+    other = f.add("other", [depot])
+    other.run(["CREATE SEQUENCE numbers", "CREATE TABLE log (id int PRIMARY KEY, job int)",
+               "CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN "
+               "IF NEW.id = NEW.id THEN INSERT INTO log VALUES (nextval('numbers'), NEW.id::int); END IF; RETURN NEW; END$$",
+               "CREATE TRIGGER note AFTER INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION note()"])
+    f.settle()
+    depot.rows("INSERT INTO jobs VALUES (1), (2), (3)")
+    f.expect((found := depot.rows("TABLE log ORDER BY id")) == [(1, 1), (2, 2), (3, 3)], f"serial-keys: {found}")
 
 
 @case("stuck", "SCHEMA-15")
@@ -1753,18 +1800,66 @@ def drop_after_two_copies(f, first, second):
     f.expect("7002" in str(listed(depot)), f"kept-or-listed: the rebuilt table lacks the update, and the list has {listed(depot)}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-91")
 def backup_table_replaces_a_migrations_copy(f):
     """Between a copy and the drop, an update arrives, and the table is copied to a backup, which is soon dropped. The update must be listed."""
     drop_after_two_copies(f, "TABLE readings", ["CREATE TABLE spare AS TABLE readings", "DROP TABLE spare"])
 
 
-@expected_failure
 @case("loss", "SCHEMA-91")
 def report_replaces_a_copy_of_some_rows(f):
     """The same where the migration leaves some rows out, and a report then stores a summary."""
     drop_after_two_copies(f, "SELECT * FROM readings WHERE id <= 150", ["CREATE TABLE report AS SELECT min(id), avg(mm) FROM readings"])
+
+
+COPY_WITH_KEY = "CREATE TABLE {0}_new (LIKE {0} INCLUDING ALL); INSERT INTO {0}_new TABLE {0}"
+BACK_UP = "CREATE TABLE {0}_spare AS TABLE {0}"
+
+
+@case("loss", "SCHEMA-91")
+def later_copy_elsewhere_hides_what_the_first_missed(f):
+    """The same where the backup stays, is made by the dropping transaction, or is of a column; where the copy went on by way of a table that is gone;
+    and where the second half of a split looks at the first half's column."""
+    drop, drop_column = "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
+    fill = "ALTER TABLE {{0}} ADD {0} int; UPDATE {{0}} SET {0} = mm".format
+    expect_all_listed(f, [("CREATE TABLE {0}_new AS TABLE {0}", f"{BACK_UP}; COMMIT; {drop}"), (COPY_WITH_KEY, f"{BACK_UP}; {drop}"),
+                          ("CREATE TABLE {0}_new AS SELECT * FROM {0} WHERE id < 150", f"{BACK_UP}; COMMIT; {drop}"),
+                          (fill("depth"), f"{BACK_UP}; {drop_column}"), (fill("depth"), f"{fill('spare')}; COMMIT; {drop_column}"),
+                          (BACK_UP + "; CREATE TABLE {0}_new AS TABLE {0}_spare; DROP TABLE {0}_spare", drop),
+                          (fill("depth"), "CREATE TABLE {0}_new AS SELECT id, depth FROM {0}; " + drop),
+                          ("CREATE TABLE {0}_a AS SELECT id, mm FROM {0}", "SELECT sum(mm) FROM {0}; CREATE TABLE {0}_b AS SELECT id, day FROM {0}; " + drop)])
+
+
+@case("held", "SCHEMA-91")
+def migration_supersedes_an_earlier_backup(f):
+    """An update arrives after a backup or a report, and before the migration's copy. It lives on, and is not listed."""
+    drop, report = "DROP TABLE {0}", "INSERT INTO other SELECT id, mm FROM {0} WHERE id < 150"
+    steps = [(BACK_UP, "CREATE TABLE {0}_new AS TABLE {0}; " + drop), (BACK_UP, f"{COPY_WITH_KEY}; COMMIT; {drop}"), (report, f"{COPY_WITH_KEY}; COMMIT; {drop}"),
+             (BACK_UP + "; DROP TABLE {0}_spare", "CREATE TABLE {0}_new AS TABLE {0}; COMMIT; " + drop),
+             (COPY_WITH_KEY, "TRUNCATE {0}_new; INSERT INTO {0}_new TABLE {0}; COMMIT; " + drop),
+             (BACK_UP, "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm; COMMIT; ALTER TABLE {0} DROP mm")]
+    f.expect(not (wrong := listed_after(f, [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)])), f"listed-unless-seen: after {wrong}")
+
+
+@case("loss", "SCHEMA-1")
+def drop_forgets_a_batch_of_another_session(f):
+    """Each batch of a copy has a session of its own. An update that arrives between two must be listed."""
+    depot, tablet = f.pair("CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 400) i", "CREATE TABLE rebuilt (id int, mm int)")
+    depot.rows("INSERT INTO rebuilt SELECT * FROM readings WHERE id <= 200")
+    tablet.rows("UPDATE readings SET mm = 7002 WHERE id = 1")
+    f.sync()
+    depot.rows("INSERT INTO rebuilt SELECT * FROM readings WHERE id > 200")
+    depot.rows("DROP TABLE readings")
+    expect_kept(f, depot, ["7002"], "rebuilt")
+
+
+@case("loss", "SCHEMA-1")
+def removal_erases_what_a_clients_copy_to_an_older_table_missed(f):
+    """One transaction reads a table, and writes as many rows to another. Or small batches do. Every kind of removal lists what they missed."""
+    by_client = "BEGIN; TABLE {0}; INSERT INTO other SELECT generate_series(1, 200), 10; COMMIT"
+    in_batches = "; COMMIT; ".join(f"INSERT INTO other SELECT id, mm FROM {{0}} WHERE id % 4 = {batch}" for batch in range(4))
+    removals = ["DROP TABLE {}", "ALTER TABLE {} DROP mm", "TRUNCATE {}", "DELETE FROM {}"]
+    expect_all_listed(f, [*itertools.product([by_client, in_batches], removals)])
 
 
 @case("wrong", "SCHEMA-60")
@@ -1865,7 +1960,6 @@ def drop_destroys_what_another_depots_copy_missed(f):
         expect_late_update_kept(f, north, tablet, admin)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_a_copy_in_small_batches_missed(f):
     """A session copies a table three rows at a time, which looks like look-ups, and drops it. An update arrives before the drop."""
@@ -1876,7 +1970,6 @@ def drop_destroys_what_a_copy_in_small_batches_missed(f):
         expect_late_update_kept(f, depot, tablet, admin)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_a_function_or_a_using_missed(f):
     """A function copies a table row by row to an older one, or a USING copies a column to another. An update arrives before the drop."""
@@ -1884,11 +1977,44 @@ def drop_destroys_what_a_function_or_a_using_missed(f):
     expect_all_listed(f, [(function + "; SELECT copy_{0}()", "DROP TABLE {}"), ("ALTER TABLE {} ALTER day TYPE bigint USING mm", "ALTER TABLE {} DROP mm")])
 
 
-@expected_failure
 @case("loss", "SCHEMA-28")
 def delete_destroys_what_an_export_missed(f):
     """One transaction reads a table with no lock, for a file, and deletes its rows. What a tablet delivers in between must be kept or listed."""
     expect_kept(f, merged_during(f, ["BEGIN", "TABLE readings"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
+
+
+@case("loss", "SCHEMA-28")
+def delete_destroys_what_any_kind_of_export_missed(f):
+    """The same for COPY, a cursor and a function, and for FOR UPDATE, which cannot lock a row that is yet to come. A second export misses nothing."""
+    exports = ["COPY {} TO STDOUT", "DECLARE c CURSOR FOR TABLE {}; FETCH ALL c; CLOSE c", "SELECT json_agg(r) FROM {} r", "SELECT * FROM {} FOR UPDATE",
+               "DO $$ BEGIN RAISE NOTICE '%', (SELECT mm FROM {}); END $$"]
+    again = ["TABLE {}", "LOCK {0}; TABLE {0}", "COPY {} TO STDOUT"]
+    steps = [(export, "SELECT 1") for export in exports] + [("TABLE {}", export) for export in again]
+    tables = [f"readings{n}" for n in range(len(steps))]
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} AS SELECT 1 AS id, 10 AS mm" for table in tables])
+
+    def run(conn, sql):
+        if not sql.startswith("COPY"):
+            return conn.execute(sql)
+        with conn.cursor().copy(sql) as copy:
+            return [*copy]
+    for table, (before, after) in zip(tables, steps):
+        with connect(depot.port) as conn:
+            conn.execute("BEGIN")
+            run(conn, before.format(table))
+            tablet.rows(f"INSERT INTO {table} VALUES (2, 7001); UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            run(conn, after.format(table))
+            conn.execute(f"DELETE FROM {table}; COMMIT")
+    counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
+    f.expect(counts == dict.fromkeys(tables[:len(exports)], 2), f"listed-unless-seen: {counts}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-28")
+def delete_destroys_what_an_earlier_transactions_export_missed(f):
+    """The same where the export and the DELETE are two transactions."""
+    expect_kept(f, merged_during(f, ["TABLE readings", "BEGIN"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
 
 
 @expected_failure
@@ -2255,18 +2381,35 @@ def expect_replacement_stays(f, definition, query):
     f.expect(found == [20, 20], f"stays-replaced: the depots give {found}, and list {listed(nodes[0])}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-92")
 def second_create_function_undoes_a_replacement(f):
     """One depot creates a function and replaces it. Another runs only the first step, later. The replacement must stand."""
     expect_replacement_stays(f, "FUNCTION speed_limit() RETURNS int LANGUAGE sql AS 'SELECT {}'", "SELECT speed_limit()")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-92")
 def second_create_view_undoes_a_replacement(f):
     """The same for a view."""
     expect_replacement_stays(f, "VIEW speed_limit AS SELECT {} AS mph", "TABLE speed_limit")
+
+
+@case("wrong", "SCHEMA-92")
+def second_creation_undoes_no_change_of_code(f):
+    """The same where the first step says OR REPLACE too, for a trigger that was replaced or disabled, and for a view's options. Later changes still count."""
+    def add(name, n):
+        return f"CREATE OR REPLACE TRIGGER {name} BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION add({n})"
+    first = ["CREATE OR REPLACE FUNCTION add() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'", add("replaced", 1), add("disabled", 100),
+             "CREATE OR REPLACE VIEW small AS SELECT * FROM jobs WHERE n < 0"]
+    changes = [first[0].replace("RETURN NULL", "NEW.n = NEW.n + TG_ARGV[0]::int; RETURN NEW"), add("replaced", 2), "ALTER TABLE jobs DISABLE TRIGGER disabled",
+               f"{first[3]} WITH CHECK OPTION"]
+    nodes = apart(f, ["CREATE TABLE jobs (n int)"], first + changes, first)
+    f.settle()
+    for node in nodes:
+        got = [answer(node, "INSERT INTO jobs VALUES (0) RETURNING n"), node.state("INSERT INTO small VALUES (0)")]
+        f.expect(got == [[("2",)], "44000"], f"stays-replaced: {node.name} gives {got}")
+    nodes[1].rows(add("replaced", 1))
+    f.settle()
+    f.expect((got := answer(nodes[0], "INSERT INTO jobs VALUES (0) RETURNING n")) == [("1",)], f"replaces: {got}")
 
 
 @case("wrong", "SCHEMA-6")

@@ -219,6 +219,70 @@ def grant_is_held_back_with_its_batch(f):
     comes_to(f, "converges", depot, "SELECT id FROM defects ORDER BY id", [("1",), ("2",)])
 
 
+def take_a_region_from_the_hub(f):
+    """A tablet of regions 1 and 2 is behind a regional depot that has lost region 1."""
+    depot = founder(f, *DEFECTS, NOTES, TWO_DEFECTS)
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1, 2))
+    f.settle()
+    depot.rows("SELECT siding.set_scopes('hub', ARRAY['2'])")
+    comes_to(f, "set-up", hub, "SELECT id FROM defects", [("2",)])
+    f.settle()
+    return depot, hub, tablet
+
+
+def give_a_hidden_region_back(f, scopes, grant):
+    """A regional depot that is cut off hears from a mate that it has lost region 1, and hides it. It takes half of its tablet's transaction."""
+    depot = founder(f, *DEFECTS, NOTES, "INSERT INTO defects VALUES (1, 1, 'a'), (2, 2, 'a'), (3, 3, 'a')")
+    hub = listening(f, "hub", [depot], scopes)
+    tablet = behind(f, "tablet", depot, hub, (1,))
+    f.add("mate", [depot, hub], (2,))
+    f.settle()
+    leave(hub, depot)
+    depot.rows("SELECT siding.set_scopes('hub', ARRAY['2'])")
+    for node in (hub, tablet):
+        comes_to(f, "set-up", node, "SELECT scopes FROM siding.nodes WHERE name = 'hub'", [("{2}",)])
+    tablet.rows("UPDATE defects SET note = 'mended' WHERE id = 1; INSERT INTO notes VALUES (1, 'see defect 1')")
+    comes_to(f, "set-up", hub, "SELECT count(*) FROM notes", [("1",)])
+    depot.rows(grant)
+    hub.heal()
+    for node in (depot, hub):
+        if not comes_to(f, "converges", node, "SELECT note FROM defects WHERE id = 1 UNION ALL SELECT note FROM notes", [("mended",), ("see defect 1",)]):
+            break
+    f.sync()
+
+
+@case("stuck", "SYNC-113")
+def hidden_region_that_is_given_back_is_never_fetched(f):
+    """The regional depot is given the region back. It cannot hand it over without the tablet's rows there, and did not fetch them."""
+    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_scopes('hub', ARRAY['1', '2'])")
+
+
+@case("stuck", "SYNC-113")
+def hidden_region_that_is_given_back_alone_is_never_fetched(f):
+    """The same if that is its only region."""
+    give_a_hidden_region_back(f, (1,), "SELECT siding.set_scopes('hub', ARRAY['1'])")
+
+
+@case("stuck", "SYNC-113")
+def hidden_region_that_is_given_back_with_all_is_never_fetched(f):
+    """The same if it is to hold everything."""
+    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_all_scopes('hub')")
+
+
+@case("stuck", "SYNC-112")
+def hubs_grant_is_held_back_on_its_tablet(f):
+    """A regional depot is given the scope that its tablet needs. The tablet holds back the batch that says so."""
+    depot, hub, tablet = take_a_region_from_the_hub(f)
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    depot.rows("INSERT INTO defects VALUES (3, 1, 'new'); INSERT INTO notes VALUES (1, 'see defect 3')")
+    comes_to(f, "set-up", hub, "SELECT note FROM defects UNION ALL SELECT note FROM notes", [("mended",), ("see defect 3",)])
+    depot.rows("SELECT siding.set_scopes('hub', ARRAY['1', '2'])")
+    for node in (depot, hub, tablet):
+        if not comes_to(f, "converges", node, "SELECT note FROM defects ORDER BY id", [("mended",), ("mended",), ("new",)]):
+            break
+
+
 @case("stuck", "SYNC-5")
 def scope_that_nobody_takes_stops_downloads(f):
     """A region is taken from a regional depot and from its tablet, which is offline. The tablet never gets another row of the region that it keeps."""
@@ -551,7 +615,6 @@ def two_moved_rows_bring_half_a_transaction(f):
     comes_to(f, "converges", reader, query, [("1", "closed"), ("2", "closed")])
 
 
-@expected_failure
 @case("stuck", "SYNC-18")
 def lost_old_half_of_a_move_holds_tablet(f):
     """A depot hands a defect from region 2 to region 1, and is restored before a node of region 2 has heard. The tablet has all that the client wrote."""
@@ -640,7 +703,6 @@ def respelled_key_overtakes_its_delete(f):
     f.expect(not until(lambda: listed(depot), 60, 0.5), f"no-false-conflict: {listed(depot)}")
 
 
-@expected_failure
 @case("stuck", "SYNC-15")
 def rows_beyond_the_staging_limit_never_arrive(f):
     """A tablet returns with more rows than its depot's --staging-mb, in small commits. Its work must be delivered."""
