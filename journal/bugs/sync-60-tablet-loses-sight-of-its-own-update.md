@@ -14,7 +14,8 @@ has handed it over and given the scope up. The tablet can then do one of three t
 - Hide the row, or hold the batch back. It then differs from its depot for longer than the 60 s that are promised, and for good if the first depot is lost.
 - Still have its update, and give it to this depot too. The depot may not show that without what it rests on, so the tablet would keep all of region 1 until each of 40 depots had it. A scope could then not be taken from a tablet while any depot is away.
 
-The first is the least harm. The same goes for a scope that is given back to the tablet by a depot that is behind.
+The first is the least harm. A scope that is given back [does wait](prom-77-scope-comes-back-without-own-write.md), since its heads say whether the tablet's writes are there. That does not carry over:
+the tablet is sent no heads of the old scope, and any of 40 depots can move the row at any later time, so every batch of every peer would have to prove that its makers had the update.
 [SYNC-19](sync-19-writer-that-knows-of-no-move.md) is the like for another node's write.
 
 **Test.** The case `tablet_that_changes_region_loses_sight_of_its_own_update`.

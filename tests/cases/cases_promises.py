@@ -686,7 +686,6 @@ def cascade_fails_on_a_child_that_comes_back(f):
     f.expect('"id": 2' in str(listed(tablet)), f"listed: the tablet lists {listed(tablet)}")
 
 
-@expected_failure
 @case("wrong", "PROM-77")
 def scope_comes_back_without_the_tablets_own_write(f):
     """D12: a tablet hands a scope over to one depot, and is given it back by another that lacks its last write. It must not show the older value."""
@@ -703,8 +702,10 @@ def scope_comes_back_without_the_tablets_own_write(f):
     tablet.links["first"].cut(), tablet.links["second"].heal()
     f.require(until(lambda: second.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'") == ["2"], 60), "set-up: the second depot has not heard")
     second.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
-    until(counter, 60)
+    until(lambda: counter() or tablet.one("SELECT count(*) FROM siding.peers WHERE held_back"), 60)
     f.expect(counter() != [("0",)], "own-write: the tablet had set the counter to 1, and reads 0")
+    second.heal()
+    f.expect(until(counter, 120) == [("1",)], f"comes-back: the tablet reads {counter()}")
 
 
 @expected_failure

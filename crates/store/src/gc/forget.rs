@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use crate::bytes::Reader;
 use crate::gc::live_set::Sieve;
 use crate::rocks::keys::{self, Sink};
 use crate::store::{Size, Terms};
@@ -17,6 +18,13 @@ use crate::{
 fn dropped_head_key(writer: WriterId, scope: ScopeId) -> Vec<u8> {
     [&dropped_heads_prefix(writer)[..], &scope.0.to_be_bytes()].concat()
 }
+
+/// The local key under which a client's last position in that lane does.
+fn own_write_key(scope: ScopeId, writer: WriterId) -> Vec<u8> {
+    [OWN_WRITES, &scope.0.to_be_bytes(), &writer.0.to_be_bytes()].concat()
+}
+
+const OWN_WRITES: &[u8] = b"store/handed over/";
 
 fn dropped_heads_prefix(writer: WriterId) -> Vec<u8> {
     [&b"store/dropped/"[..], &writer.0.to_be_bytes()].concat()
@@ -85,6 +93,26 @@ impl Snapshot {
             });
         }
         Ok(heads)
+    }
+
+    /// How far this node's clients had written in the scopes that it has given up, when it last did so.
+    pub fn handed_over_writes(&self) -> Result<Vec<Dependency>> {
+        let mut writes = Vec::new();
+        let mut cursor = self.locals(OWN_WRITES);
+        while let Some((key, value)) = cursor.advance()? {
+            let mut lane = Reader(key.last_chunk::<16>().map_or(&[], |lane| &lane[..]));
+            let (Some(scope), Some(writer), Some(position)) =
+                (lane.u64(), lane.u64(), Reader(value).u64())
+            else {
+                return Err(Error::damaged("the head of a scope that was given up"));
+            };
+            writes.push(Dependency {
+                scope: ScopeId(scope),
+                writer: WriterId(writer),
+                position,
+            });
+        }
+        Ok(writes)
     }
 }
 
@@ -169,6 +197,12 @@ impl Store {
                     if head.origin.node == self.node() {
                         let key = keys::prefixed(keys::LOCAL, &dropped_head_key(writer, scope));
                         out.sink.put(&key, &head.position.to_be_bytes());
+                        // Only a transaction gives a head a time.
+                        let written = head.position.saturating_sub(head.tail);
+                        if head.latest > 0 && written > 0 {
+                            let key = keys::prefixed(keys::LOCAL, &own_write_key(scope, writer));
+                            out.sink.put(&key, &written.to_be_bytes());
+                        }
                     }
                 }
             }

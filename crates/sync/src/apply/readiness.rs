@@ -341,7 +341,8 @@ impl<'a> Judge<'a> {
     }
 
     /// What is applied was judged without the scopes that the node would gain. These are its
-    /// dependencies there that `group` does not meet.
+    /// dependencies there that `group` does not meet. A scope that comes back must also have the
+    /// node's own earlier writes, or its clients would overwrite those unseen.
     fn unmet_by_gaining(&self, group: &[&Transfer], scopes: &ScopeSet) -> Result<Vec<Dependency>> {
         let (snapshot, held) = (&self.view.snapshot, self.held_scopes());
         let mut unmet = Vec::new();
@@ -349,6 +350,12 @@ impl<'a> Judge<'a> {
             return Ok(unmet);
         }
         let mut join = Join::new(self, group);
+        for write in snapshot.handed_over_writes()? {
+            let is_new = scopes.contains(write.scope) && !held.contains(write.scope);
+            if is_new && !join.meets(&write)? {
+                unmet.push(write);
+            }
+        }
         for scope in snapshot.scopes()? {
             if snapshot.hidden_scopes().contains(&scope) {
                 continue;

@@ -365,3 +365,41 @@ fn a_question_is_not_answered_while_a_scope_that_was_given_back_is_hidden() {
         assert_eq!(fleet.rows(tablet), 3);
     }
 }
+
+/// The tablet hands scope a over to the first depot, and the second gives it back.
+#[test]
+fn a_scope_comes_back_with_the_tablets_own_writes_or_by_a_release() {
+    let (first, second, tablet) = (0, 1, 2);
+    for is_lost in [false, true] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "ab"]);
+        fleet.insert(second, "a", 1);
+        fleet.sync(tablet, second);
+        fleet.insert(tablet, "a", 1);
+        fleet.set_scopes(tablet, "b");
+        fleet.inform(tablet);
+        fleet.sync(tablet, first);
+        assert_eq!(fleet.rows(tablet), 0);
+
+        fleet.set_scopes(tablet, "ab");
+        fleet.inform(tablet);
+        fleet.insert(second, "b", 1);
+        fleet.connect(tablet, second);
+        for _ in 0..5 {
+            fleet.settle();
+            fleet.pass(Duration::from_secs(1));
+        }
+        assert_eq!(fleet.rows(tablet), 1, "only the other scope goes on");
+
+        if is_lost {
+            let awaited = fleet.nodes[&second].replica.releasable(&fleet.id(second));
+            release(fleet.store(second), &awaited);
+        } else {
+            fleet.sync(first, second);
+        }
+        for _ in 0..5 {
+            fleet.settle();
+            fleet.pass(Duration::from_secs(1));
+        }
+        assert_eq!(fleet.rows(tablet), if is_lost { 2 } else { 3 });
+    }
+}
