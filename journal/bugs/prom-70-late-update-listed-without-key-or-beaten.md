@@ -9,6 +9,7 @@ fault run excuses them from such nodes (`may_lose_key` and `may_miss_collection`
 **The beaten update cannot be told apart** without keeping something of every deleted row. A depot that updated the same column before the delete, and one that updated another, hold the
 same heads and no row afterwards. In the second history the late update must be listed. Listing is the safe side.
 
-**The key** is lost for good only if the late node's folder is. A node that hands a scope over could announce it first. No fix has been tried.
+**The key is mended.** A node that hands a scope over sends its old rows again wherever the depot's differ, and the depot used to drop those as collected. If it has late writes of such a row and no word of its key,
+it now first announces the key from them (`epitaph_from_old_cells` in `store/src/gc/live_set.rs`). The key is still lost if the late node's folder is lost between its batch and that step, since nobody has it then.
 
-**Tests.** `beaten_update_of_a_collected_row_is_listed` and `update_of_a_collected_row_is_listed_without_its_key` are expected to fail.
+**Tests.** `update_of_a_collected_row_is_listed_without_its_key`. `beaten_update_of_a_collected_row_is_listed` is expected to fail.

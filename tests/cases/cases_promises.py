@@ -886,7 +886,6 @@ def beaten_update_of_a_collected_row_is_listed(f):
     f.expect(not until(entries, 5), f"not-listed: {entries()}")
 
 
-@expected_failure
 @case("wrong", "PROM-70")
 def update_of_a_collected_row_is_listed_without_its_key(f):
     """D16: the tablet comes back with another scope. It still has the row, so its entry could say which defect was cracked."""
