@@ -1,4 +1,4 @@
-# SYNC-63: a child that changed its parent before the scope rule stays with the old one (open)
+# SYNC-63: a child that changed its parent before the scope rule stays with the old one
 
 **How it showed.** An offline tablet gave a note to a defect of region 1, while a depot gave both tables their scopes. The note stayed in its old defect's region. Its crew
 did not see it, and the depot listed it as `foreign_key` although its parent was there. Nothing is lost, and `siding.dismiss` moves it. Random migrations on five nodes found it.
@@ -12,4 +12,12 @@ That passed the case, and brought two bugs:
 - If the parent that the tablet meant has been deleted, a stolen tablet can give its key to a row of its own, and is sent the child. The late key is in the global scope for all to read.
   Nothing signed tells the real parent from that one. This was only read in the code, and is worse than a listed row.
 
-**Test.** The case `child_that_changed_parent_before_the_rule_stays_with_the_old_one`.
+**Fix.** The tablet says which *row* it meant. A key with an action already came with a cell that names its parent (`tables/src/transaction/twins.rs`), and now any update of a foreign key does.
+Upkeep moves a child to the row that was named together with its winning key, and to no other, so a row that has only taken the key gets nothing. The move has a version just above the location
+that it replaces, so a client's concurrent change of parent beats it.
+
+If the tablet's transaction also inserted the parent, into a table that had scopes already, the cell has the parent's id from before its scope was settled. That child is still listed, as it is if several rows had the key.
+
+**Tests.** The cases `child_that_changed_parent_before_the_rule_stays_with_the_old_one`, `child_that_was_given_a_late_parent_before_the_rule_stays_with_the_old_one` and `control_child_of_a_late_key_does_not_follow_an_impostor`.
+
+**Cost.** On a node with peers, an update of a foreign key with no action writes 20 bytes more, and looks its parent up once more.

@@ -968,15 +968,41 @@ def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
     comes_to(f, "merged", second, "SELECT * FROM defects ORDER BY id", [("2", "2", "done"), ("3", "2", "seen")], 60)
 
 
-@expected_failure
 @case("wrong", "SYNC-63")
 def child_that_changed_parent_before_the_rule_stays_with_the_old_one(f):
     """An offline tablet gives a note to another defect, while the depot gives both tables their scopes. The note must go where its defect is."""
-    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects ON DELETE CASCADE)", "INSERT INTO notes VALUES (1, 2)")
+    change_parent_before_the_rule(f, "ON DELETE CASCADE", "UPDATE notes SET defect = 1", "1")
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_late_parent_before_the_rule_stays_with_the_old_one(f):
+    """The same for a foreign key with no action, and a defect that the tablet inserts too."""
+    change_parent_before_the_rule(f, "", "INSERT INTO defects VALUES (3, 1, 'open'); UPDATE notes SET defect = 3", "3")
+
+
+@case("held")
+def control_child_of_a_late_key_does_not_follow_an_impostor(f):
+    """SYNC-63: the defect that the tablet meant has been deleted, and a tablet of region 3 has given its key to another."""
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
     leave(tablet, depot)
     tablet.rows("UPDATE notes SET defect = 1")
+    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')", "DELETE FROM defects WHERE id = 1"])
+    thief = f.add("thief", [depot], (3,))
+    f.require(until(lambda: answer(thief, "TABLE notes") == [], 60), "set-up: the thief has no schema")
+    thief.rows("INSERT INTO defects VALUES (1, 3, 'mine')")
+    f.require(until(lambda: depot.rows("SELECT 1 FROM defects WHERE region = 3"), 60), "set-up: the impostor did not arrive")
+    tablet.heal()
+    f.sync()
+    f.expect(until(lambda: "foreign_key" in str(listed(depot)), 60), f"listed: the depot lists {listed(depot)}")
+    f.expect(not until(lambda: thief.rows("TABLE notes"), 3), "kept: the thief has the note")
+
+
+def change_parent_before_the_rule(f, action, statement, defect):
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, f"CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects {action})", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows(statement)
     depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')"])
     tablet.heal()
     f.sync()
-    comes_to(f, "follows", tablet, "TABLE notes", [("1", "1")], 20)
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", defect)], 20)
     f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")

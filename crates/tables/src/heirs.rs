@@ -149,6 +149,13 @@ impl Snapshot {
             return Ok(Succession::Heir(self.choose_parent(link, &parents)?));
         }
 
+        // Its key was changed on a node that did not know the rule yet, and so wrote no location.
+        if let Some(named) = link.parent_named_with_key(&document)?
+            && parents.contains(&named)
+        {
+            return Ok(Succession::Heir(Parent::Row(named)));
+        }
+
         if let [only] = parents[..]
             && self.has_given_key(link, only)?
         {

@@ -140,6 +140,36 @@ impl WriteSet {
         location: Location,
         values: impl IntoIterator<Item = (ColumnId, V)>,
     ) -> Result<()> {
+        let cells = self.cells_of_update(key, seen, location, values)?;
+        self.add(key, Document::from_cells(cells))
+    }
+
+    /// Moves a row on no client's word. The move beats the location in `seen` and no other, so a client's that races it wins.
+    pub fn correct_location(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        location: Location,
+    ) -> Result<()> {
+        let Some(replaced) = seen.location_cell() else {
+            return Ok(());
+        };
+        let mut cells = self.cells_of_update::<&[u8]>(key, seen, location, [])?;
+        for cell in &mut cells {
+            if cell.column == ColumnId::RELOCATION {
+                cell.version = replaced.version.converted();
+            }
+        }
+        self.add(key, Document::from_cells(cells))
+    }
+
+    fn cells_of_update<V: AsRef<[u8]>>(
+        &mut self,
+        key: RowKey,
+        seen: &Document,
+        location: Location,
+        values: impl IntoIterator<Item = (ColumnId, V)>,
+    ) -> Result<Vec<Cell>> {
         self.delete_if_collected(key, seen)?;
         let (values, previous) = (values.into_iter(), seen.location());
         let mut cells = Vec::with_capacity(values.size_hint().0 + 1);
@@ -187,7 +217,7 @@ impl WriteSet {
                 self.moved.push(key);
             }
         }
-        self.add(key, Document::from_cells(cells))
+        Ok(cells)
     }
 
     /// Deletes the row that the transaction saw as `seen`. The values of `keep` stay, so that a late update can be listed

@@ -65,6 +65,13 @@ fn was_located_by_its_key(link: &Link, child: &Document) -> bool {
     columns.map(|it| written_at(it.storage.cell)).max() <= Some(located_at)
 }
 
+/// Whether a child leaves its parent for `location` because a node that did not know the scope rule has changed its key.
+fn follows_late_key(link: &Link, child: &Document, location: Location) -> Result<bool> {
+    let has_parent = child.location().is_some_and(|it| it.parent.is_some());
+    let named = link.parent_named_with_key(child)?;
+    Ok(has_parent && named.is_some_and(|row| location.parent == Some(link.parent.key(row))))
+}
+
 pub(super) struct Upkeep<'a> {
     pub snapshot: &'a Snapshot,
 }
@@ -86,8 +93,16 @@ impl Upkeep<'_> {
             // If a move races with this and loses, the row is noted again.
             draft.keep_notes();
             let scope_key = table.scope_key.as_ref();
+            let link = scope_key.and_then(|it| self.snapshot.catalog().link(it));
+            if let Some(link) = &link
+                && follows_late_key(link, &document, location)?
+            {
+                return draft
+                    .correct_location(key, &document, location)
+                    .map_err(from_store);
+            }
             let mut former_parent = None;
-            if let Some(link) = scope_key.and_then(|it| self.snapshot.catalog().link(it))
+            if let Some(link) = link
                 && was_located_by_its_key(&link, &document)
             {
                 former_parent = self.snapshot.note_of_former_parent(&link, key.row)?;

@@ -15,6 +15,9 @@
 //! And a depot that adds a foreign key gives it to the children that are there, if tablets may lack their parents.
 //! Its upkeep does so for those that come later, from nodes that did not know the key.
 //!
+//! An update of a key with no action writes the cell too. It counts only if a scope rule through that key is on its way,
+//! and then says where the child belongs.
+//!
 //! Where nothing names the parent, times and authors may. If they leave it in doubt, a delete spares the
 //! child, which is then listed as an orphan.
 
@@ -116,7 +119,20 @@ impl Link<'_> {
         Ok(note.filter(|row| ![IN_DOUBT, YET_TO_COME].contains(row)))
     }
 
-    /// The same, or [`IN_DOUBT`] or [`YET_TO_COME`].
+    /// The row that the writer of the child's key named with it. It does so if it knows of no scope rule through the key.
+    pub(crate) fn parent_named_with_key(&self, child: &Document) -> Result<Option<RowId>> {
+        let Some(note) = child.cell(self.parent_cell()).filter(|it| !it.erased) else {
+            return Ok(None);
+        };
+        let columns = self.key.columns.iter().map(|it| &self.child.columns[*it]);
+        let mut key_cells = columns.filter_map(|it| child.cell(it.storage.cell));
+        if !key_cells.any(|it| it.version.transaction() == note.version.transaction()) {
+            return Ok(None);
+        }
+        self.noted_parent(child)
+    }
+
+    /// The same as [`Self::noted_parent`], or [`IN_DOUBT`] or [`YET_TO_COME`].
     fn note_in(&self, child: &impl CellSource) -> Result<Option<RowId>> {
         let bytes = child.cell_value(self.parent_cell())?.unwrap_or_default();
         match bytes.split_first_chunk() {
@@ -141,7 +157,7 @@ impl Snapshot {
         let Some(version) = self.version(link.child, child)? else {
             return Ok(None);
         };
-        let noted = link.noted_parent(&version)?;
+        let noted = link.noted_parent(&version)?.filter(|_| link.has_action());
         if noted.is_some() || !link.decides_scope() {
             return Ok(noted);
         }
@@ -413,7 +429,7 @@ impl Transaction {
         };
         let (mut changes, mut key) = (Vec::new(), Vec::new());
         for link in table.constraints.iter().filter_map(|it| catalog.link(it)) {
-            if !link.has_action()
+            if (!link.has_action() && change.old.is_none())
                 || table.is_temporary()
                 || !link.child.extends(table)
                 || !change.touches(&link.key.columns)
