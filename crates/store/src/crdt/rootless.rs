@@ -23,9 +23,15 @@ enum Word {
 
 /// `scope` is that of the insert.
 fn mark(scope: ScopeId, word: Word, digests: CellValue) -> Cell {
+    // Of two nodes that had the row, the one that knows more writes wins. See `join_epitaphs`.
+    let rank = if word == Word::Known {
+        digests.len()
+    } else {
+        0
+    };
     let version = Version {
         time: HybridTimestamp::at(word as u64),
-        author: WriterId::MIN,
+        author: WriterId(rank as u64),
     };
     let (column, erased) = (ColumnId::ROOTLESS, word == Word::TakenBack);
     Cell {
@@ -52,10 +58,45 @@ pub(crate) fn epitaph(gone: &Document, late: &Document, key_columns: &[ColumnId]
         place: Dot::PENDING,
         ..cell.clone()
     });
-    Document::from_cells(
-        key.chain([mark(root.scope, Word::Known, gone.digests())])
-            .collect(),
-    )
+    let mut cells = Vec::from_iter(key);
+    let said_before = known_digests(late).unwrap_or_default();
+    cells.push(mark(
+        root.scope,
+        Word::Known,
+        union(&gone.digests(), said_before),
+    ));
+    // A move's copy of a write is not overwritten if what overwrites it comes in one step with the live set.
+    for copy in late.columns().filter(|cell| !cell.erased) {
+        let is_beaten = |winner: &Cell| winner.version > copy.version;
+        if !key_columns.contains(&copy.column) && gone.cell(copy.column).is_some_and(is_beaten) {
+            cells.push(copy.erasure(copy.scope, &[]));
+        }
+    }
+    Document::from_cells(cells)
+}
+
+/// Nodes may have had the row at different times. If `change` and `stored` each have the word of one, this is a mark that
+/// says all that both do, unless one of them does already.
+pub(crate) fn join_epitaphs(stored: &Document, change: &Document) -> Option<Cell> {
+    let (theirs, ours) = (known_digests(change)?, known_digests(stored)?);
+    let both = union(ours, theirs);
+    let scope = change.cell(ColumnId::ROOTLESS)?.scope;
+    (both.len() > ours.len().max(theirs.len())).then(|| mark(scope, Word::Known, both))
+}
+
+fn known_digests(document: &Document) -> Option<&[u8]> {
+    let digests = document.value(ColumnId::ROOTLESS)?;
+    has_epitaph(document).then_some(digests)
+}
+
+fn union(digests: &[u8], others: &[u8]) -> CellValue {
+    /// More than a row has columns, so that only forged marks come to it.
+    const DIGESTS_MAX: usize = 1 << 14;
+    let mut all = [digests.as_chunks::<4>().0, others.as_chunks().0].concat();
+    all.sort_unstable();
+    all.dedup();
+    all.truncate(DIGESTS_MAX);
+    CellValue::from_slice(all.as_flattened())
 }
 
 /// Whether a node that had the row has said that it was collected, and nobody has taken that back.
