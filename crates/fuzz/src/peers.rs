@@ -36,6 +36,7 @@ pub const GREETINGS: Target = Target {
             run,
             joining: true,
             may_go_back: true,
+            is_dismissed: false,
             strict: true,
             clock: 3,
             your_last_run: Some(run),

@@ -43,6 +43,8 @@ pub struct Hello {
     pub joining: bool,
     /// Whether the sender is mending, and may yet go back to its damaged database and forget what it is sent.
     pub may_go_back: bool,
+    /// Whether the sender has been told that it is no longer a member. The receiver may not have heard.
+    pub is_dismissed: bool,
     /// Whether the sender is a strict node. If it dialled, its commits count on the receiver's disk.
     pub strict: bool,
     /// Microseconds since 1970.
@@ -94,6 +96,8 @@ pub enum Notice {
     /// The enquiry with this id stands no longer.
     Withdrawal(u64),
     Statement(Statement),
+    /// What [`Hello::is_dismissed`] is now.
+    Dismissed(bool),
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

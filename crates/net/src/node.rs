@@ -145,7 +145,7 @@ impl Node {
                 for_store.collection.notify_one();
             }
         });
-        let authority = Arc::new(Authority::new(store.clone()));
+        let authority = Arc::new(Authority::load(store.clone())?);
         let sync_config = siding_sync::Config {
             staging_bytes_per_peer: config.staging_bytes_per_peer,
             daily_bytes_per_scope: config.daily_bytes_per_scope,

@@ -10,6 +10,8 @@ use siding_store::{
 };
 use siding_sync::Rights;
 
+use crate::local;
+
 /// Knows the members that this node deals with, as the newest snapshot has them.
 pub(crate) struct Authority {
     store: Arc<Store>,
@@ -17,6 +19,8 @@ pub(crate) struct Authority {
     credentials: Mutex<HashMap<NodeId, Credential>>,
     /// The peers that were mending at their last hello, and have not said since that they are done.
     mending: Mutex<HashSet<NodeId>>,
+    /// The depots that last said of themselves that they are shut out. The roster may not have heard.
+    dismissed: Mutex<BTreeSet<NodeId>>,
     /// Who is known to answer at the configured addresses.
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
@@ -36,8 +40,10 @@ struct Cache {
 }
 
 impl Authority {
-    pub fn new(store: Arc<Store>) -> Self {
-        Self {
+    pub fn load(store: Arc<Store>) -> crate::Result<Self> {
+        let dismissed = local::read(&store, local::DISMISSED_PEERS)?.unwrap_or_default();
+        Ok(Self {
+            dismissed: Mutex::new(dismissed),
             store,
             credentials: Mutex::default(),
             mending: Mutex::default(),
@@ -45,7 +51,7 @@ impl Authority {
             foreseen: Mutex::default(),
             foreseen_grants: Mutex::default(),
             cache: Mutex::default(),
-        }
+        })
     }
 
     pub fn introduce(&self, node: NodeId, credential: Credential) {
@@ -60,6 +66,27 @@ impl Authority {
         } else {
             self.mending.lock().remove(&peer)
         }
+    }
+
+    /// Tells whether that is news.
+    pub fn set_dismissed(&self, peer: NodeId, is_dismissed: bool) -> crate::Result<bool> {
+        let mut dismissed = self.dismissed.lock();
+        let is_news = if is_dismissed {
+            dismissed.insert(peer)
+        } else {
+            dismissed.remove(&peer)
+        };
+        let all = dismissed.clone();
+        drop(dismissed);
+        if is_news {
+            local::write_if_possible(&self.store, local::DISMISSED_PEERS, &all)?;
+        }
+        Ok(is_news)
+    }
+
+    /// Whether `peer` last said of itself that it is shut out.
+    pub fn is_dismissed(&self, peer: &NodeId) -> bool {
+        self.dismissed.lock().contains(peer)
     }
 
     /// Tells whether that is news.
@@ -185,6 +212,9 @@ impl siding_sync::Authority for Authority {
                 .is_some_and(|rights| rights.read == ScopeSet::Everything)
         };
         let dialled = self.dialled.lock().clone();
+        if self.is_dismissed(peer) {
+            return false;
+        }
         if is_depot(peer) {
             return true;
         }
@@ -294,6 +324,9 @@ impl siding_sync::Authority for Authority {
     }
 
     fn has_left(&self, node: &NodeId) -> bool {
+        if self.is_dismissed(node) {
+            return true;
+        }
         if self.is_standing(node) {
             return false;
         }

@@ -190,7 +190,7 @@ impl Node {
     }
 
     /// Nothing marks a node as a depot. A regional one differs from a crew mate's tablet only in that it may invite.
-    fn is_depot(&self, node: NodeId) -> bool {
+    pub fn is_depot(&self, node: NodeId) -> bool {
         self.authority.member(node).is_some_and(|member| {
             member.shut_out.is_none()
                 && (member.holdings == ScopeSet::Everything || member.rights.members)
@@ -304,8 +304,12 @@ impl Node {
             }
             // Sync with the depot itself is fresher than what has come another way.
             let is_connected = self.peers.lock().connection_to(depot).is_some();
-            let only_given_up =
-                own.only_given_up || own.connected_depots.contains(&depot) || is_connected;
+            let is_direct = own.connected_depots.contains(&depot) || is_connected;
+            let only_given_up = own.only_given_up || is_direct;
+            // A depot that is shut out vouches for nothing, so this one has joined again if it ever was.
+            if !is_direct && heads.values().any(|position| *position > 0) {
+                _ = self.hear_of_peers_dismissal(depot, false);
+            }
             if is_restored {
                 self.note_restored_run(depot, run);
             }
@@ -349,9 +353,8 @@ impl Node {
             standing.insert(own.id, (MAX_HOPS + 1, self.id));
         }
         state.open.retain(|id, _| standing.contains_key(id));
-        let may_vouch =
-            || self.is_depot(self.id) && self.shut_out().is_none() && !self.store.may_go_back();
-        if !state.open.is_empty() && may_vouch() {
+        let may_answer = || self.is_depot(self.id) && !self.store.may_go_back();
+        if !state.open.is_empty() && may_answer() {
             self.make_statements(state)?;
         }
 
@@ -428,6 +431,8 @@ impl Node {
         let is_restored = self.catch_up.is_restored();
         let (snapshot, run) = (self.store.snapshot(), self.catch_up.run.id);
         let sequence = snapshot.sequence();
+        // It takes back what it has said before.
+        let is_shut_out = self.shut_out().is_some();
         for (id, open) in &mut state.open {
             if open.enquiry.asker == self.id {
                 continue;
@@ -438,7 +443,7 @@ impl Node {
                 self.replica.blobs().ask_for_values_of(open.enquiry.asker);
             }
             // The asker would take its ordinary values to be here too.
-            if self.replica.blobs().awaits_values_of(open.enquiry.asker) {
+            if self.replica.blobs().awaits_values_of(open.enquiry.asker) || is_shut_out {
                 positions.fill(0);
             }
             if known.is_some_and(|known| {
@@ -446,6 +451,8 @@ impl Node {
             }) {
                 continue;
             }
+            // A statement that changes with nothing in the store must still count as the later one.
+            let sequence = known.map_or(sequence, |known| sequence.max(known.sequence + 1));
             let message = open
                 .enquiry
                 .answer(self.store.fleet(), (run, sequence, is_restored, &positions));

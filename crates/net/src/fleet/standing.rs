@@ -3,6 +3,9 @@
 //! A revoked node never receives its own revocation, because its peers hang up first. All that it
 //! hears is their refusal. It keeps that on disk, or a restart while offline would make it look
 //! healthy again.
+//!
+//! So a revoked depot cannot show its tablets the record either, and may be the only depot that they
+//! reach. It tells them itself. Nobody gains by such a lie: it only stops counting as a depot.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use siding_members::Refusal;
 use siding_store::{NodeId, Store};
+use tokio::sync::watch;
 
 use crate::error::Trouble;
 use crate::greeting::Rejection;
@@ -26,14 +30,18 @@ struct Dismissal {
 pub(crate) struct Standing {
     /// Taken before `Node::peers`.
     dismissal: Mutex<Option<Dismissal>>,
+    /// What peers are told: whether there was a [`Node::dismissal`] at the last review.
+    pub is_dismissed: watch::Sender<bool>,
     /// The nodes whose shared name has been logged in this run.
     logged_namesakes: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Standing {
     pub fn load(store: &Store) -> Result<Self> {
+        let dismissal: Option<Dismissal> = local::read(store, local::DISMISSAL)?.flatten();
         Ok(Self {
-            dismissal: Mutex::new(local::read(store, local::DISMISSAL)?.flatten()),
+            is_dismissed: watch::Sender::new(dismissal.is_some()),
+            dismissal: Mutex::new(dismissal),
             logged_namesakes: Mutex::default(),
         })
     }
@@ -74,6 +82,25 @@ impl Node {
         if let Err(error) = replace(&self.store, &mut known, dismissal) {
             tracing::warn!(%error, "could not save that this node is shut out; check the disk");
         }
+        self.wakers.review.notify_one();
+    }
+
+    /// Has the peers told if this node's dismissal has begun or ended.
+    pub fn announce_dismissal(&self) {
+        let is_dismissed = self.dismissal().is_some();
+        if self.standing.is_dismissed.send_replace(is_dismissed) != is_dismissed {
+            self.wakers.deliveries.notify_one();
+        }
+    }
+
+    /// Takes in what `peer` says of its own standing. It holds until the peer says otherwise, also through restarts.
+    pub fn hear_of_peers_dismissal(&self, peer: NodeId, is_dismissed: bool) -> Result<()> {
+        // Nothing rests on a tablet's standing.
+        let is_dismissed = is_dismissed && self.is_depot(peer);
+        if self.authority.set_dismissed(peer, is_dismissed)? {
+            self.wakers.sessions.notify_one();
+        }
+        Ok(())
     }
 
     fn may_revoke(&self, node: NodeId) -> bool {
@@ -101,14 +128,21 @@ impl Node {
         Ok(())
     }
 
-    /// Why this node's commits cannot reach its fleet until an operator acts, if they cannot.
-    pub fn shut_out(&self) -> Option<Refusal> {
+    /// Why this node is no longer a member, if its roster or a depot has told it so.
+    pub fn dismissal(&self) -> Option<Refusal> {
         if let Some(reason) = self.authority.member(self.id).and_then(|own| own.shut_out) {
             return Some(reason);
         }
         let dismissal = *self.standing.dismissal.lock();
-        if let Some(dismissal) = dismissal.filter(|it| self.may_revoke(it.by)) {
-            return Some(dismissal.reason);
+        dismissal
+            .filter(|it| self.may_revoke(it.by))
+            .map(|it| it.reason)
+    }
+
+    /// Why this node's commits cannot reach its fleet until an operator acts, if they cannot.
+    pub fn shut_out(&self) -> Option<Refusal> {
+        if let Some(reason) = self.dismissal() {
+            return Some(reason);
         }
         let peers = self.peers.lock();
         if peers.connections().next().is_some() {

@@ -267,6 +267,7 @@ impl Node {
             run: self.catch_up.run,
             joining: self.catch_up.is_joining(),
             may_go_back: self.store.may_go_back(),
+            is_dismissed: self.dismissal().is_some(),
             strict: self.strict.is_some(),
             clock: (self.store.options().clock)(),
             your_last_run: local::read(&self.store, &local::run_key(peer))?,
@@ -318,6 +319,7 @@ impl Node {
         };
         self.authority.set_may_go_back(peer, hello.may_go_back);
         self.authority.introduce(peer, hello.credential.clone());
+        self.hear_of_peers_dismissal(peer, hello.is_dismissed)?;
         hello
             .witness
             .map(|witness| self.membership.keep_witness(witness))

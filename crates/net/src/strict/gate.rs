@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use siding_members::Member;
 use siding_store::{
     Admission, Attempt, CommitHook, Error, NodeId, Proposal, Receipt, Result, Snapshot, TableId,
     Unchanged,
@@ -124,7 +125,9 @@ impl StrictGate {
 
         let (mut showing, mut missing) = (BTreeSet::new(), Vec::new());
         for (address, peer, connection, last_applied) in required {
-            let Some(member) = member(peer).filter(|it| it.shut_out.is_none()) else {
+            let is_member =
+                |it: &Arc<Member>| it.shut_out.is_none() && !node.authority.is_dismissed(&it.node);
+            let Some(member) = member(peer).filter(is_member) else {
                 missing.push(address);
                 continue;
             };
@@ -213,7 +216,9 @@ impl Waiter {
             let status = connection.map(|it| it.status()).unwrap_or_default();
             // A peer that takes no batches can confirm nothing, and the requests would pile up there.
             let channel = connection
-                .filter(|_| !status.peer_out_of_room)
+                .filter(|it| {
+                    !status.peer_out_of_room && !self.node.authority.is_dismissed(&it.peer)
+                })
                 .map(|it| it.strict.channel.clone());
             let peer_applied = status.peer_applied;
             (
@@ -241,6 +246,12 @@ impl Waiter {
         match peer.node.and_then(|node| self.node.authority.member(node)) {
             Some(member) if self.has_no_room(member.node) => {
                 format!("{} ({address}), whose disk is full or failing", member.name)
+            }
+            Some(member) if self.node.authority.is_dismissed(&member.node) => {
+                format!(
+                    "{} ({address}), which is shut out of the fleet",
+                    member.name
+                )
             }
             Some(member) if self.commit.fits(member.node) || member.shut_out.is_some() => {
                 format!("{} ({address})", member.name)
