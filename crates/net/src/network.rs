@@ -344,20 +344,26 @@ impl Network {
 
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
-        // A depot's own disk counts, for as long as it is a depot of its fleet.
-        let holds_everything = *self.node.store.snapshot().holdings() == ScopeSet::Everything;
-        if reached == Reached::Depot && holds_everything && self.shut_out().is_none() {
+        if reached == Reached::Depot && self.is_own_depot() {
             return None;
         }
         self.node.unsynced(reached)
     }
 
+    /// A depot's own disk counts, for as long as it is a depot of its fleet. One that has lost
+    /// scopes holds them until it has handed them over, but is then no depot any more.
+    fn is_own_depot(&self) -> bool {
+        *self.node.store.snapshot().holdings() == ScopeSet::Everything
+            && self.node.holds_everything(self.node.id)
+            && self.shut_out().is_none()
+    }
+
     /// This node's own attachments that no depot has, if there are any.
     pub fn undelivered(&self) -> Result<Option<Undelivered>> {
-        let is_shut_out = self.shut_out().is_some();
-        if *self.node.store.snapshot().holdings() == ScopeSet::Everything && !is_shut_out {
+        if self.is_own_depot() {
             return Ok(None);
         }
+        let is_shut_out = self.shut_out().is_some();
         self.node.replica.blobs().set_shut_out(is_shut_out);
         Ok(self.node.replica.blobs().undelivered(Instant::now())?)
     }
