@@ -171,6 +171,9 @@ impl BlobChannel {
             let is_here = true;
             state.link(self.id).send(Control::Has { blob, is_here });
         } else if is_allowed && let Some(reference) = reference {
+            if !ask.is_background {
+                self.exchange.review_peers_scopes(&mut state);
+            }
             state.search(self.id, ask, &reference);
         } else {
             state.link(self.id).send(Control::Lacks { blob, search });

@@ -253,6 +253,8 @@ impl Exchange {
         let reference = Reference::find(&self.store.snapshot(), id)?;
         let mut state = self.state.lock();
         if fetch.add(state.blobs.pin(id), !state.blobs.has(&id)) {
+            // The query fails at once if no peer seems to hold the row.
+            self.review_peers_scopes(&mut state);
             state.wait_for(id, reference.as_ref(), Waiter::new(&fetch));
         }
         Ok(fetch)

@@ -15,7 +15,7 @@ use super::records::{
     self, ARRIVED, Arrival, BACKUPS, CUSTODY, Record, SPARED, STORED, Stage, Writes,
 };
 use super::reference::Reference;
-use super::{Event, Exchange};
+use super::{Event, Exchange, State};
 use crate::error::Result;
 
 /// How many blobs are examined in one call, so that offers are answered during a long scan.
@@ -563,11 +563,10 @@ impl Exchange {
     /// Returns the offered blobs that may have a receipt due.
     fn review_links(&self, has_new_backup: bool, now: Instant) -> Vec<BlobId> {
         let mut state = self.state.lock();
+        self.review_peers_scopes(&mut state);
         let mut offered = Vec::new();
         for id in Vec::from_iter(state.links.keys().copied()) {
             let link = state.link(id);
-            let scopes = self.scopes_of(&link.peer);
-            let has_new_scopes = std::mem::replace(&mut link.scopes, scopes) != link.scopes;
             link.is_over_quota = self.quotas.check(link.peer, &link.scopes, now).is_err();
             link.is_out_of_credit = self.is_out_of_credit(link, now);
             link.relayed.retain(|_, relayed| {
@@ -585,20 +584,27 @@ impl Exchange {
             if link.is_stalled(now) {
                 state.pass_over(id, false);
             }
-            if has_new_scopes {
-                // The peer may have heard of its scopes first, and was then neither believed nor
-                // served. Hearing this node's role makes it ask again.
-                let role = state.role;
-                let link = state.link(id);
-                link.role.is_keeper = link.claims_to_keep && link.holds_everything();
-                link.send(Control::Role(role));
-                state.meet(id);
-            }
         }
         // One that is wanted is examined when it arrives. Any other may have been overwritten
         // before its row came, and no event tells of that.
         offered.retain(|id| state.role.is_keeper && !state.wants.contains_key(id));
         offered
+    }
+
+    /// Brings each link's scopes up to date. They decide which peers are asked for a blob.
+    pub(super) fn review_peers_scopes(&self, state: &mut State) {
+        let role = state.role;
+        for id in Vec::from_iter(state.links.keys().copied()) {
+            let link = state.link(id);
+            let scopes = self.scopes_of(&link.peer);
+            if std::mem::replace(&mut link.scopes, scopes) != link.scopes {
+                // The peer may have heard of its scopes first, and was then neither believed nor
+                // served. Hearing this node's role makes it ask again.
+                link.role.is_keeper = link.claims_to_keep && link.holds_everything();
+                link.send(Control::Role(role));
+                state.meet(id);
+            }
+        }
     }
 
     /// Asks again, less and less often, for blobs that nobody could supply. The peer may not have
