@@ -130,6 +130,9 @@ struct State {
     is_shut_out: bool,
     /// The keepers that have been restored, and whose receipts are yet to be taken back.
     doubted_keepers: BTreeSet<NodeId>,
+    /// Whether a receipt has been ignored since the last review. Its signer may be a keeper that this
+    /// node has yet to hear of, and the nodes on its way take the offer for settled.
+    has_ignored_receipt: bool,
     wake_tender: Wake,
 }
 
@@ -184,6 +187,7 @@ impl Exchange {
             full_until: None,
             is_nearly_full: false,
             is_shut_out: false,
+            has_ignored_receipt: false,
             doubted_keepers: BTreeSet::new(),
             wake_tender: Box::new(|| {}),
         };

@@ -118,6 +118,7 @@ impl Exchange {
         let mut links = state.links.values();
         let is_busy = !state.wants.is_empty()
             || may_offer_in_vain
+            || state.has_ignored_receipt
             || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
         drop(state);
         self.erase_spared(&mut chores)?;
@@ -564,8 +565,13 @@ impl Exchange {
     fn review_links(&self, has_new_backup: bool, now: Instant) -> Vec<BlobId> {
         let mut state = self.state.lock();
         self.review_peers_scopes(&mut state);
+        let must_offer_again = std::mem::take(&mut state.has_ignored_receipt);
         let mut offered = Vec::new();
         for id in Vec::from_iter(state.links.keys().copied()) {
+            if must_offer_again {
+                state.link(id).offered.clear();
+                state.pass_offers_to(id);
+            }
             let link = state.link(id);
             link.is_over_quota = self.quotas.check(link.peer, &link.scopes, now).is_err();
             link.is_out_of_credit = self.is_out_of_credit(link, now);
