@@ -231,18 +231,20 @@ def take_a_region_from_the_hub(f):
     return depot, hub, tablet
 
 
-def give_a_hidden_region_back(f, scopes, grant):
+def give_a_hidden_region_back(f, scopes, grant, region=1):
     """A regional depot that is cut off hears from a mate that it has lost region 1, and hides it. It takes half of its tablet's transaction."""
     depot = founder(f, *DEFECTS, NOTES, "INSERT INTO defects VALUES (1, 1, 'a'), (2, 2, 'a'), (3, 3, 'a')")
     hub = listening(f, "hub", [depot], scopes)
-    tablet = behind(f, "tablet", depot, hub, (1,))
+    tablet = f.add("tablet", [depot, hub], tuple({1, region}))
     f.add("mate", [depot, hub], (2,))
     f.settle()
+    del tablet.links["depot"]
+    leave(tablet)
     leave(hub, depot)
     depot.rows("SELECT siding.set_scopes('hub', ARRAY['2'])")
     for node in (hub, tablet):
         comes_to(f, "set-up", node, "SELECT scopes FROM siding.nodes WHERE name = 'hub'", [("{2}",)])
-    tablet.rows("UPDATE defects SET note = 'mended' WHERE id = 1; INSERT INTO notes VALUES (1, 'see defect 1')")
+    tablet.rows("UPDATE defects SET note = 'mended'; INSERT INTO notes VALUES (1, 'see defect 1')")
     comes_to(f, "set-up", hub, "SELECT count(*) FROM notes", [("1",)])
     depot.rows(grant)
     hub.heal()
@@ -266,8 +268,8 @@ def hidden_region_that_is_given_back_alone_is_never_fetched(f):
 
 @case("stuck", "SYNC-113")
 def hidden_region_that_is_given_back_with_all_is_never_fetched(f):
-    """The same if it is to hold everything."""
-    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_all_scopes('hub')")
+    """The same if it is to hold everything, and the tablet has also written a region that it never held."""
+    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_all_scopes('hub')", region=3)
 
 
 @case("stuck", "SYNC-112")

@@ -65,6 +65,7 @@ impl Permissions {
         let to_carry = ScopeSet::only(replica.wants.scopes_to_carry.lock().iter().copied());
         let to_carry = to_carry.intersection(&ours.read);
         let snapshot = store.snapshot();
+        let involved = snapshot.holdings().union(&ours.read);
         // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
         let hidden = snapshot.hidden_scopes();
         if !hidden.is_empty() {
@@ -73,7 +74,6 @@ impl Permissions {
                 ScopeSet::Everything => snapshot.shown_scopes(),
             };
         }
-        let involved = snapshot.holdings().union(&ours.read);
         let scopes = involved
             .intersection(&ours.write)
             .intersection(&theirs.write);
