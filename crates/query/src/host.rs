@@ -116,6 +116,8 @@ pub struct Firing<'a> {
     /// All that the statement wrote, for an AFTER trigger that has a `REFERENCING` clause.
     pub old_table: &'a [Vec<Value>],
     pub new_table: &'a [Vec<Value>],
+    /// The row that a DELETE takes, if it may have a peer's write which the transaction has not been shown.
+    pub deleted: Option<&'a LockedRow>,
 }
 
 /// The three things that can happen to a row.
@@ -171,8 +173,8 @@ macro_rules! forward_to_host {
             self.host.check_label(label, ty)
         }
 
-        fn check_may_seed(&self) -> Result<()> {
-            self.host.check_may_seed()
+        fn check_may_seed(&self, function: &siding_values::Function) -> Result<()> {
+            self.host.check_may_seed(function)
         }
 
         fn call_host(&self, call: &siding_values::Call) -> Result<siding_values::Value> {
