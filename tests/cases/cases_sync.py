@@ -1046,3 +1046,23 @@ def child_that_changed_parent_before_the_rule_stays_with_the_old_one(f):
     f.sync()
     comes_to(f, "follows", tablet, "TABLE notes", [("1", "1")], 20)
     f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
+
+
+@case("wrong", "SYNC-114")
+def late_row_without_a_scope_is_not_listed(f):
+    """A table is given a scope column while a tablet is away. The tablet's new row has NULL there, and so goes to every tablet."""
+    depot, tablet = f.pair(NOTES)
+    other = f.add("other", [depot], (2,))
+    leave(tablet, depot)
+    tablet.rows("INSERT INTO notes VALUES (1, 'late')")
+    depot.run(["ALTER TABLE notes ADD region int", "SELECT siding.set_scope_column('notes', 'region')"])
+    tablet.heal()
+    f.sync()
+    for node in (depot, tablet):
+        comes_to(f, "listed", node, "SELECT kind, constraint_name FROM siding.conflicts", [("not_null", "notes_region_not_null")], 15)
+    f.expect((state := tablet.state("UPDATE notes SET note = 'edited'")) is None, f"no-worse: {state}")
+    f.sync()
+    depot.rows("UPDATE notes SET region = 1")
+    f.sync()
+    f.expect((got := [answer(node, "TABLE notes") for node in (tablet, other)]) == [[("1", "edited", "1")], []], f"scopes: {got}")
+    f.expect(not listed(depot), f"listed: {listed(depot)}")

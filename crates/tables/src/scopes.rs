@@ -28,6 +28,11 @@ pub fn deciding_columns(table: &Table) -> &[usize] {
     }
 }
 
+/// Whether a statement may not leave this column NULL: it is NOT NULL, or the row would have no scope.
+pub(crate) fn refuses_null(table: &Table, position: usize) -> bool {
+    table.columns[position].not_null || deciding_columns(table).contains(&position)
+}
+
 pub(crate) fn parent_table(table: &Table) -> Option<Oid> {
     Some(table.scope_key.as_ref()?.foreign_key()?.parent)
 }

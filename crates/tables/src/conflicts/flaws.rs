@@ -10,6 +10,7 @@ use crate::catalog::{Catalog, Expression, Oid};
 use crate::large::ByteUse;
 use crate::layout::{LazyRow, evaluate};
 use crate::renumbering::{is_same_write, write_number};
+use crate::scopes::refuses_null;
 use crate::transaction::cell_for_overwritten;
 use crate::witness::Witness;
 
@@ -86,7 +87,7 @@ pub(crate) fn in_row_except(
             if !is_skipped(&[position]) {
                 flaws.extend(in_computed_column(row, position));
             }
-        } else if column.not_null {
+        } else if refuses_null(table, position) {
             let has_null = match document.value(column.storage.cell) {
                 Some(bytes) => is_null(bytes),
                 None => table.layout.missing[position].is_null(),
@@ -164,7 +165,7 @@ fn in_computed_column(row: &mut LazyRow, position: usize) -> SmallVec<[Flaw; 2]>
         (None, None) => Ok(table.layout.missing[position].clone()),
     };
     match value {
-        Ok(Value::Null) if column.not_null => flaws.push(Flaw::Null(position)),
+        Ok(Value::Null) if refuses_null(table, position) => flaws.push(Flaw::Null(position)),
         Ok(_) => {}
         Err(flaw) => flaws.push(flaw),
     }
