@@ -741,6 +741,17 @@ def frames_of_with_queries_escape_the_memory_limit(f):
         stays_small(f, name, f"WITH {queries} SELECT count(*) FROM ({reads}) s", table)
 
 
+@case("wrong", "SQL-110")
+def domain_over_a_domain_stores_null_for_its_default(f):
+    """A domain with no default of its own takes the one that its base has at that moment."""
+    session(f, "CREATE DOMAIN mm AS int DEFAULT 5 CHECK (VALUE > 0)", "CREATE DOMAIN gap AS mm", "CREATE DOMAIN own AS mm DEFAULT 7",
+            "CREATE DOMAIN blank AS mm DEFAULT NULL", "CREATE DOMAIN list AS mm[]", "ALTER DOMAIN mm SET DEFAULT 6",
+            "CREATE TABLE t (a mm, b gap, c own, d blank, e list)", ("INSERT INTO t DEFAULT VALUES RETURNING *", "6|5|7|NULL|NULL"),
+            "ALTER TABLE t ADD g gap", ("SELECT g FROM t", "5"),
+            "CREATE SEQUENCE numbers", "CREATE DOMAIN counted AS bigint DEFAULT nextval('numbers')", "CREATE DOMAIN ticket AS counted",
+            "CREATE TABLE u (a counted, b ticket)", ("INSERT INTO u DEFAULT VALUES RETURNING *", "1|2"))
+
+
 @case("crash", "SQL-92")
 def cubes_escape_the_memory_limit(f):
     """The thousands of grouping sets that each short CUBE stands for are counted."""

@@ -231,7 +231,16 @@ impl Runner {
             );
         }
         let collation = collation(create.collation.as_ref(), &base)?;
-        let default = self.domain_default(create.default.as_ref(), &name, &base)?;
+        // As in PostgreSQL, it takes a copy of the default that its base has now.
+        let inherited = match self.catalog().user_type(base.oid()) {
+            Some(UserType::Domain(parent)) => {
+                let default = parent.default.as_ref();
+                default.map(|it| parse_expression(&it.sql)).transpose()?
+            }
+            _ => None,
+        };
+        let default = create.default.as_ref().or(inherited.as_ref());
+        let default = self.domain_default(default, &name, &base)?;
         let mut domain = Domain {
             oid,
             schema,
