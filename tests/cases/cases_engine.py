@@ -316,6 +316,27 @@ def alter_domain_that_waited_undoes_the_other_one(f):
         script(f, observer, ("SELECT 0::mm", "ERROR 23514"))
 
 
+@case("loss", "SQL-111")
+def change_of_a_function_or_a_view_that_waited_undoes_the_other_one(f):
+    """ALTER FUNCTION keeps the body that it has waited for, and CREATE OR REPLACE VIEW the new names."""
+    with sessions(f, 3) as (first, second, observer):
+        def after_waiting(change, statement):
+            script(f, first, "BEGIN", change)
+            pending = Pending(second, statement, observer)
+            has_waited = pending.waits_for(first)
+            script(f, first, "COMMIT")
+            f.require(has_waited, f"set-up: {statement} did not wait")
+            return pending.result()
+        script(f, first, "CREATE FUNCTION limit_mm() RETURNS int LANGUAGE sql AS 'SELECT 1'", "CREATE VIEW report AS SELECT 1 AS mm")
+        if after_waiting("CREATE OR REPLACE FUNCTION limit_mm() RETURNS int LANGUAGE sql AS 'SELECT 2'", "ALTER FUNCTION limit_mm() STABLE") == "ALTER FUNCTION":
+            script(f, observer, ("SELECT provolatile FROM pg_proc WHERE proname = 'limit_mm'", "s"))
+        script(f, observer, ("SELECT limit_mm()", "2"))
+        after_waiting("ALTER VIEW report RENAME TO old_report", "CREATE OR REPLACE VIEW report AS SELECT 2 AS mm")
+        script(f, observer, ("SELECT * FROM old_report, report", "1|2"))
+        after_waiting("ALTER VIEW report RENAME mm TO gap", "CREATE OR REPLACE VIEW report AS SELECT 3 AS mm")
+        script(f, observer, ("SELECT gap FROM report", "2"))
+
+
 @case("wrong", "ENGINE-12")
 def skip_locked_over_a_limit_finds_nothing(f):
     """FOR UPDATE SKIP LOCKED on a view or a subquery that has a LIMIT gives the first row that is free."""

@@ -316,11 +316,24 @@ impl Runner {
         signature: &ast::Signature,
         options: &ast::FunctionOptions,
     ) -> Result<()> {
-        let old = self.function(signature)?;
+        let old = self.locked_function(signature)?;
         let mut function = Function::clone(&old);
         self.apply_function_options(&mut function.routine, options)?;
         self.keeping_inlined_bodies(|| self.store(Definition::Function(function.clone())))?;
         self.keep_author(&old, &function)
+    }
+
+    /// A function that is about to be altered. It is read after its lock is taken, or a change that this waits for would be undone.
+    fn locked_function(&self, signature: &ast::Signature) -> Result<Arc<Function>> {
+        let mut locked = None;
+        loop {
+            let found = self.function(signature)?;
+            if locked.replace(found.oid) == Some(found.oid) {
+                return Ok(found);
+            }
+            self.transaction
+                .lock_table(found.oid, TableLock::AccessExclusive, Wait::Block)?;
+        }
     }
 
     pub(super) fn function(&self, signature: &ast::Signature) -> Result<Arc<Function>> {

@@ -33,6 +33,10 @@ impl Runner {
             Some(Relation::View(old)) if create.or_replace => {
                 self.transaction
                     .lock_table(old.oid, TableLock::AccessExclusive, Wait::Block)?;
+                // Another session may have renamed, replaced or dropped it during the wait.
+                if self.catalog().definition(old.oid) != catalog.definition(old.oid) {
+                    return self.create_view(create);
+                }
                 check_replacement(&old.query, &query)?;
                 if query.columns.len() > old.query.columns.len() {
                     self.check_row_type_unused(old.oid)?;
