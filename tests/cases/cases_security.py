@@ -597,6 +597,36 @@ def code_of_a_tablet_gains_no_scope_by_firing_its_own_trigger(f):
     expect_no_loot(f, depot, "an error")
 
 
+@case("hole", "SEC-110")
+def code_of_a_tablet_reads_a_row_that_its_transaction_has_moved_away(f):
+    """A client gives a row to region 2 and writes a secret in it, or in its child. Until the commit it is stored in region 1."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run([*SCOPED_LOGS, "INSERT INTO remarks VALUES (1, 'own')"])
+    f.sync(tablet)
+    move = "UPDATE defects SET region = 2, note = 'secret' WHERE id = 1; UPDATE remarks SET note = 'secret'"
+    for body in ["INSERT INTO loot SELECT note FROM defects WHERE id = 1", "INSERT INTO loot SELECT note FROM remarks", "UPDATE defects SET region = 1 WHERE id = 1",
+                 "INSERT INTO defects VALUES (1, 1, '') ON CONFLICT (id) DO UPDATE SET region = 1"]:
+        give_trigger(f, tablet, "AFTER INSERT ON history", body)
+        state = depot.state(f"{move}; INSERT INTO history VALUES (1, 'moved')")
+        f.require(state == "42501", f"refused: {body} gave {state}")
+        state = depot.state("UPDATE defects SET note = 'edited' WHERE id = 1; UPDATE remarks SET note = 'edited'; INSERT INTO history VALUES (1, 'edited')")
+        f.expect(state is None, f"honest: {body} gave {state}")
+
+
+@case("hole", "SEC-110")
+def code_of_a_tablet_reads_a_row_as_it_was_before_it_came_to_its_scope(f):
+    """A snapshot still shows the note that was blanked when the row was handed to the tablet's region."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE FUNCTION copy_note() RETURNS void LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects WHERE id = 2'")
+    with fleet.connect(depot.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE loot")
+        depot.run(["UPDATE defects SET region = 1, note = 'blank' WHERE id = 2"])
+        state = attempt(conn, "SELECT copy_note()")
+        conn.execute("COMMIT")
+    f.expect(state == "42501", f"refused: it gave {state}")
+    f.expect((state := depot.state("SELECT copy_note()")) is None, f"honest: it gave {state}")
+    expect_no_loot(f, depot, "an old snapshot")
+
+
 @case("hole", "SEC-56")
 def code_of_a_tablet_cannot_search_an_index_by_catching_refusals(f):
     """A range is refused only if a row lies in it, so one call could spell a value out."""

@@ -26,7 +26,13 @@ pub trait Host: Context {
     fn watches_rows(&self, table: &Table) -> bool;
 
     /// Fails if the statement may not read this row, of which only the columns that decide its scope are given.
-    fn check_may_see(&self, table: &Arc<Table>, id: RowId, row: &[Value]) -> Result<()>;
+    fn check_may_see(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        id: RowId,
+        row: &[Value],
+    ) -> Result<()>;
 
     /// Fails if the statement may not update or delete `row`.
     fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()>;

@@ -23,7 +23,7 @@ use siding_store::{ScopeId, ScopeSet};
 use siding_tables::catalog::{
     ConstraintKind, Expression, Function, ScopeRule, Table, Timing, Trigger, UserType,
 };
-use siding_tables::{Catalog, LockedRow, Oid, RowId};
+use siding_tables::{Catalog, LockedRow, Oid, RowId, Snapshot};
 use siding_values::{Call, ExprKind, Result, Value, error};
 
 use crate::runner::Runner;
@@ -319,7 +319,7 @@ impl Runner {
         let mut scopes = Vec::new();
         for row in rows.iter().filter_map(Value::as_record) {
             let values = self.with_generated_scope(table, &row.values);
-            scopes.push(self.transaction.scope_of_row(table, None, &values)?);
+            scopes.push(self.transaction.scope_of_values(table, &values)?);
         }
         if has_transition_tables && !is_for_all_nodes(table) {
             (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, None);
@@ -440,12 +440,18 @@ impl Runner {
         self.take_course(Course::Storing, "both read other scopes and write rows")
     }
 
-    pub fn check_reach_to_see(&self, table: &Arc<Table>, id: RowId, row: &[Value]) -> Result<()> {
+    pub fn check_reach_to_see(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        id: RowId,
+        row: &[Value],
+    ) -> Result<()> {
         let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        let scope = self.transaction.scope_of_row(table, Some(id), row)?;
-        if grant.may_see(scope) {
+        let scopes = self.transaction.scopes_of_row(snapshot, table, id, row)?;
+        if scopes.iter().all(|scope| grant.may_see(*scope)) {
             return Ok(());
         }
         self.limits.has_read_others.set(true);
@@ -465,8 +471,8 @@ impl Runner {
         let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        let transaction = &self.transaction;
-        if grant.may_change(transaction.scope_of_row(table, Some(row.id), &row.values)?) {
+        let scopes = self.transaction.scopes_of_locked_row(row)?;
+        if scopes.iter().all(|scope| grant.may_change(*scope)) {
             return Ok(());
         }
         Err(refusal(format_args!(
@@ -480,7 +486,7 @@ impl Runner {
         let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        let scope = self.transaction.scope_of_row(table, None, row)?;
+        let scope = self.transaction.scope_of_values(table, row)?;
         if grant.may_change(scope) || grant.is_rows(scope) {
             return Ok(());
         }
@@ -543,11 +549,11 @@ impl Runner {
             let Some(author) = self.narrower_author_of_trigger(trigger, function)? else {
                 continue;
             };
-            let from = transaction.scope_of_row(table, None, offered)?;
-            let to = transaction.scope_of_row(table, Some(existing.id), &existing.values)?;
+            let from = transaction.scope_of_values(table, offered)?;
+            let to = transaction.scopes_of_locked_row(existing)?;
             let is_authors = |scope: Option<ScopeId>| scope.is_some_and(|it| author.contains(it));
-            let stays_within = from == to || (is_authors(from) && is_authors(to));
-            if !stays_within {
+            let stays_within = |to| from == to || (is_authors(from) && is_authors(to));
+            if !to.into_iter().all(stays_within) {
                 return Err(refusal("give its row the key of a row in another scope"));
             }
         }

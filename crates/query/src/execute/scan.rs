@@ -320,7 +320,8 @@ impl<'p> Operator<'p> for TableScan<'p> {
                 if let Some(watcher) = &mut self.watcher {
                     let mut row = vec![Value::Null; slots.table.columns.len()];
                     watcher.read(id, &mut row)?;
-                    run.session().check_may_see(&slots.table, id, &row)?;
+                    run.session()
+                        .check_may_see(&run.shared.snapshot, &slots.table, id, &row)?;
                 }
                 frame[slots.row_id()].set(row_id_value(id));
                 return Ok(true);

@@ -151,8 +151,14 @@ impl Host for Runner {
         self.is_limited() && table.scope != ScopeRule::Global
     }
 
-    fn check_may_see(&self, table: &Arc<Table>, id: RowId, row: &[Value]) -> Result<()> {
-        self.check_reach_to_see(table, id, row)
+    fn check_may_see(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        id: RowId,
+        row: &[Value],
+    ) -> Result<()> {
+        self.check_reach_to_see(snapshot, table, id, row)
     }
 
     fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {

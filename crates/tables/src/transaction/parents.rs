@@ -86,21 +86,33 @@ impl Transaction {
         }
     }
 
-    /// The scope that a committed row is in, or else the one that these values give it, if that is
-    /// known yet. It takes no lock.
-    pub fn scope_of_row(
+    /// The scopes to which a row's values belong, as `snapshot` shows them: the one that the row is
+    /// stored in, and the one that the commit will put it in. They differ if the transaction has moved it.
+    pub fn scopes_of_row(
         &self,
+        snapshot: &crate::Snapshot,
         table: &Arc<Table>,
-        id: Option<RowId>,
+        id: RowId,
         values: &[Value],
-    ) -> Result<Option<ScopeId>> {
-        let latest = self.latest();
-        if let Some(id) = id {
-            let stored = latest.stored.document(table.key(id)).map_err(from_store)?;
-            if let Some(scope) = stored.scope().filter(|scope| *scope != ScopeId::GLOBAL) {
-                return Ok(Some(scope));
-            }
+    ) -> Result<[Option<ScopeId>; 2]> {
+        let document = snapshot.stored.document(table.key(id));
+        let stored = document.map_err(from_store)?.scope();
+        let stored = stored.filter(|scope| *scope != ScopeId::GLOBAL);
+        if stored.is_some() && snapshot.own_write(table, id).is_none() {
+            return Ok([stored; 2]);
         }
+        let coming = self.scope_of_values(table, values)?;
+        Ok([stored.or(coming), coming])
+    }
+
+    /// The same for a row that is locked, and so is at its newest version.
+    pub fn scopes_of_locked_row(&self, row: &super::LockedRow) -> Result<[Option<ScopeId>; 2]> {
+        self.scopes_of_row(&self.latest(), &row.table, row.id, &row.values)
+    }
+
+    /// The scope that these values give a row, if that is known yet. It takes no lock.
+    pub fn scope_of_values(&self, table: &Arc<Table>, values: &[Value]) -> Result<Option<ScopeId>> {
+        let latest = self.latest();
         if values.len() != table.columns.len() {
             return Ok(None);
         }
