@@ -659,6 +659,22 @@ def trigger_of_a_tablet_keeps_nothing_that_a_move_leaves_behind(f):
     f.expect(state is None, f"honest: it gave {state}")
 
 
+@case("hole", "SEC-112")
+def trigger_of_a_tablet_reads_what_a_move_leaves_behind_without_naming_it(f):
+    """Its function never says OLD. It reads `$2`, or its condition passes the old row on."""
+    depot, tablet = schema_change_on_a_tablet(f, "CREATE FUNCTION keep(note text) RETURNS bool LANGUAGE sql AS 'INSERT INTO defects VALUES (9, 1, note) RETURNING true'")
+    for condition, body in [("true", "NEW.note := ($2).note"), ("keep(OLD.note)", "NULL"), ("OLD.note LIKE 'sec%'", "NEW.note := 'secret'")]:
+        tablet.run([TRIGGER_FUNCTION % ("given", body),
+                    f"CREATE OR REPLACE TRIGGER given BEFORE UPDATE ON defects FOR EACH ROW WHEN ({condition}) EXECUTE FUNCTION given()"])
+        f.sync(tablet)
+        with fleet.connect(depot.port) as conn:
+            conn.execute("BEGIN")
+            if attempt(conn, "UPDATE defects SET region = 1, note = 'blank' WHERE id = 2") is None:
+                notes = conn.execute("SELECT note FROM defects WHERE region = 1").fetchall()
+                f.expect(("secret",) not in notes, f"scopes: WHEN ({condition}) with {body} has kept the secret")
+            conn.execute("ROLLBACK")
+
+
 @case("hole", "SEC-58")
 def trigger_of_a_tablet_cannot_aim_an_upsert_at_another_scope(f):
     """It changes the key of the row that a client offers, and the client's statement does the rest."""

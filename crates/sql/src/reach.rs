@@ -297,12 +297,12 @@ impl Runner {
     }
 
     /// What a trigger may do for these rows, the new and the old. It is limited if either it or its
-    /// function is by such a node.
+    /// function is by such a node. An old row with secrets is taken away, unless the trigger names it.
     pub fn grant_for_trigger(
         &self,
         trigger: &Trigger,
         function: &Function,
-        rows: &[Value; 2],
+        rows: &mut [Value; 2],
         has_transition_tables: bool,
     ) -> Result<Option<Grant>> {
         let author = self.narrower_author_of_trigger(trigger, function)?;
@@ -333,11 +333,15 @@ impl Runner {
         }
         let moves_to_author =
             matches!(scopes[..], [new, old] if grant.is_authors(new) && !grant.is_authors(old));
-        if moves_to_author
-            && leaves_values_behind(table, rows)
-            && may_name(&function.routine.body, "old")
-        {
-            (grant.scope_of_row, grant.has_secrets_of_old_row) = (None, true);
+        if moves_to_author && leaves_values_behind(table, rows) {
+            // A condition on the old row tells the function something by letting it run.
+            let mut texts = trigger.condition.iter().chain([&function.routine.body]);
+            if texts.any(|sql| may_name(sql, "old")) {
+                (grant.scope_of_row, grant.has_secrets_of_old_row) = (None, true);
+            } else {
+                // It could still be read by its number, as `$2`.
+                rows[1] = Value::Null;
+            }
         }
         Ok(Some(grant))
     }

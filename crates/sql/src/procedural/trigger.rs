@@ -237,12 +237,12 @@ impl Runner {
         &self,
         trigger: &Trigger,
         row_type: &Type,
-        rows: [Value; 2],
+        mut rows: [Value; 2],
         operation: &str,
         tables: Vec<TransitionTable>,
     ) -> Result<Value> {
         let function = self.stored_function(trigger.function)?;
-        let grant = self.grant_for_trigger(trigger, &function, &rows, !tables.is_empty())?;
+        let grant = self.grant_for_trigger(trigger, &function, &mut rows, !tables.is_empty())?;
         let new = rows[0].clone();
         let run = || {
             let Body::Procedural(program) = &*self.body(&function, trigger.oid)? else {
@@ -310,14 +310,15 @@ impl Runner {
         conditions
             .borrow_mut()
             .insert(trigger.oid, (Arc::clone(trigger), Rc::clone(&condition)));
+        let function = self.stored_function(trigger.function)?;
+        let mut rows = rows.clone();
+        let grant = self.grant_for_trigger(trigger, &function, &mut rows, false)?;
         let (types, variables) = ([row_type.clone(), row_type.clone()], row_variables());
         let inputs = Inputs {
             variables: &variables,
-            ..Inputs::new(&condition.plan, &types, rows)
+            ..Inputs::new(&condition.plan, &types, &rows)
         };
         let evaluate = || self.evaluate(&condition.expr, Some(&Type::BOOL), inputs);
-        let function = self.stored_function(trigger.function)?;
-        let grant = self.grant_for_trigger(trigger, &function, rows, false)?;
         let (value, _) = self.within(grant, Course::Storing, || self.foreign_if(true, evaluate))?;
         Ok(value.is_true())
     }
