@@ -645,6 +645,22 @@ def code_of_a_tablet_cannot_search_an_index_by_catching_refusals(f):
     expect_no_loot(f, depot, "a search")
 
 
+@case("hole", "SEC-111")
+def function_of_a_tablet_loses_its_limits_when_a_depot_alters_it(f):
+    """An administrator pins the search path of every function. Only writing one anew vouches for its body."""
+    copy = "CREATE OR REPLACE FUNCTION copy_notes() RETURNS void LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects%s'"
+    depot, _ = schema_change_on_a_tablet(f, copy % "")
+    for options in ["SET search_path = public", "COST 5; ALTER FUNCTION copy_notes() STRICT"]:
+        depot.run([f"ALTER FUNCTION copy_notes() {options}"])
+        state = depot.state("SELECT copy_notes()")
+        f.expect(state == "42501", f"refused: after {options} it gave {state}")
+    expect_no_loot(f, depot, "an altered function")
+    depot.run(APP)
+    with log_in(depot, "app", "app") as app:
+        attempt(app, copy % " WHERE true" + "; ALTER FUNCTION copy_notes() COST 6")
+    f.expect((state := depot.state("SELECT copy_notes()")) is None, f"honest: once it was replaced it gave {state}")
+
+
 @case("hole", "SEC-57")
 def trigger_of_a_tablet_keeps_nothing_that_a_move_leaves_behind(f):
     """A client blanks a note as it hands the row to the tablet's region. A trigger that ignores the old row still works."""

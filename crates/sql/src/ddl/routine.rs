@@ -87,6 +87,7 @@ impl Runner {
         self.keeping_inlined_bodies(|| {
             self.store(Definition::Function(Function::clone(&function)))
         })?;
+        self.transaction.forget_earlier_authors(oid)?;
         self.note_author(&function)?;
         self.warn_of_reach();
         if self.overloads_called(&function) != called {
@@ -319,6 +320,9 @@ impl Runner {
         let old = self.locked_function(signature)?;
         let mut function = Function::clone(&old);
         self.apply_function_options(&mut function.routine, options)?;
+        if function != *old {
+            self.transaction.keep_scopes_of_author(function.oid)?;
+        }
         self.keeping_inlined_bodies(|| self.store(Definition::Function(function.clone())))?;
         self.keep_author(&old, &function)
     }
