@@ -716,6 +716,16 @@ def function_of_a_tablet_stores_nothing_that_a_depots_function_has_read(f):
     f.expect(state is None, f"honest: it gave {state}")
 
 
+@case("hole", "SEC-113")
+def trigger_of_a_tablet_leaves_a_value_in_an_advisory_lock(f):
+    """Its statement trigger would find the value by unlocking one key after another. A transaction's locks cannot be found so."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    for function, wanted in [("pg_advisory_lock", "42501"), ("pg_advisory_unlock", "42501"), ("pg_advisory_xact_lock", None)]:
+        give_trigger(f, tablet, "BEFORE UPDATE ON defects", f"PERFORM {function}(ascii(NEW.note))")
+        states = [depot.state(f"UPDATE defects SET note = note WHERE id = {row}") for row in (1, 2)]
+        f.expect(states == [None, wanted], f"refused: {function} gave {states} for its own row and for another scope's")
+
+
 @case("hole", "SEC-60")
 def trigger_of_a_tablet_leaves_no_value_in_the_random_seed(f):
     """Its next trigger could store `random()`, from which the seed can be found."""

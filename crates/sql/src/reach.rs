@@ -391,7 +391,9 @@ impl Runner {
         if function.schema == "siding" || name == "current_query" {
             return Err(refusal(format_args!("call {name}()")));
         }
-        if keeps_value {
+        // Later code can find out which of these its session holds, by trying to unlock them.
+        let is_lock_of_session = name.contains("_advisory_") && !name.contains("_xact_");
+        if keeps_value || is_lock_of_session {
             self.check_reach_to_keep_value(name)?;
         } else if name == "nextval" || name.contains("_advisory_") {
             let action = format_args!("both read other scopes and call {name}()");
