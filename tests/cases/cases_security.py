@@ -703,6 +703,15 @@ def trigger_of_a_tablet_cannot_aim_an_upsert_at_another_scope(f):
         f.expect(state == wanted, f"upsert: {body} gave {state}")
 
 
+@case("hole", "SEC-114")
+def code_of_a_tablet_stores_the_count_of_all_scopes(f):
+    """`count(*)` of a whole table reads no row, and still tells of other scopes. It may be shown, but not stored."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM defects'",
+                                         "CREATE FUNCTION keep() RETURNS void LANGUAGE sql AS 'INSERT INTO loot SELECT count(*) FROM defects'")
+    f.expect((got := answer(depot, "SELECT total()")) == [("3",)], f"honest: it gave {got}")
+    f.expect((state := depot.state("SELECT keep()")) == "42501", f"refused: it gave {state}")
+
+
 @case("hole", "SEC-59")
 def function_of_a_tablet_stores_nothing_that_a_depots_function_has_read(f):
     """The client's statement scans nothing itself."""

@@ -252,7 +252,7 @@ impl<'p> Shared<'p> {
                 None => Box::new(join::NestedLoop::new([input(0), input(1)], join, memory)),
             },
             Step::Aggregate(aggregate) => {
-                match aggregate::known_count(aggregate, &node.inputs[0], &self.snapshot) {
+                match aggregate::known_count(aggregate, &node.inputs[0], self) {
                     Some(count) => Box::new(count),
                     None => Box::new(aggregate::Grouping::new(input(0), aggregate, memory)),
                 }

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeSet;
 
-use siding_tables::Snapshot;
+use siding_tables::Table;
 use siding_values::{Accumulator, Result, Value, load_row};
 
 use super::buffer::{
     Buffer, KeyTable, Memory, Reservation, check_neighbours, restore, saved, size_of_row,
 };
 use super::sort::compare;
-use super::{Input, Operator, Run, evaluate_into, evaluate_lazily_into};
+use super::{Input, Operator, Run, Shared, evaluate_into, evaluate_lazily_into};
 use crate::plan::{Access, Aggregate, AggregateCall, Node, Slot, Step};
 
 pub struct Grouping<'p> {
@@ -326,13 +326,20 @@ impl<'p> Operator<'p> for Grouping<'p> {
 }
 
 /// `count(*)` of a whole table, which the snapshot knows without reading a row.
-pub struct KnownCount {
+pub struct KnownCount<'p> {
+    /// It is read only if the host is to judge each row.
+    input: Input<'p>,
+    table: &'p Table,
     slot: Slot,
     count: u64,
     is_due: bool,
 }
 
-pub fn known_count(aggregate: &Aggregate, input: &Node, snapshot: &Snapshot) -> Option<KnownCount> {
+pub fn known_count<'p>(
+    aggregate: &Aggregate,
+    input: &'p Node,
+    shared: &Shared<'p>,
+) -> Option<KnownCount<'p>> {
     let (Step::Scan(scan), [call], [], [_]) = (
         &input.step,
         &aggregate.calls[..],
@@ -343,16 +350,25 @@ pub fn known_count(aggregate: &Aggregate, input: &Node, snapshot: &Snapshot) -> 
     };
     let counts_all = call.aggregate.function.name == "count" && call.expressions().next().is_none();
     let count = (counts_all && matches!(scan.access, Access::Full))
-        .then(|| snapshot.count(&scan.slots.table))??;
+        .then(|| shared.snapshot.count(&scan.slots.table))??;
     Some(KnownCount {
+        input: shared.operator(input),
+        table: &scan.slots.table,
         slot: call.slot,
         count,
         is_due: false,
     })
 }
 
-impl<'p> Operator<'p> for KnownCount {
-    fn open(&mut self, _: &Run<'_, 'p>, _: &mut [Value]) -> Result<()> {
+impl<'p> Operator<'p> for KnownCount<'p> {
+    fn open(&mut self, run: &Run<'_, 'p>, frame: &mut [Value]) -> Result<()> {
+        if run
+            .session
+            .is_some_and(|host| host.watches_rows(self.table))
+        {
+            self.input.open(run, frame)?;
+            while self.input.next(run, frame)? {}
+        }
         self.is_due = true;
         Ok(())
     }
