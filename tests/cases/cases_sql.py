@@ -752,6 +752,25 @@ def domain_over_a_domain_stores_null_for_its_default(f):
             "CREATE TABLE u (a counted, b ticket)", ("INSERT INTO u DEFAULT VALUES RETURNING *", "1|2"))
 
 
+@case("crash", "SQL-112")
+def wide_grouping_sets_escape_the_memory_limit(f):
+    """Few enough sets can still have too many members."""
+    table = ["CREATE TABLE t (" + ", ".join(f"c{n} int" for n in range(960)) + ")"]
+    cube = ", ".join("(" + ", ".join(f"c{80 * part + n}" for n in range(80)) + ")" for part in range(12))
+    stays_small(f, "cubes", "SELECT 1 FROM " + ", ".join(f"(SELECT 1 FROM t GROUP BY CUBE ({cube})) s{n}" for n in range(70)), table)
+    stays_small(f, "product", f"SELECT 1 FROM t GROUP BY ({', '.join(['c1'] * 60000)}), CUBE ({', '.join(f'c{n}' for n in range(12))})", table)
+    stays_small(f, "rollup", f"SELECT 1 FROM t GROUP BY ROLLUP ({', '.join(['c1'] * 30000)})", table)
+
+
+@case("crash", "SQL-112")
+def defaults_of_parameters_escape_the_memory_limit(f):
+    """Each call copies its function's defaults, which may be long, or call other such functions twice."""
+    define = "CREATE OR REPLACE FUNCTION %s DEFAULT %s) RETURNS int LANGUAGE sql AS 'SELECT 1'"
+    stays_small(f, "long", f"SELECT ARRAY[{', '.join(['f()'] * 2000)}] IS NULL", [define % ("f(a text", f"'{'x' * 2_000_000}'")])
+    doubling = [define % (f"f{n}(a int", 1) for n in range(25)] + [define % (f"f{n}(a int", f"f{n - 1}() + f{n - 1}()") for n in range(24, 0, -1)]
+    stays_small(f, "doubling", "SELECT f24()", doubling)
+
+
 @case("crash", "SQL-92")
 def cubes_escape_the_memory_limit(f):
     """The thousands of grouping sets that each short CUBE stands for are counted."""

@@ -350,6 +350,16 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
+    /// Counts the default of a function's parameter by its parts and the length of its literals.
+    fn count_default(&self, default: &Expr) -> Result<()> {
+        let mut parts = 0;
+        default.walk(&mut |part| {
+            let bytes = part.as_constant().map_or(0, |it| it.memory_size());
+            parts += 1 + bytes / BYTES_PER_PART;
+        });
+        self.count_copies(parts)
+    }
+
     /// Counts the use of a column, which through an updatable view is a copy of any expression.
     fn count_use(&self, column: &Expr) -> Result<()> {
         if matches!(column.kind, ExprKind::Column(_)) {

@@ -27,7 +27,7 @@ use siding_syntax::ast::{self, DataStatement};
 use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, ParameterMode, Routine};
 use siding_values::{
-    Call, Coercion, Context, Error, Field, Result, Type, Value, Volatility, bail, error,
+    Call, Coercion, Context, Error, Expr, Field, Result, Type, Value, Volatility, bail, error,
 };
 
 pub use trigger::{Postponed, TriggerState};
@@ -319,14 +319,8 @@ impl Runner {
             false => self.current(&routine.returns),
         };
         let default = |input: &&Parameter| {
-            let bind = |sql: &String| {
-                self.bind_default(
-                    &siding_syntax::parse_expression(sql)?,
-                    "",
-                    &self.current(&input.data_type),
-                )
-            };
-            input.default.as_ref().map(bind)
+            let sql = input.default.as_ref()?;
+            Some(self.default_of_parameter(sql, &self.current(&input.data_type)))
         };
         let (schema, types) = (
             self.schema_name(function.schema).unwrap_or_default(),
@@ -356,6 +350,21 @@ impl Runner {
                 result,
             )
         })
+    }
+
+    fn default_of_parameter(&self, sql: &str, ty: &Type) -> Result<Expr> {
+        /// How many parts a default may gain from the defaults of the functions that it calls, which can double at each level.
+        const GAINED_PARTS_MAX: usize = 1000;
+
+        self.check_interrupt()?;
+        let default = self.bind_default(&siding_syntax::parse_expression(sql)?, "", ty)?;
+        if default.size() > GAINED_PARTS_MAX + 2 * sql.len() {
+            bail!(
+                STATEMENT_TOO_COMPLEX,
+                "the default of a parameter is too complex"
+            );
+        }
+        Ok(default)
     }
 
     /// A stored type as it is now: a table's row type changes with the table.

@@ -16,6 +16,9 @@ use crate::plan::{Aggregate, Node, Slot, Step, reads_any};
 /// PostgreSQL's limit.
 const SET_LIMIT: usize = 4096;
 
+/// How many members of grouping sets count as one part of a statement.
+const MEMBERS_PER_PART: usize = 8;
+
 /// Grouping sets, as positions in a list of keys.
 type Sets = Vec<Vec<usize>>;
 
@@ -51,6 +54,8 @@ impl Binder<'_> {
             check_set_count(sets.len() * more.len())?;
             // A short CUBE stands for thousands of sets.
             self.count_copies(sets.len() * more.len().saturating_sub(1))?;
+            self.count_members(members(&sets) * more.len().saturating_sub(1))?;
+            self.count_members(members(&more) * sets.len().saturating_sub(1))?;
             sets = sets
                 .iter()
                 .flat_map(|set| more.iter().map(move |more| [set.as_slice(), more].concat()))
@@ -65,6 +70,10 @@ impl Binder<'_> {
             sets.retain(|set| seen.insert(set.clone()));
         }
         Ok(Some(GroupBy { keys, sets }))
+    }
+
+    fn count_members(&self, count: usize) -> Result<()> {
+        self.count_copies(count / MEMBERS_PER_PART)
     }
 
     fn grouping_sets(
@@ -83,6 +92,8 @@ impl Binder<'_> {
             ast::GroupBy::Expr(expr) => bind(std::slice::from_ref(expr)),
             ast::GroupBy::Rollup(parts) => {
                 let parts = bind(parts)?;
+                check_set_count(parts.len() + 1)?;
+                self.count_members(members(&parts) * parts.len())?;
                 Ok((0..=parts.len())
                     .rev()
                     .map(|count| parts[..count].concat())
@@ -92,16 +103,16 @@ impl Binder<'_> {
                 bail!(TOO_MANY_COLUMNS, "CUBE is limited to 12 elements")
             }
             ast::GroupBy::Cube(parts) => {
-                Ok(bind(parts)?
-                    .iter()
-                    .rev()
-                    .fold(vec![Vec::new()], |without, part| {
-                        without
-                            .iter()
-                            .map(|set| [part.as_slice(), set].concat())
-                            .chain(without.iter().cloned())
-                            .collect()
-                    }))
+                let parts = bind(parts)?;
+                // Each part is in half of the sets.
+                self.count_members((members(&parts) << parts.len()) / 2)?;
+                Ok(parts.iter().rev().fold(vec![Vec::new()], |without, part| {
+                    without
+                        .iter()
+                        .map(|set| [part.as_slice(), set].concat())
+                        .chain(without.iter().cloned())
+                        .collect()
+                }))
             }
             ast::GroupBy::Sets(entries) => {
                 let mut sets = Sets::new();
@@ -314,6 +325,10 @@ impl Binder<'_> {
             "column \"{relation}.{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
         )
     }
+}
+
+fn members(sets: &Sets) -> usize {
+    sets.iter().map(Vec::len).sum()
 }
 
 fn check_set_count(count: usize) -> Result<()> {
