@@ -771,6 +771,14 @@ def defaults_of_parameters_escape_the_memory_limit(f):
     stays_small(f, "doubling", "SELECT f24()", doubling)
 
 
+@case("stuck", "SQL-113")
+def default_of_a_parameter_cannot_call_an_overload(f):
+    """It may name its own function, which is also one of the candidates."""
+    session(f, "CREATE FUNCTION g(a int) RETURNS int LANGUAGE sql AS 'SELECT a'",
+            ("CREATE FUNCTION g(a text, b int DEFAULT g(2)) RETURNS int LANGUAGE sql AS 'SELECT b + 1'", "CREATE FUNCTION"),
+            ("SELECT g(7), g('a'::text), g('a', 4)", "7|3|5"))
+
+
 @case("crash", "SQL-92")
 def cubes_escape_the_memory_limit(f):
     """The thousands of grouping sets that each short CUBE stands for are counted."""

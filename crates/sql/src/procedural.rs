@@ -318,10 +318,6 @@ impl Runner {
             true => Type::new_record(outputs.iter().enumerate().map(field).collect()),
             false => self.current(&routine.returns),
         };
-        let default = |input: &&Parameter| {
-            let sql = input.default.as_ref()?;
-            Some(self.default_of_parameter(sql, &self.current(&input.data_type)))
-        };
         let (schema, types) = (
             self.schema_name(function.schema).unwrap_or_default(),
             inputs.iter().map(|input| self.current(&input.data_type)),
@@ -331,7 +327,7 @@ impl Runner {
                 .iter()
                 .map(|input| input.name.clone().unwrap_or_default())
                 .collect(),
-            defaults: inputs.iter().filter_map(default).collect::<Result<_>>()?,
+            defaults: self.defaults_of(function, &inputs)?,
             variadic: inputs
                 .last()
                 .is_some_and(|input| input.mode == ParameterMode::Variadic),
@@ -350,6 +346,22 @@ impl Runner {
                 result,
             )
         })
+    }
+
+    /// A default may call an overload, as in `g(a text, b int DEFAULT g(2))`. The function itself is then one of the
+    /// candidates, and is offered without its defaults, or binding them would never end.
+    fn defaults_of(&self, function: &Function, inputs: &[&Parameter]) -> Result<Vec<Expr>> {
+        if self.binding_defaults.borrow().contains(&function.oid) {
+            return Ok(Vec::new());
+        }
+        let default = |input: &&Parameter| {
+            let sql = input.default.as_ref()?;
+            Some(self.default_of_parameter(sql, &self.current(&input.data_type)))
+        };
+        self.binding_defaults.borrow_mut().push(function.oid);
+        let defaults = inputs.iter().filter_map(default).collect();
+        self.binding_defaults.borrow_mut().pop();
+        defaults
     }
 
     fn default_of_parameter(&self, sql: &str, ty: &Type) -> Result<Expr> {

@@ -67,6 +67,8 @@ pub struct Runner {
     pub limits: Limits,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
+    /// The functions whose parameters' defaults are being bound.
+    pub binding_defaults: RefCell<Vec<Oid>>,
     pub triggers: TriggerState,
     /// The queries and writes that are running, the innermost last.
     pub running: RefCell<Vec<Rc<Prepared>>>,
@@ -129,6 +131,7 @@ impl Runner {
             has_called_foreign_code: Cell::new(false),
             limits: Limits::default(),
             binding_call: Cell::new(false),
+            binding_defaults: RefCell::default(),
             triggers: TriggerState::default(),
             running: RefCell::default(),
             literals: RefCell::default(),
