@@ -1209,7 +1209,7 @@ def dropped_type_blocks_inserts(f):
         f.expect(got == [("1", "high", "{low}", "(3)", "4", "other")], f"usable: an insert on {node.name} gives {got}")
     f.sync()
     f.expect((state := nodes[0].state("DROP TYPE size")) == "2BP01", f"in-use: a drop gets {state}")
-    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT"])
+    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT, ALTER code TYPE int"])
     f.sync()
     for node in nodes:
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
@@ -1278,6 +1278,26 @@ def drop_ignores_parameters_triggers_and_domains(f):
             conn.execute(";".join(["BEGIN", *uses, "SAVEPOINT used"]))
             got = [ask(conn, sql) for sql in (drop, "ROLLBACK TO used", f"{drop} CASCADE", count, "INSERT INTO jobs VALUES (1)", "ROLLBACK")]
             f.expect((got[0], got[3], got[4]) == ("ERROR 2BP01", [("0",)], "INSERT 0 1"), f"as-postgresql: {drop} gives {got}")
+
+
+@case("loss", "SCHEMA-110")
+def column_of_a_dropped_type_does_not_restore(f):
+    """One depot drops unused types and a function, while another uses them with no default. A dump must be able to name them. They go with their users."""
+    nodes = apart(f, [*SPARES, "CREATE DOMAIN mm AS int", "CREATE DOMAIN gap AS mm", "CREATE TYPE size AS (mm int)", "CREATE DOMAIN code AS text"],
+                  ["DROP TYPE sev, size", "DROP DOMAIN gap, mm, code", "DROP FUNCTION three"],
+                  ["CREATE TABLE jobs (sev sev[], gap gap)", "CREATE FUNCTION area(s size) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+                   "CREATE VIEW report AS SELECT three(), 'a'::code"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'jobs'::regclass AND attnum > 0 ORDER BY attnum")
+        f.expect(got == [("sev[]",), ("gap",)], f"restores: on {node.name} the columns are of {got}")
+        got = answer(node, "SELECT *, area('(1)'::size), 2::mm FROM report")
+        f.expect(got == [("3", "a", "1", "2")], f"usable: the view on {node.name} gives {got}")
+    nodes[0].run(["DROP TABLE jobs", "DROP VIEW report", "DROP TYPE size CASCADE"])
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('sev', 'mm', 'gap', 'size', 'code') "
+                         "UNION ALL SELECT proname FROM pg_proc WHERE proname = 'three' OR proname = 'area' AND pronamespace = 'public'::regnamespace", [])
 
 
 @case("held", "SCHEMA-80")

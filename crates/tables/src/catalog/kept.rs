@@ -3,7 +3,7 @@
 //! One depot drops a sequence that nothing uses, while another puts it into a default. If the drop won, the
 //! table would take no more rows. So a drop records the texts that seem to mention its object, which the
 //! dropper has found not to use it, and the object is *kept* while any other default or check mentions it.
-//! So is what the body of a kept function names.
+//! So is what the body of a kept function names, and what a column, a view or a signature holds by its OID.
 
 use super::stored::{self, Cells};
 use super::*;
@@ -12,7 +12,7 @@ use super::*;
 struct Text<'a> {
     owner: Oid,
     sql: &'a str,
-    /// The objects that it names by their OIDs.
+    /// The objects that it names by their OIDs. A definition's types and dependencies count as an empty text that has only these.
     oids: Vec<Oid>,
     /// A body finds what it uses by name, when it runs.
     is_body: bool,
@@ -71,6 +71,33 @@ fn without_strings(sql: &str) -> String {
         rest.push(character);
     }
     rest
+}
+
+/// The types that a definition has values of, and what its query or its bound body depends on.
+fn held_by_oid(definition: &Definition) -> Vec<Oid> {
+    let (mut types, mut oids) = (Vec::new(), Vec::new());
+    match definition {
+        Definition::Column(column) => types.push(&column.data_type),
+        Definition::Domain(domain) => types.push(&domain.base),
+        Definition::Composite(composite) => types.extend(composite.fields.iter().map(|it| &it.1)),
+        Definition::Function(Function { routine, .. }) => {
+            types.extend(routine.parameters.iter().map(|it| &it.data_type));
+            types.push(&routine.returns);
+            oids.extend(routine.depends_on());
+        }
+        Definition::View(view) => oids.extend(&view.query.depends_on),
+        Definition::Table(table) => {
+            let views = table.materialized.iter();
+            oids.extend(views.flat_map(|it| &it.query.depends_on));
+        }
+        _ => {}
+    }
+    for data_type in types {
+        let element = data_type.element().filter(|_| data_type.is_array());
+        let data_type = element.as_ref().unwrap_or(data_type);
+        oids.extend(data_type.definition().map(|_| data_type.oid()));
+    }
+    oids
 }
 
 /// An object that can be kept.
@@ -135,6 +162,15 @@ impl Catalog {
             _ => {}
         }
         let oid = definition.oid();
+        let held = held_by_oid(definition);
+        if !held.is_empty() {
+            texts.push(Text {
+                owner: oid,
+                sql: "",
+                oids: held,
+                is_body: false,
+            });
+        }
         for (cell, sql) in sql {
             let mut oids = self.mentioned_in(oid, siding_store::ColumnId(cell), sql);
             // A sequence is stored as a string with its OID.
@@ -152,13 +188,12 @@ impl Catalog {
         texts
     }
 
-    /// A kept function's body, and the defaults of its parameters.
+    /// What a kept object uses in its turn. For a function that includes its body.
     fn texts_of_kept<'a>(&self, definition: &'a Definition) -> Vec<Text<'a>> {
-        let Definition::Function(function) = definition else {
-            return Vec::new();
-        };
         let mut texts = self.expressions_of(definition);
-        texts.push(Text::body(function));
+        if let Definition::Function(function) = definition {
+            texts.push(Text::body(function));
+        }
         texts
     }
 
@@ -171,6 +206,8 @@ impl Catalog {
         let kept = kept.filter_map(|it| self.objects.any(it.oid));
         texts.extend(kept.flat_map(|it| self.texts_of_kept(it)));
         texts.retain(|text| text.mentions(definition, &functions));
+        // What holds it by its OID is about to be dropped too, and needs it again if that is kept.
+        texts.retain(|text| !text.sql.is_empty() || self.definition(text.owner).is_none());
         let known = Vec::from_iter(texts.iter().map(Text::hash));
         let mut cells = Cells::from([(stored::DROPPED, stored::to_bytes(&known))]);
         if !functions.is_empty() {
