@@ -1300,6 +1300,17 @@ def column_of_a_dropped_type_does_not_restore(f):
                          "UNION ALL SELECT proname FROM pg_proc WHERE proname = 'three' OR proname = 'area' AND pronamespace = 'public'::regnamespace", [])
 
 
+@case("wrong", "SCHEMA-111")
+def longer_name_brings_a_dropped_object_back(f):
+    """One depot drops a type and a function, while another puts their successors in defaults."""
+    nodes = apart(f, [*SPARES, "CREATE TYPE sev_v2 AS ENUM ('low')", "CREATE FUNCTION three_v2() RETURNS int LANGUAGE sql AS 'SELECT 3'"],
+                  ["DROP TYPE sev", "DROP FUNCTION three"], ["CREATE TABLE jobs (sev sev_v2 DEFAULT 'low', n int DEFAULT three_v2())"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT typname FROM pg_type WHERE typname = 'sev' UNION ALL SELECT proname FROM pg_proc WHERE proname = 'three'")
+        f.expect(got == [], f"dropped: {node.name} still has {got}")
+
+
 @case("held", "SCHEMA-80")
 def name_of_a_column_brings_no_type_back(f):
     """One depot drops a type, while another adds a CHECK and a default that only have a column and a string of its name."""
