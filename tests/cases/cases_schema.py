@@ -1264,6 +1264,19 @@ def index_that_names_a_dropped_type_does_not_restore(f):
     f.expect(not (state := north.state(index)), f"restores: {index} gets {state}")
 
 
+@case("stuck", "SCHEMA-112")
+def index_on_a_temporary_table_costs_a_report_its_schema(f):
+    """A REPEATABLE READ report indexes its temporary table. It still reads a table that a peer has migrated since its snapshot."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    with connect(north.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TEMP TABLE picked AS SELECT id FROM visits")
+        south.run([EPOCH_TO_TIME])
+        f.sync()
+        got = [ask(conn, sql) for sql in ("CREATE INDEX ON picked (id)", "ALTER TABLE picked ADD mark int", "SELECT seen FROM visits JOIN picked USING (id)",
+                                          "DROP TABLE picked", "SELECT seen FROM visits", "COMMIT")]
+    f.expect(got == ["CREATE INDEX", "ALTER TABLE", [("5",)], "DROP TABLE", [("5",)], "COMMIT"], f"snapshot: the report got {got}")
+
+
 @case("stuck", "SCHEMA-78")
 def drop_ignores_parameters_triggers_and_domains(f):
     """On one node, a drop of what they use asks for CASCADE, which takes the function, the trigger, the domain's check or the domain along."""

@@ -52,12 +52,10 @@ impl Runner {
             Written::AlterRole { .. } | Written::SetDefault { role: Some(_), .. }
         ) {
             self.check_may_write(&tag)?;
-            if may_concern_peers(statement) {
+            if may_concern_peers(statement) && !self.is_about_temporary_objects(statement) {
                 self.transaction.follow_newest_schema();
-                if !self.is_about_temporary_objects(statement) {
-                    let define = || self.run_definition(statement, inputs, tag);
-                    return self.transaction.attempt_definition(define);
-                }
+                let define = || self.run_definition(statement, inputs, tag);
+                return self.transaction.attempt_definition(define);
             }
         }
         self.run_definition(statement, inputs, tag)
