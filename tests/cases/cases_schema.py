@@ -1277,6 +1277,25 @@ def index_on_a_temporary_table_costs_a_report_its_schema(f):
     f.expect(got == ["CREATE INDEX", "ALTER TABLE", [("5",)], "DROP TABLE", [("5",)], "COMMIT"], f"snapshot: the report got {got}")
 
 
+@case("stuck", "SCHEMA-113")
+def new_column_of_a_peer_ends_a_report_that_calls_a_stable_function(f):
+    """The function reads its caller's snapshot. Only one that reads the new column, which that snapshot lacks, has to fail."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    queries = {"SELECT seen FROM visits WHERE id = 1": [("5",)], "SELECT count(*) FROM visits": [("1",)],
+               "SELECT to_json(visits) FROM visits": "ERROR 40001", "SELECT (SELECT NEW_COLUMN FROM visits)": "ERROR 40001",
+               "SELECT count(*) FROM visits WHERE NEW_COLUMN = 1": "ERROR 40001",
+               "WITH w AS MATERIALIZED (TABLE visits) SELECT NEW_COLUMN FROM w": "ERROR 40001"}
+    for number, (query, wanted) in enumerate(queries.items()):
+        query = query.replace("NEW_COLUMN", f"c{number}")
+        north.run([f"CREATE OR REPLACE FUNCTION look_up(int) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN ({query}); END $$"])
+        with connect(north.port) as conn:
+            conn.execute("BEGIN; DECLARE report CURSOR FOR SELECT look_up(n) FROM generate_series(1, 2) n")
+            south.run([f"ALTER TABLE visits ADD c{number} int; UPDATE visits SET c{number} = 1"])
+            f.sync()
+            f.expect((got := ask(conn, "FETCH report")) == wanted, f"snapshot: {query} gives {got}")
+            conn.execute("ROLLBACK")
+
+
 @case("stuck", "SCHEMA-78")
 def drop_ignores_parameters_triggers_and_domains(f):
     """On one node, a drop of what they use asks for CASCADE, which takes the function, the trigger, the domain's check or the domain along."""

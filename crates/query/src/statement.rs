@@ -15,7 +15,7 @@ use crate::bind::{Binder, Bound, watching};
 use crate::copying;
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
-use crate::plan::Step;
+use crate::plan::{Slots, Step, add_reads};
 use crate::planner::{Facts, Planned, simplify};
 
 /// How many plans a statement keeps, for different parameters.
@@ -398,12 +398,30 @@ impl Prepared {
         is_read
     }
 
+    /// Whether its outcome may depend on a column. One that writes or locks rows takes them whole.
+    fn needs_column(&self, column: Oid) -> bool {
+        let plan = &self.bound.plan;
+        let mut read = Slots::new();
+        plan.walk(&mut |node| node.step.add_reads(&mut read));
+        let results = plan.subqueries.iter().flatten().map(|it| &it.result);
+        for expr in plan.outputs.iter().chain(results) {
+            add_reads(expr, &mut read);
+        }
+        for table in plan.common_tables.iter().flatten() {
+            read.extend(&table.slots);
+        }
+        let mut sources = read.iter().filter_map(|it| plan.slots[*it].source.as_ref());
+        self.writes_or_locks()
+            || sources.any(|(table, position)| table.position_of(column) == Some(*position))
+    }
+
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
         let locks = self.bound.uses.locks.iter();
         let read = locks.filter(|(oid, mode)| *mode != TableLock::RowExclusive || self.scans(*oid));
         let tables = read.map(|(oid, _)| *oid);
-        host.transaction().require_readable(&snapshot, tables)?;
+        host.transaction()
+            .require_readable(&snapshot, tables, |column| self.needs_column(column))?;
         let planned = self
             .watching_plan(host, &snapshot, &parameters)
             .unwrap_or_else(|| self.plan(host, &snapshot, &parameters));
