@@ -75,7 +75,7 @@ pub(crate) struct Schedule {
     /// Scopes that cannot be handed over yet, and are to be hidden.
     pub to_hide: BTreeSet<ScopeId>,
     /// When that may next be done. It fails on a full disk, and must not be tried without a pause.
-    hide_after: Option<Instant>,
+    pub hide_after: Option<Instant>,
     /// How far the latest hand-over has come.
     pub bookmark: Option<Bookmark>,
     /// The sequence of the last snapshot that the transfers were judged by.
@@ -319,9 +319,11 @@ impl Replica {
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
         }
         for &scope in view.snapshot.hidden_scopes() {
+            let is_carried = self.wants.scopes_to_carry.lock().contains(&scope);
             let reaches_it = |transfer: &Transfer| {
                 let mut repaired = transfer.manifest.repairs.iter();
-                transfer.scopes.contains(scope) || repaired.any(|scopes| scopes.contains(scope))
+                (transfer.scopes.contains(scope) && !is_carried)
+                    || repaired.any(|scopes| scopes.contains(scope))
             };
             unwanted.extend(view.transfers.select(reaches_it));
         }

@@ -1,14 +1,16 @@
-//! A note, outside the database, of how far this node's own writers have come.
+//! A note, outside the database, of how far this node's heads have come.
 //!
-//! A file that is gone can take all trace of its commits with it: rows, items and heads. This note then tells the salvage
-//! whether the peer's copy has them all.
+//! A file that is gone can take all trace of its commits and merges with it: rows, items and heads. This note then tells the
+//! salvage whether the peer's copy has them all. Other nodes' writes count too, since a tablet is wiped once it has delivered.
 //!
 //! ```text
-//! rows/OWN-HEADS   | scope: 8 | writer: 8 | position: 8 | checksum: 4 | ...
+//! rows/OWN-HEADS   | header | record ... |
+//! header           | the watermark | boot: 16 | the sum of all positions: 8 | checksum: 4 |
+//! record           | scope: 8 | writer: 8 | position: 8 | is own: 1 | checksum: 4 |
 //! ```
 //!
-//! It only ever names what is on disk already, and each start writes it anew. It is never synced. So its first record names no
-//! writer, and counts the writes to the log instead. If the watermark has more, a power cut has left the note out of date.
+//! It only ever names what is on disk already, and each start writes it anew. It is not synced while the node runs, so a power
+//! cut can leave it out of date. The real watermark is then ahead of the one here, or the records fall short of the sum.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -16,83 +18,197 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::bytes::Reader;
-use crate::rocks::watermark::Level;
-use crate::{ScopeId, Seq, WriterId};
+use crate::rocks::watermark::{LEVEL_BYTES, Level};
+use crate::{ScopeId, ScopeSet, Seq, WriterId};
 
 pub(crate) const OWN_HEADS: &str = "OWN-HEADS";
-const RECORD_BYTES: usize = 28;
+const HEADER_BYTES: usize = LEVEL_BYTES + 28;
+const RECORD_BYTES: usize = 29;
+/// Stands for the boot in a note that was synced when its node stopped.
+const CLOSED: u128 = u128::MAX;
 
 type Lane = (ScopeId, WriterId);
-
-const WRITES: Lane = (ScopeId::GLOBAL, WriterId::MIN);
 
 #[derive(Default)]
 pub(crate) struct OwnHeads {
     file: Option<File>,
+    header: Header,
     /// For each lane, which record is its own and what that says.
-    records: HashMap<Lane, (usize, Seq)>,
+    records: HashMap<Lane, (usize, NotedHead)>,
+}
+
+/// What the note has of one head.
+#[derive(Clone, Copy)]
+pub(crate) struct NotedHead {
+    pub(crate) lane: Lane,
+    pub(crate) position: Seq,
+    /// Whether the writer is one of this node's.
+    pub(crate) is_own: bool,
+}
+
+impl NotedHead {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut reader = Reader(checked(bytes)?);
+        Some(Self {
+            lane: (ScopeId(reader.u64()?), WriterId(reader.u64()?)),
+            position: reader.u64()?,
+            is_own: reader.array()? == [1],
+        })
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let (scope, writer) = self.lane;
+        let mut bytes = [scope.0, writer.0, self.position]
+            .map(u64::to_be_bytes)
+            .concat();
+        bytes.push(self.is_own.into());
+        with_checksum(bytes)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Header {
+    pub(crate) level: Level,
+    /// The run of the machine in which this was written, or 0 if that is unknown.
+    boot: u128,
+    /// Of the positions in all records. It wraps around.
+    sum: u64,
+}
+
+impl Header {
+    pub(crate) fn read(rows: &Path) -> Option<Self> {
+        Self::decode(fs::read(rows.join(OWN_HEADS)).ok()?.get(..HEADER_BYTES)?)
+    }
+
+    /// Whether no power cut can have taken a later header away.
+    pub(crate) fn is_the_last(self) -> bool {
+        self.boot == CLOSED || Some(self.boot) == current_boot()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut reader = Reader(checked(bytes)?);
+        Some(Self {
+            level: Level::decode(reader.take(LEVEL_BYTES)?)?,
+            boot: u128::from_be_bytes(reader.array()?),
+            sum: reader.u64()?,
+        })
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let mut bytes = self.level.encode();
+        bytes.extend(self.boot.to_be_bytes());
+        bytes.extend(self.sum.to_be_bytes());
+        with_checksum(bytes)
+    }
 }
 
 impl OwnHeads {
     /// Replaces the note in `rows`. A failure costs only the precision of a later salvage, so it is not reported.
-    pub(crate) fn create(
-        rows: &Path,
-        writes: u64,
-        heads: impl IntoIterator<Item = (Lane, Seq)>,
-    ) -> Self {
+    pub(crate) fn create(rows: &Path, level: Level, heads: &[NotedHead]) -> Self {
         let mut note = Self {
             file: File::create(rows.join(OWN_HEADS)).ok(),
-            records: HashMap::new(),
+            ..Self::default()
         };
-        note.note_write(writes);
-        for (lane, position) in heads {
-            note.raise(lane, position);
-        }
+        (note.header.level, note.header.boot) = (level, current_boot().unwrap_or(0));
+        note.note_heads(heads);
+        // Or a power cut could bring back the last run's note, which may say that it was closed.
+        note.sync();
         note
     }
 
-    /// The log has had this many writes.
-    pub(crate) fn note_write(&mut self, writes: u64) {
-        self.raise(WRITES, writes);
+    /// The watermark is about to come to `level`.
+    pub(crate) fn note_level(&mut self, level: Level) {
+        self.header.level = level;
+        self.write_at(0, &self.header.encode());
     }
 
-    pub(crate) fn raise(&mut self, lane: Lane, position: Seq) {
-        let next = self.records.len();
-        let (index, highest) = self.records.entry(lane).or_insert((next, 0));
-        *highest = position.max(*highest);
-        let mut record = [lane.0.0, lane.1.0, *highest]
-            .map(u64::to_be_bytes)
-            .concat();
-        record.extend(crc32c::crc32c(&record).to_be_bytes());
+    /// For a clean stop. The note can then be believed after the machine's next boot too.
+    pub(crate) fn close(&self) {
+        self.sync();
+        let closed = Header {
+            boot: CLOSED,
+            ..self.header
+        };
+        self.write_at(0, &closed.encode());
+        self.sync();
+    }
+
+    /// Takes in where `heads` are now.
+    pub(crate) fn note_heads(&mut self, heads: &[NotedHead]) {
+        // New records are written together, since a start or a first copy has very many.
+        let (old_count, mut appended) = (self.records.len(), Vec::new());
+        for &head in heads {
+            self.header.sum = self.header.sum.wrapping_add(head.position);
+            if let Some((index, noted)) = self.records.get_mut(&head.lane) {
+                let at = HEADER_BYTES + *index * RECORD_BYTES;
+                self.header.sum = self.header.sum.wrapping_sub(noted.position);
+                *noted = head;
+                self.write_at(at, &head.encode());
+            } else {
+                self.records.insert(head.lane, (self.records.len(), head));
+                appended.extend(head.encode());
+            }
+        }
+        self.write_at(HEADER_BYTES + old_count * RECORD_BYTES, &appended);
+        self.write_at(0, &self.header.encode());
+    }
+
+    /// Takes in that all scopes but those to `keep` have been given up.
+    pub(crate) fn forget_scopes(&mut self, keep: &ScopeSet) {
+        let mut dropped = Vec::new();
+        for &(_, head) in self.records.values() {
+            if !keep.contains(head.lane.0) {
+                dropped.push(NotedHead {
+                    position: 0,
+                    ..head
+                });
+            }
+        }
+        self.note_heads(&dropped);
+    }
+
+    fn write_at(&self, at: usize, bytes: &[u8]) {
         if let Some(file) = &self.file {
-            _ = file.write_all_at(&record, (*index * RECORD_BYTES) as u64);
+            _ = file.write_all_at(bytes, at as u64);
+        }
+    }
+
+    fn sync(&self) {
+        if let Some(file) = &self.file {
+            _ = file.sync_data();
         }
     }
 
     /// What the note in `rows` says, unless it is damaged too, or out of date.
-    pub(crate) fn read(rows: &Path) -> Option<Vec<(Lane, Seq)>> {
-        let mut heads = Self::read_records(rows)?;
-        let (_, writes) = heads.remove(0);
-        (writes >= Level::read(rows).writes).then_some(heads)
+    pub(crate) fn read(rows: &Path) -> Option<Vec<NotedHead>> {
+        let bytes = fs::read(rows.join(OWN_HEADS)).ok()?;
+        let (header, records) = bytes.split_at_checked(HEADER_BYTES)?;
+        let header = Header::decode(header)?;
+        let heads = records.chunks(RECORD_BYTES).map(NotedHead::decode);
+        let heads = heads.collect::<Option<Vec<_>>>()?;
+        let sum = heads
+            .iter()
+            .map(|it| it.position)
+            .fold(0, u64::wrapping_add);
+        // The records are ahead if the node was killed before it could write the header.
+        let has_all_records = sum.wrapping_sub(header.sum).cast_signed() >= 0;
+        (has_all_records && header.level.covers(Level::read(rows))).then_some(heads)
     }
+}
 
-    /// How many writes the log has had at least, by the note in `rows`.
-    pub(crate) fn read_writes(rows: &Path) -> u64 {
-        Self::read_records(rows).map_or(0, |records| records[0].1)
-    }
+/// The number that Linux draws at each boot.
+fn current_boot() -> Option<u128> {
+    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u128::from_str_radix(&id.trim_end().replace('-', ""), 16).ok()
+}
 
-    /// There is at least one, unless the note is damaged.
-    fn read_records(rows: &Path) -> Option<Vec<(Lane, Seq)>> {
-        let bytes = fs::read(rows.join(OWN_HEADS))
-            .ok()
-            .filter(|it| !it.is_empty())?;
-        let decode = |record: &[u8]| {
-            let (numbers, checksum) = record.split_last_chunk()?;
-            let mut reader = Reader(numbers);
-            let lane = (ScopeId(reader.u64()?), WriterId(reader.u64()?));
-            let is_sound = crc32c::crc32c(numbers) == u32::from_be_bytes(*checksum);
-            is_sound.then_some((lane, reader.u64()?))
-        };
-        bytes.chunks(RECORD_BYTES).map(decode).collect()
-    }
+fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.extend(crc32c::crc32c(&bytes).to_be_bytes());
+    bytes
+}
+
+/// `bytes` without the checksum at their end, if that is right.
+fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (content, checksum) = bytes.split_last_chunk()?;
+    (crc32c::crc32c(content) == u32::from_be_bytes(*checksum)).then_some(content)
 }
