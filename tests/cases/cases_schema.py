@@ -1278,6 +1278,25 @@ def what_an_index_names_stays_as_long_as_the_index(f):
     arrives(f, north, "SELECT to_regtype('sev'), to_regproc('twice')", [(None, None)])
 
 
+@case("stuck", "SCHEMA-114")
+def report_with_a_temporary_table_never_binds_a_new_column(f):
+    """Its own node has rewritten one table since its snapshot, and added a column to another. It can read both, in any order."""
+    node = f.add("node")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)", "INSERT INTO notes VALUES ('a')"])
+    with connect(node.port) as before, connect(node.port) as within:
+        before.execute("CREATE TEMP TABLE scratch (id int)")
+        for conn in before, within:
+            conn.execute("SET statement_timeout = '30s'; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        within.execute("CREATE TEMP TABLE scratch (id int)")
+        node.run([EPOCH_TO_TIME, "ALTER TABLE notes ADD grade int DEFAULT 2"])
+        steps = {"SELECT seen FROM visits": [("5",)], "SELECT grade FROM notes": [("2",)], "CREATE TEMP TABLE picked AS SELECT seen FROM visits": "SELECT 1",
+                 "CREATE TEMP VIEW grades AS SELECT grade FROM notes": "CREATE VIEW", "INSERT INTO scratch SELECT seen FROM visits": "INSERT 0 1",
+                 "SELECT * FROM grades, picked, scratch": [("2", "5", "5")], "COMMIT": "COMMIT"}
+        for conn in before, within:
+            for sql, wanted in steps.items():
+                f.require((got := ask(conn, sql)) == wanted, f"snapshot: {sql} gives {got}")
+
+
 @case("stuck", "SCHEMA-112")
 def index_on_a_temporary_table_costs_a_report_its_schema(f):
     """A REPEATABLE READ report indexes its temporary table. It still reads a table that a peer has migrated since its snapshot."""

@@ -114,9 +114,10 @@ impl Prepared {
         transaction.take_snapshots_schema();
         match (bind(), newer) {
             (Ok(older), Some(newer)) if !newer.needs_more_than(&older) => Ok(older),
-            (_, Some(newer)) => {
+            (_, Some(_)) => {
+                // Temporary objects give a schema a new version each time that it is taken, so the first plan is outdated.
                 transaction.take_newer_schema();
-                Ok(newer)
+                bind()
             }
             (older, None) => older,
         }

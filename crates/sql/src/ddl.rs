@@ -57,6 +57,10 @@ impl Runner {
                 let define = || self.run_definition(statement, inputs, tag);
                 return self.transaction.attempt_definition(define);
             }
+            // A temporary object may use whatever its own node has added since the snapshot.
+            if self.transaction.has_two_schemas() {
+                self.transaction.take_newer_schema();
+            }
         }
         self.run_definition(statement, inputs, tag)
     }
