@@ -779,6 +779,18 @@ def default_of_a_parameter_cannot_call_an_overload(f):
             ("SELECT g(7), g('a'::text), g('a', 4)", "7|3|5"))
 
 
+@case("loss", "SQL-114")
+def cascade_to_one_field_drops_the_whole_column(f):
+    """PostgreSQL drops only the field that has the type. The others must not be lost, be it by a refusal."""
+    with connect(f.add("node").port) as conn:
+        script(f, conn, "CREATE SCHEMA rail", "SET search_path = rail", "CREATE TYPE side AS ENUM ('up')", "CREATE TYPE place AS (mileage int, side side)",
+               "CREATE TABLE defects (id int, place place)", "INSERT INTO defects VALUES (1, (12, 'up'))")
+        found = outcome(conn, "DROP TYPE side CASCADE")
+        f.expect(found in ("DROP TYPE", "ERROR 0A000"), f"answer: the drop gave {found}")
+        script(f, conn, ("SELECT (place).mileage FROM defects", "12"),
+               "BEGIN", ("DROP TYPE place, side CASCADE", "DROP TYPE"), ("TABLE defects", "1"), "ROLLBACK", ("DROP SCHEMA rail CASCADE", "DROP SCHEMA"))
+
+
 @case("crash", "SQL-92")
 def cubes_escape_the_memory_limit(f):
     """The thousands of grouping sets that each short CUBE stands for are counted."""

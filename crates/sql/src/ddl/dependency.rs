@@ -10,8 +10,9 @@ use siding_tables::catalog::{
     Column, ConstraintKind, Definition, Expression, KeySource, Relation, UserType, row_type_oid,
 };
 use siding_tables::{Catalog, Oid, Table};
-use siding_values::{Result, bail, error};
+use siding_values::{Error, Result, bail, error};
 
+use super::column::contains_type;
 use super::expression::{is_of_type, uses};
 use super::{index, routine};
 use crate::runner::Runner;
@@ -449,6 +450,7 @@ impl Runner {
                 );
             }
         }
+        check_no_fields_lost(&catalog, &doomed, &cascaded)?;
         self.remove(&catalog, &doomed)
     }
 
@@ -485,6 +487,36 @@ impl Runner {
         }
         Ok(())
     }
+}
+
+/// Fails if a cascade reaches a composite type through one field, and goes on to a column of a table that stays.
+///
+/// PostgreSQL drops only that field, which cannot be done here. To drop the column would destroy its other fields.
+fn check_no_fields_lost(
+    catalog: &Catalog,
+    doomed: &[Target],
+    cascaded: &[(Target, Target)],
+) -> Result<()> {
+    let goes = |oid| doomed.contains(&Target::Object(oid));
+    for (target, _) in cascaded {
+        let Some(UserType::Composite(composite)) = catalog.user_type(target.oid()) else {
+            continue;
+        };
+        if goes(composite.schema) {
+            continue;
+        }
+        for table in catalog.tables().filter(|it| !goes(it.oid)) {
+            let mut columns = table.columns.iter();
+            if let Some(column) = columns.find(|it| contains_type(&it.data_type, composite.oid)) {
+                let error = Error::unsupported(format_args!(
+                    "dropping a field of type \"{}\" while column \"{}.{}\" uses it",
+                    composite.name, table.name, column.name
+                ));
+                return Err(error.with_hint("Give that column another type first, or drop it."));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn functions_of_extension(catalog: &Catalog, oid: Oid) -> Vec<&'static str> {
