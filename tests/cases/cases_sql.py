@@ -791,6 +791,21 @@ def cascade_to_one_field_drops_the_whole_column(f):
                "BEGIN", ("DROP TYPE place, side CASCADE", "DROP TYPE"), ("TABLE defects", "1"), "ROLLBACK", ("DROP SCHEMA rail CASCADE", "DROP SCHEMA"))
 
 
+@case("wrong", "SQL-115")
+def relation_in_a_string_is_not_kept_track_of(f):
+    """A view or a bound body depends on the sequence that it counts in, and a `regclass` default follows its table."""
+    session(f, "CREATE SEQUENCE numbers", "CREATE VIEW ticket AS SELECT nextval('numbers')", ("DROP SEQUENCE numbers", "ERROR 2BP01"),
+            ("SELECT count(*) FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refobjid = 'numbers'::regclass", "1"),
+            "CREATE FUNCTION next_ticket() RETURNS bigint RETURN nextval('numbers')", "ALTER SEQUENCE numbers RENAME TO tickets",
+            ("SELECT *, next_ticket() FROM ticket", "1|2"), "DROP SEQUENCE tickets CASCADE", ("SELECT to_regclass('ticket'), to_regproc('next_ticket')", "NULL|NULL"),
+            "CREATE TABLE jobs (id serial)", "CREATE FUNCTION add_job() RETURNS void BEGIN ATOMIC INSERT INTO jobs DEFAULT VALUES; END",
+            "ALTER TABLE jobs ALTER id DROP DEFAULT", "DROP SEQUENCE jobs_id_seq", "DROP FUNCTION add_job",
+            "CREATE TABLE crews (id int GENERATED ALWAYS AS IDENTITY)", "CREATE TABLE guests (id int DEFAULT nextval('crews_id_seq'))",
+            ("ALTER TABLE crews ALTER id DROP IDENTITY", "ERROR 2BP01"), "DROP TABLE guests", "ALTER TABLE crews ALTER id DROP IDENTITY",
+            "CREATE TABLE audit (source regclass DEFAULT 'jobs')", "ALTER TABLE jobs RENAME TO old_jobs", "CREATE TABLE jobs ()",
+            ("INSERT INTO audit DEFAULT VALUES RETURNING *", "old_jobs"))
+
+
 @case("crash", "SQL-92")
 def cubes_escape_the_memory_limit(f):
     """The thousands of grouping sets that each short CUBE stands for are counted."""

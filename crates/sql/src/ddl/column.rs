@@ -367,7 +367,7 @@ impl Runner {
                     return self.fail_or_skip(not_identity(), *if_exists);
                 };
                 self.store(Definition::Column(column))?;
-                return self.drop_quietly(vec![identity.sequence]);
+                return self.drop_with_dependents(vec![identity.sequence], false);
             }
             ColumnAction::DropExpression { if_exists } => {
                 let Some(expression) = column.generated.take() else {

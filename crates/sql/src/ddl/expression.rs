@@ -354,6 +354,10 @@ impl Runner {
                         .to_string(),
                 )
             }
+            // With the cast, the relation is kept by its OID.
+            ast::Expr::Literal(Literal::String(_), _) if ty.is(&Type::REGCLASS) => {
+                self.default_sql(Some(&expr.clone().cast(type_name(ty))), column, ty)?
+            }
             _ => Some(
                 self.pinned(expr, |expr| self.bind_default(expr, column, ty))
                     .to_string(),

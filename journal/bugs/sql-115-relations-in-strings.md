@@ -1,0 +1,12 @@
+# SQL-115: relations that are named in strings were not kept track of
+
+**How it showed.** A sequence could be dropped under a view or a `RETURN` body that calls `nextval` on it. These then failed, and `pg_depend` did not tell a dump to put the sequence first.
+A `regclass` column with `DEFAULT 'jobs'` stored whichever table had that name at the insert. `DROP IDENTITY` silently dropped other columns' defaults that used its sequence.
+
+**Cause.** A statement depended only on what it names outside strings. And a default was pinned to an OID only if it was written with a cast.
+
+**Fix.** A call depends on the sequences among its constant arguments, and such a default is given its cast. `DROP IDENTITY` fails with 2BP01 if anything else uses the sequence.
+
+**Test.** The case `relation_in_a_string_is_not_kept_track_of`.
+
+**Cost, and what is left.** It cost nothing. A default of type `regtype` or `regproc` is still looked up by name at each insert.
