@@ -597,6 +597,36 @@ def code_of_a_tablet_gains_no_scope_by_firing_its_own_trigger(f):
     expect_no_loot(f, depot, "an error")
 
 
+@case("hole", "SEC-110")
+def code_of_a_tablet_reads_a_row_that_its_transaction_has_moved_away(f):
+    """A client gives a row to region 2 and writes a secret in it, or in its child. Until the commit it is stored in region 1."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run([*SCOPED_LOGS, "INSERT INTO remarks VALUES (1, 'own')"])
+    f.sync(tablet)
+    move = "UPDATE defects SET region = 2, note = 'secret' WHERE id = 1; UPDATE remarks SET note = 'secret'"
+    for body in ["INSERT INTO loot SELECT note FROM defects WHERE id = 1", "INSERT INTO loot SELECT note FROM remarks", "UPDATE defects SET region = 1 WHERE id = 1",
+                 "INSERT INTO defects VALUES (1, 1, '') ON CONFLICT (id) DO UPDATE SET region = 1"]:
+        give_trigger(f, tablet, "AFTER INSERT ON history", body)
+        state = depot.state(f"{move}; INSERT INTO history VALUES (1, 'moved')")
+        f.require(state == "42501", f"refused: {body} gave {state}")
+        state = depot.state("UPDATE defects SET note = 'edited' WHERE id = 1; UPDATE remarks SET note = 'edited'; INSERT INTO history VALUES (1, 'edited')")
+        f.expect(state is None, f"honest: {body} gave {state}")
+
+
+@case("hole", "SEC-110")
+def code_of_a_tablet_reads_a_row_as_it_was_before_it_came_to_its_scope(f):
+    """A snapshot still shows the note that was blanked when the row was handed to the tablet's region."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE FUNCTION copy_note() RETURNS void LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects WHERE id = 2'")
+    with fleet.connect(depot.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE loot")
+        depot.run(["UPDATE defects SET region = 1, note = 'blank' WHERE id = 2"])
+        state = attempt(conn, "SELECT copy_note()")
+        conn.execute("COMMIT")
+    f.expect(state == "42501", f"refused: it gave {state}")
+    f.expect((state := depot.state("SELECT copy_note()")) is None, f"honest: it gave {state}")
+    expect_no_loot(f, depot, "an old snapshot")
+
+
 @case("hole", "SEC-56")
 def code_of_a_tablet_cannot_search_an_index_by_catching_refusals(f):
     """A range is refused only if a row lies in it, so one call could spell a value out."""
@@ -615,6 +645,22 @@ def code_of_a_tablet_cannot_search_an_index_by_catching_refusals(f):
     expect_no_loot(f, depot, "a search")
 
 
+@case("hole", "SEC-111")
+def function_of_a_tablet_loses_its_limits_when_a_depot_alters_it(f):
+    """An administrator pins the search path of every function. Only writing one anew vouches for its body."""
+    copy = "CREATE OR REPLACE FUNCTION copy_notes() RETURNS void LANGUAGE sql AS 'INSERT INTO loot SELECT note FROM defects%s'"
+    depot, _ = schema_change_on_a_tablet(f, copy % "")
+    for options in ["SET search_path = public", "COST 5; ALTER FUNCTION copy_notes() STRICT"]:
+        depot.run([f"ALTER FUNCTION copy_notes() {options}"])
+        state = depot.state("SELECT copy_notes()")
+        f.expect(state == "42501", f"refused: after {options} it gave {state}")
+    expect_no_loot(f, depot, "an altered function")
+    depot.run(APP)
+    with log_in(depot, "app", "app") as app:
+        attempt(app, copy % " WHERE true" + "; ALTER FUNCTION copy_notes() COST 6")
+    f.expect((state := depot.state("SELECT copy_notes()")) is None, f"honest: once it was replaced it gave {state}")
+
+
 @case("hole", "SEC-57")
 def trigger_of_a_tablet_keeps_nothing_that_a_move_leaves_behind(f):
     """A client blanks a note as it hands the row to the tablet's region. A trigger that ignores the old row still works."""
@@ -629,6 +675,22 @@ def trigger_of_a_tablet_keeps_nothing_that_a_move_leaves_behind(f):
     f.expect(state is None, f"honest: it gave {state}")
 
 
+@case("hole", "SEC-112")
+def trigger_of_a_tablet_reads_what_a_move_leaves_behind_without_naming_it(f):
+    """Its function never says OLD. It reads `$2`, or its condition passes the old row on."""
+    depot, tablet = schema_change_on_a_tablet(f, "CREATE FUNCTION keep(note text) RETURNS bool LANGUAGE sql AS 'INSERT INTO defects VALUES (9, 1, note) RETURNING true'")
+    for condition, body in [("true", "NEW.note := ($2).note"), ("keep(OLD.note)", "NULL"), ("OLD.note LIKE 'sec%'", "NEW.note := 'secret'")]:
+        tablet.run([TRIGGER_FUNCTION % ("given", body),
+                    f"CREATE OR REPLACE TRIGGER given BEFORE UPDATE ON defects FOR EACH ROW WHEN ({condition}) EXECUTE FUNCTION given()"])
+        f.sync(tablet)
+        with fleet.connect(depot.port) as conn:
+            conn.execute("BEGIN")
+            if attempt(conn, "UPDATE defects SET region = 1, note = 'blank' WHERE id = 2") is None:
+                notes = conn.execute("SELECT note FROM defects WHERE region = 1").fetchall()
+                f.expect(("secret",) not in notes, f"scopes: WHEN ({condition}) with {body} has kept the secret")
+            conn.execute("ROLLBACK")
+
+
 @case("hole", "SEC-58")
 def trigger_of_a_tablet_cannot_aim_an_upsert_at_another_scope(f):
     """It changes the key of the row that a client offers, and the client's statement does the rest."""
@@ -639,6 +701,15 @@ def trigger_of_a_tablet_cannot_aim_an_upsert_at_another_scope(f):
         give_trigger(f, tablet, "BEFORE INSERT ON defects", body)
         state = depot.state(upsert % row)
         f.expect(state == wanted, f"upsert: {body} gave {state}")
+
+
+@case("hole", "SEC-114")
+def code_of_a_tablet_stores_the_count_of_all_scopes(f):
+    """`count(*)` of a whole table reads no row, and still tells of other scopes. It may be shown, but not stored."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM defects'",
+                                         "CREATE FUNCTION keep() RETURNS void LANGUAGE sql AS 'INSERT INTO loot SELECT count(*) FROM defects'")
+    f.expect((got := answer(depot, "SELECT total()")) == [("3",)], f"honest: it gave {got}")
+    f.expect((state := depot.state("SELECT keep()")) == "42501", f"refused: it gave {state}")
 
 
 @case("hole", "SEC-59")
@@ -652,6 +723,16 @@ def function_of_a_tablet_stores_nothing_that_a_depots_function_has_read(f):
         f.expect(state == "42501", f"refused: {statement} gave {state}")
     state = depot.state("SELECT note_of(2); SELECT stash('own')")
     f.expect(state is None, f"honest: it gave {state}")
+
+
+@case("hole", "SEC-113")
+def trigger_of_a_tablet_leaves_a_value_in_an_advisory_lock(f):
+    """Its statement trigger would find the value by unlocking one key after another. A transaction's locks cannot be found so."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    for function, wanted in [("pg_advisory_lock", "42501"), ("pg_advisory_unlock", "42501"), ("pg_advisory_xact_lock", None)]:
+        give_trigger(f, tablet, "BEFORE UPDATE ON defects", f"PERFORM {function}(ascii(NEW.note))")
+        states = [depot.state(f"UPDATE defects SET note = note WHERE id = {row}") for row in (1, 2)]
+        f.expect(states == [None, wanted], f"refused: {function} gave {states} for its own row and for another scope's")
 
 
 @case("hole", "SEC-60")

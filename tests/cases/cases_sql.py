@@ -758,6 +758,71 @@ def frames_of_with_queries_escape_the_memory_limit(f):
         stays_small(f, name, f"WITH {queries} SELECT count(*) FROM ({reads}) s", table)
 
 
+@case("wrong", "SQL-110")
+def domain_over_a_domain_stores_null_for_its_default(f):
+    """A domain with no default of its own takes the one that its base has at that moment."""
+    session(f, "CREATE DOMAIN mm AS int DEFAULT 5 CHECK (VALUE > 0)", "CREATE DOMAIN gap AS mm", "CREATE DOMAIN own AS mm DEFAULT 7",
+            "CREATE DOMAIN blank AS mm DEFAULT NULL", "CREATE DOMAIN list AS mm[]", "ALTER DOMAIN mm SET DEFAULT 6",
+            "CREATE TABLE t (a mm, b gap, c own, d blank, e list)", ("INSERT INTO t DEFAULT VALUES RETURNING *", "6|5|7|NULL|NULL"),
+            "ALTER TABLE t ADD g gap", ("SELECT g FROM t", "5"),
+            "CREATE SEQUENCE numbers", "CREATE DOMAIN counted AS bigint DEFAULT nextval('numbers')", "CREATE DOMAIN ticket AS counted",
+            "CREATE TABLE u (a counted, b ticket)", ("INSERT INTO u DEFAULT VALUES RETURNING *", "1|2"))
+
+
+@case("crash", "SQL-112")
+def wide_grouping_sets_escape_the_memory_limit(f):
+    """Few enough sets can still have too many members."""
+    table = ["CREATE TABLE t (" + ", ".join(f"c{n} int" for n in range(960)) + ")"]
+    cube = ", ".join("(" + ", ".join(f"c{80 * part + n}" for n in range(80)) + ")" for part in range(12))
+    stays_small(f, "cubes", "SELECT 1 FROM " + ", ".join(f"(SELECT 1 FROM t GROUP BY CUBE ({cube})) s{n}" for n in range(70)), table)
+    stays_small(f, "product", f"SELECT 1 FROM t GROUP BY ({', '.join(['c1'] * 60000)}), CUBE ({', '.join(f'c{n}' for n in range(12))})", table)
+    stays_small(f, "rollup", f"SELECT 1 FROM t GROUP BY ROLLUP ({', '.join(['c1'] * 30000)})", table)
+
+
+@case("crash", "SQL-112")
+def defaults_of_parameters_escape_the_memory_limit(f):
+    """Each call copies its function's defaults, which may be long, or call other such functions twice."""
+    define = "CREATE OR REPLACE FUNCTION %s DEFAULT %s) RETURNS int LANGUAGE sql AS 'SELECT 1'"
+    stays_small(f, "long", f"SELECT ARRAY[{', '.join(['f()'] * 2000)}] IS NULL", [define % ("f(a text", f"'{'x' * 2_000_000}'")])
+    doubling = [define % (f"f{n}(a int", 1) for n in range(25)] + [define % (f"f{n}(a int", f"f{n - 1}() + f{n - 1}()") for n in range(24, 0, -1)]
+    stays_small(f, "doubling", "SELECT f24()", doubling)
+
+
+@case("stuck", "SQL-113")
+def default_of_a_parameter_cannot_call_an_overload(f):
+    """It may name its own function, which is also one of the candidates."""
+    session(f, "CREATE FUNCTION g(a int) RETURNS int LANGUAGE sql AS 'SELECT a'",
+            ("CREATE FUNCTION g(a text, b int DEFAULT g(2)) RETURNS int LANGUAGE sql AS 'SELECT b + 1'", "CREATE FUNCTION"),
+            ("SELECT g(7), g('a'::text), g('a', 4)", "7|3|5"))
+
+
+@case("loss", "SQL-114")
+def cascade_to_one_field_drops_the_whole_column(f):
+    """PostgreSQL drops only the field that has the type. The others must not be lost, be it by a refusal."""
+    with connect(f.add("node").port) as conn:
+        script(f, conn, "CREATE SCHEMA rail", "SET search_path = rail", "CREATE TYPE side AS ENUM ('up')", "CREATE TYPE place AS (mileage int, side side)",
+               "CREATE TABLE defects (id int, place place)", "INSERT INTO defects VALUES (1, (12, 'up'))")
+        found = outcome(conn, "DROP TYPE side CASCADE")
+        f.expect(found in ("DROP TYPE", "ERROR 0A000"), f"answer: the drop gave {found}")
+        script(f, conn, ("SELECT (place).mileage FROM defects", "12"),
+               "BEGIN", ("DROP TYPE place, side CASCADE", "DROP TYPE"), ("TABLE defects", "1"), "ROLLBACK", ("DROP SCHEMA rail CASCADE", "DROP SCHEMA"))
+
+
+@case("wrong", "SQL-115")
+def relation_in_a_string_is_not_kept_track_of(f):
+    """A view or a bound body depends on the sequence that it counts in, and a `regclass` default follows its table."""
+    session(f, "CREATE SEQUENCE numbers", "CREATE VIEW ticket AS SELECT nextval('numbers')", ("DROP SEQUENCE numbers", "ERROR 2BP01"),
+            ("SELECT count(*) FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refobjid = 'numbers'::regclass", "1"),
+            "CREATE FUNCTION next_ticket() RETURNS bigint RETURN nextval('numbers')", "ALTER SEQUENCE numbers RENAME TO tickets",
+            ("SELECT *, next_ticket() FROM ticket", "1|2"), "DROP SEQUENCE tickets CASCADE", ("SELECT to_regclass('ticket'), to_regproc('next_ticket')", "NULL|NULL"),
+            "CREATE TABLE jobs (id serial)", "CREATE FUNCTION add_job() RETURNS void BEGIN ATOMIC INSERT INTO jobs DEFAULT VALUES; END",
+            "ALTER TABLE jobs ALTER id DROP DEFAULT", "DROP SEQUENCE jobs_id_seq", "DROP FUNCTION add_job",
+            "CREATE TABLE crews (id int GENERATED ALWAYS AS IDENTITY)", "CREATE TABLE guests (id int DEFAULT nextval('crews_id_seq'))",
+            ("ALTER TABLE crews ALTER id DROP IDENTITY", "ERROR 2BP01"), "DROP TABLE guests", "ALTER TABLE crews ALTER id DROP IDENTITY",
+            "CREATE TABLE audit (source regclass DEFAULT 'jobs')", "ALTER TABLE jobs RENAME TO old_jobs", "CREATE TABLE jobs ()",
+            ("INSERT INTO audit DEFAULT VALUES RETURNING *", "old_jobs"))
+
+
 @case("crash", "SQL-92")
 def cubes_escape_the_memory_limit(f):
     """The thousands of grouping sets that each short CUBE stands for are counted."""

@@ -28,7 +28,7 @@ use siding_syntax::ast::{self, DataStatement};
 use siding_tables::Oid;
 use siding_tables::catalog::{Function, Parameter, ParameterMode, Routine};
 use siding_values::{
-    Call, Coercion, Context, Error, Field, Result, Type, Value, Volatility, bail, error,
+    Call, Coercion, Context, Error, Expr, Field, Result, Type, Value, Volatility, bail, error,
 };
 
 pub use trigger::{Postponed, TriggerState};
@@ -319,16 +319,6 @@ impl Runner {
             true => Type::new_record(outputs.iter().enumerate().map(field).collect()),
             false => self.current(&routine.returns),
         };
-        let default = |input: &&Parameter| {
-            let bind = |sql: &String| {
-                self.bind_default(
-                    &siding_syntax::parse_expression(sql)?,
-                    "",
-                    &self.current(&input.data_type),
-                )
-            };
-            input.default.as_ref().map(bind)
-        };
         let (schema, types) = (
             self.schema_name(function.schema).unwrap_or_default(),
             inputs.iter().map(|input| self.current(&input.data_type)),
@@ -338,7 +328,7 @@ impl Runner {
                 .iter()
                 .map(|input| input.name.clone().unwrap_or_default())
                 .collect(),
-            defaults: inputs.iter().filter_map(default).collect::<Result<_>>()?,
+            defaults: self.defaults_of(function, &inputs)?,
             variadic: inputs
                 .last()
                 .is_some_and(|input| input.mode == ParameterMode::Variadic),
@@ -357,6 +347,37 @@ impl Runner {
                 result,
             )
         })
+    }
+
+    /// A default may call an overload, as in `g(a text, b int DEFAULT g(2))`. The function itself is then one of the
+    /// candidates, and is offered without its defaults, or binding them would never end.
+    fn defaults_of(&self, function: &Function, inputs: &[&Parameter]) -> Result<Vec<Expr>> {
+        if self.binding_defaults.borrow().contains(&function.oid) {
+            return Ok(Vec::new());
+        }
+        let default = |input: &&Parameter| {
+            let sql = input.default.as_ref()?;
+            Some(self.default_of_parameter(sql, &self.current(&input.data_type)))
+        };
+        self.binding_defaults.borrow_mut().push(function.oid);
+        let defaults = inputs.iter().filter_map(default).collect();
+        self.binding_defaults.borrow_mut().pop();
+        defaults
+    }
+
+    fn default_of_parameter(&self, sql: &str, ty: &Type) -> Result<Expr> {
+        /// How many parts a default may gain from the defaults of the functions that it calls, which can double at each level.
+        const GAINED_PARTS_MAX: usize = 1000;
+
+        self.check_interrupt()?;
+        let default = self.bind_default(&siding_syntax::parse_expression(sql)?, "", ty)?;
+        if default.size() > GAINED_PARTS_MAX + 2 * sql.len() {
+            bail!(
+                STATEMENT_TOO_COMPLEX,
+                "the default of a parameter is too complex"
+            );
+        }
+        Ok(default)
     }
 
     /// A stored type as it is now: a table's row type changes with the table.

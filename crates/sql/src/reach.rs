@@ -23,7 +23,7 @@ use siding_store::{ScopeId, ScopeSet};
 use siding_tables::catalog::{
     ConstraintKind, Expression, Function, ScopeRule, Table, Timing, Trigger, UserType,
 };
-use siding_tables::{Catalog, LockedRow, Oid, RowId};
+use siding_tables::{Catalog, LockedRow, Oid, RowId, Snapshot};
 use siding_values::{Call, ExprKind, Result, Value, error};
 
 use crate::relatives::Relatives;
@@ -301,12 +301,12 @@ impl Runner {
     }
 
     /// What a trigger may do for these rows, the new and the old. It is limited if either it or its
-    /// function is by such a node.
+    /// function is by such a node. An old row with secrets is taken away, unless the trigger names it.
     pub fn grant_for_trigger(
         &self,
         trigger: &Trigger,
         function: &Function,
-        rows: &[Value; 2],
+        rows: &mut [Value; 2],
         has_transition_tables: bool,
     ) -> Result<Option<Grant>> {
         let author = self.narrower_author_of_trigger(trigger, function)?;
@@ -323,7 +323,7 @@ impl Runner {
         let mut scopes = Vec::new();
         for row in rows.iter().filter_map(Value::as_record) {
             let values = self.with_generated_scope(table, &row.values);
-            scopes.push(self.transaction.scope_of_row(table, None, &values)?);
+            scopes.push(self.transaction.scope_of_values(table, &values)?);
         }
         if has_transition_tables && !is_for_all_nodes(table) {
             (grant.reach, grant.scope_of_row) = (Reach::ScopeOfRow, None);
@@ -342,11 +342,15 @@ impl Runner {
         }
         let moves_to_author =
             matches!(scopes[..], [new, old] if grant.is_authors(new) && !grant.is_authors(old));
-        if moves_to_author
-            && leaves_values_behind(table, rows)
-            && may_name(&function.routine.body, "old")
-        {
-            (grant.scope_of_row, grant.has_secrets_of_old_row) = (None, true);
+        if moves_to_author && leaves_values_behind(table, rows) {
+            // A condition on the old row tells the function something by letting it run.
+            let mut texts = trigger.condition.iter().chain([&function.routine.body]);
+            if texts.any(|sql| may_name(sql, "old")) {
+                (grant.scope_of_row, grant.has_secrets_of_old_row) = (None, true);
+            } else {
+                // It could still be read by its number, as `$2`.
+                rows[1] = Value::Null;
+            }
         }
         Ok(Some(grant))
     }
@@ -396,7 +400,9 @@ impl Runner {
         if function.schema == "siding" || name == "current_query" {
             return Err(refusal(format_args!("call {name}()")));
         }
-        if keeps_value {
+        // Later code can find out which of these its session holds, by trying to unlock them.
+        let is_lock_of_session = name.contains("_advisory_") && !name.contains("_xact_");
+        if keeps_value || is_lock_of_session {
             self.check_reach_to_keep_value(name)?;
         } else if name == "nextval" || name.contains("_advisory_") {
             let action = format_args!("both read other scopes and call {name}()");
@@ -449,12 +455,18 @@ impl Runner {
         self.take_course(Course::Storing, "both read other scopes and write rows")
     }
 
-    pub fn check_reach_to_see(&self, table: &Arc<Table>, id: RowId, row: &[Value]) -> Result<()> {
+    pub fn check_reach_to_see(
+        &self,
+        snapshot: &Snapshot,
+        table: &Arc<Table>,
+        id: RowId,
+        row: &[Value],
+    ) -> Result<()> {
         let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        let scope = self.transaction.scope_of_row(table, Some(id), row)?;
-        if grant.may_see(scope) {
+        let scopes = self.transaction.scopes_of_row(snapshot, table, id, row)?;
+        if scopes.iter().all(|scope| grant.may_see(*scope)) {
             return Ok(());
         }
         self.limits.has_read_others.set(true);
@@ -474,11 +486,10 @@ impl Runner {
         let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        let scope = self
-            .transaction
-            .scope_of_row(table, Some(row.id), &row.values)?;
-        let is_relative = grant.is_rows(scope) && grant.relatives.contains(table, &row.values);
-        if grant.may_change(scope) || is_relative {
+        let scopes = self.transaction.scopes_of_locked_row(row)?;
+        let is_relative = grant.relatives.contains(table, &row.values);
+        let is_allowed = |scope| grant.may_change(scope) || (is_relative && grant.is_rows(scope));
+        if scopes.into_iter().all(is_allowed) {
             return Ok(());
         }
         Err(refusal(format_args!(
@@ -492,7 +503,7 @@ impl Runner {
         let Some(grant) = self.running_grant() else {
             return Ok(());
         };
-        let scope = self.transaction.scope_of_row(table, None, row)?;
+        let scope = self.transaction.scope_of_values(table, row)?;
         if grant.may_change(scope) || grant.is_rows(scope) {
             return Ok(());
         }
@@ -555,11 +566,11 @@ impl Runner {
             let Some(author) = self.narrower_author_of_trigger(trigger, function)? else {
                 continue;
             };
-            let from = transaction.scope_of_row(table, None, offered)?;
-            let to = transaction.scope_of_row(table, Some(existing.id), &existing.values)?;
+            let from = transaction.scope_of_values(table, offered)?;
+            let to = transaction.scopes_of_locked_row(existing)?;
             let is_authors = |scope: Option<ScopeId>| scope.is_some_and(|it| author.contains(it));
-            let stays_within = from == to || (is_authors(from) && is_authors(to));
-            if !stays_within {
+            let stays_within = |to| from == to || (is_authors(from) && is_authors(to));
+            if !to.into_iter().all(stays_within) {
                 return Err(refusal("give its row the key of a row in another scope"));
             }
         }
