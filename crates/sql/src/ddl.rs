@@ -22,6 +22,7 @@ mod routine;
 mod sequence;
 mod storage;
 mod table;
+mod text_casts;
 mod types;
 mod view;
 
@@ -52,12 +53,14 @@ impl Runner {
             Written::AlterRole { .. } | Written::SetDefault { role: Some(_), .. }
         ) {
             self.check_may_write(&tag)?;
-            if may_concern_peers(statement) {
+            if may_concern_peers(statement) && !self.is_about_temporary_objects(statement) {
                 self.transaction.follow_newest_schema();
-                if !self.is_about_temporary_objects(statement) {
-                    let define = || self.run_definition(statement, inputs, tag);
-                    return self.transaction.attempt_definition(define);
-                }
+                let define = || self.run_definition(statement, inputs, tag);
+                return self.transaction.attempt_definition(define);
+            }
+            // A temporary object may use whatever its own node has added since the snapshot.
+            if self.transaction.has_two_schemas() {
+                self.transaction.take_newer_schema();
             }
         }
         self.run_definition(statement, inputs, tag)

@@ -15,7 +15,7 @@ use super::records::{
     self, ARRIVED, Arrival, BACKUPS, CUSTODY, Record, SPARED, STORED, Stage, Writes,
 };
 use super::reference::Reference;
-use super::{Event, Exchange};
+use super::{Event, Exchange, State};
 use crate::error::Result;
 
 /// How many blobs are examined in one call, so that offers are answered during a long scan.
@@ -30,6 +30,8 @@ const LONGEST_REST_REVIEWS: u32 = 128;
 const RELAY_LIFE_REVIEWS: u32 = 12;
 /// How soon it is tried again to evict a blob that was in use.
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a keeper is asked about the attachments whose rows have left this node's scopes.
+const DEPARTED_INTERVAL: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct Chores {
@@ -47,6 +49,8 @@ pub(super) struct Chores {
     pub spared: BTreeSet<BlobId>,
     reviewed_at: Option<Instant>,
     reviews: u32,
+    /// When those are next looked for, unless that has not been done since the start.
+    departed_due: Option<Instant>,
     /// The count of backups when the offers were last answered.
     backups: u64,
     /// Whether a blob has arrived since the last review, which may then have to take back a loss.
@@ -107,6 +111,14 @@ impl Exchange {
             self.review_keepers();
         }
         let is_keeper = self.state.lock().role.is_keeper;
+        if !is_keeper
+            && chores.scan == Scan::Done
+            && chores.departed_due.is_none_or(|due| due <= now)
+        {
+            chores.departed_due = Some(now + DEPARTED_INTERVAL);
+            self.find_departed()?;
+        }
+        self.evict_obsolete()?;
         let is_any_in_use = !is_keeper && self.evict()?;
         self.look_at_disk();
 
@@ -118,7 +130,9 @@ impl Exchange {
         let mut links = state.links.values();
         let is_busy = !state.wants.is_empty()
             || may_offer_in_vain
+            || state.has_ignored_receipt
             || links.any(|link| !link.offers.is_empty() || !link.relayed.is_empty());
+        let has_attachments = !is_keeper && state.custody.total_bytes > 0;
         drop(state);
         self.erase_spared(&mut chores)?;
         self.save_custody(&mut chores.writes)?;
@@ -134,7 +148,7 @@ impl Exchange {
         {
             chores.reviewed_at.map(|at| at + REVIEW_INTERVAL)
         } else {
-            None
+            chores.departed_due.filter(|_| has_attachments)
         })
     }
 
@@ -563,11 +577,15 @@ impl Exchange {
     /// Returns the offered blobs that may have a receipt due.
     fn review_links(&self, has_new_backup: bool, now: Instant) -> Vec<BlobId> {
         let mut state = self.state.lock();
+        self.review_peers_scopes(&mut state);
+        let must_offer_again = std::mem::take(&mut state.has_ignored_receipt);
         let mut offered = Vec::new();
         for id in Vec::from_iter(state.links.keys().copied()) {
+            if must_offer_again {
+                state.link(id).offered.clear();
+                state.pass_offers_to(id);
+            }
             let link = state.link(id);
-            let scopes = self.scopes_of(&link.peer);
-            let has_new_scopes = std::mem::replace(&mut link.scopes, scopes) != link.scopes;
             link.is_over_quota = self.quotas.check(link.peer, &link.scopes, now).is_err();
             link.is_out_of_credit = self.is_out_of_credit(link, now);
             link.relayed.retain(|_, relayed| {
@@ -585,20 +603,27 @@ impl Exchange {
             if link.is_stalled(now) {
                 state.pass_over(id, false);
             }
-            if has_new_scopes {
-                // The peer may have heard of its scopes first, and was then neither believed nor
-                // served. Hearing this node's role makes it ask again.
-                let role = state.role;
-                let link = state.link(id);
-                link.role.is_keeper = link.claims_to_keep && link.holds_everything();
-                link.send(Control::Role(role));
-                state.meet(id);
-            }
         }
         // One that is wanted is examined when it arrives. Any other may have been overwritten
         // before its row came, and no event tells of that.
         offered.retain(|id| state.role.is_keeper && !state.wants.contains_key(id));
         offered
+    }
+
+    /// Brings each link's scopes up to date. They decide which peers are asked for a blob.
+    pub(super) fn review_peers_scopes(&self, state: &mut State) {
+        let role = state.role;
+        for id in Vec::from_iter(state.links.keys().copied()) {
+            let link = state.link(id);
+            let scopes = self.scopes_of(&link.peer);
+            if std::mem::replace(&mut link.scopes, scopes) != link.scopes {
+                // The peer may have heard of its scopes first, and was then neither believed nor
+                // served. Hearing this node's role makes it ask again.
+                link.role.is_keeper = link.claims_to_keep && link.holds_everything();
+                link.send(Control::Role(role));
+                state.meet(id);
+            }
+        }
     }
 
     /// Asks again, less and less often, for blobs that nobody could supply. The peer may not have
