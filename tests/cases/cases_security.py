@@ -703,6 +703,25 @@ def trigger_of_a_tablet_cannot_aim_an_upsert_at_another_scope(f):
         f.expect(state == wanted, f"upsert: {body} gave {state}")
 
 
+@case("hole", "SEC-115")
+def function_of_a_tablet_stores_what_was_read_outside_a_statement(f):
+    """The value comes from an expression in PL/pgSQL, from an argument of EXECUTE, or from before a cursor's last FETCH."""
+    depot, _ = schema_change_on_a_tablet(f, "CREATE FUNCTION stash(text) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES ($1)'")
+    depot.run(["CREATE FUNCTION note_of(int) RETURNS text LANGUAGE sql AS 'SELECT note FROM defects WHERE id = $1'",
+               "CREATE FUNCTION returned(int) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT note FROM defects WHERE id = $1); END'"])
+    cursor = "WITH d AS MATERIALIZED (SELECT note_of(2)) SELECT note_of, CASE WHEN n = 2 THEN stash(note_of) END FROM d, generate_series(1, 2) n"
+    for statement in ["SELECT stash(returned(2))", "PREPARE keep AS SELECT stash($1); EXECUTE keep(note_of(2))",
+                      f"BEGIN; DECLARE c CURSOR FOR {cursor}; FETCH c; SELECT 1; FETCH c; COMMIT"]:
+        state = depot.state(statement)
+        f.expect(state == "42501", f"refused: {statement} gave {state}")
+    with fleet.connect(depot.port) as conn:
+        conn.execute("BEGIN")
+        conn.execute("SELECT returned(%s)", [2])
+        conn.execute("SELECT stash(%s)", ["own"])
+        state = attempt(conn, "SELECT returned(2); PREPARE keep AS SELECT stash($1); EXECUTE keep(lower('OWN'))")
+    f.expect(state is None, f"honest: it gave {state}")
+
+
 @case("hole", "SEC-114")
 def code_of_a_tablet_stores_the_count_of_all_scopes(f):
     """`count(*)` of a whole table reads no row, and still tells of other scopes. It may be shown, but not stored."""

@@ -92,6 +92,14 @@ impl Portal {
         Ok(())
     }
 
+    /// Whether its statement has started, and may have more rows to make.
+    pub fn is_under_way(&self) -> bool {
+        let Ok(cursor) = self.cursor.try_borrow() else {
+            return true;
+        };
+        cursor.as_ref().is_some_and(|it| !it.exhausted)
+    }
+
     /// Whether it is an open cursor on this table, or part of the way through a query on it.
     pub fn is_reading(&self, table: Oid) -> bool {
         let cursor = self.cursor.try_borrow();

@@ -179,10 +179,17 @@ impl Runner {
     /// Takes in that `plan` is about to run. In `SELECT stash(note_of(2))` the client's own plan scans nothing.
     pub fn note_reads(&self, plan: &Prepared) {
         let has_called_reader = &self.limits.has_called_reader;
-        if self.depth.get() == 0 && self.running.borrow().is_empty() {
-            has_called_reader.set(false);
-        } else if !has_called_reader.get() && !self.is_limited() {
+        if !has_called_reader.get() && !self.is_limited() {
             has_called_reader.set(!plan.reads_only(is_for_all_nodes));
+        }
+    }
+
+    /// To be called when a client's statement begins. A cursor that is under way may still hold what was read before.
+    pub fn forget_reads(&self) {
+        let has_called_reader = &self.limits.has_called_reader;
+        if has_called_reader.get() {
+            let portals = self.session.portals.borrow();
+            has_called_reader.set(portals.values().any(|it| it.is_under_way()));
         }
     }
 

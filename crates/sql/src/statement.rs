@@ -424,7 +424,10 @@ impl Runner {
     }
 
     pub fn check_may_run(&self, plan: &Prepared) -> Result<()> {
-        self.note_reads(plan);
+        // The client's own plan is looked at only if it calls limited code.
+        if self.depth.get() > 0 || !self.running.borrow().is_empty() {
+            self.note_reads(plan);
+        }
         if plan.writes() {
             self.check_reach_to_write(plan)?;
             for table in plan.targets() {
@@ -469,6 +472,7 @@ impl Runner {
             .columns()
             .and_then(<[_]>::first)
             .map_or(Type::TEXT, |column| column.ty.clone());
+        self.note_reads(&plan);
         Ok((plan.evaluate(self, inputs.values, || self.snapshot())?, ty))
     }
 }
