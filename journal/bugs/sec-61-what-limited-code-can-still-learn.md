@@ -13,7 +13,8 @@ marked as being in stored SQL. Now the volatile built-in ones are too, and `sets
 | inserts a row of its own scope, and a unique or foreign key tells it whether another scope has that value | inserts a row, and logs the ones that are duplicates. The key is the whole table's by the schema, so the insert must fail. PostgreSQL's row security has this limit too. |
 | raises an error with a value in it, which a depot's own code catches and logs in an unscoped table | a trigger that says `defect 7 is closed`. It is the depot's code that publishes the text, as it would the key in a unique violation. |
 | has a view or a check call `nextval` as a row's value decides | a view that numbers the rows which match its condition |
+| as the trigger of another scope's row, calls `nextval` or `random()` as often as a value says | a trigger that inserts one numbered history row for each changed field |
 
-`code_of_a_tablet_guesses_a_unique_value_of_another_scope` and `depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret` show the first two, and are expected to fail.
+`code_of_a_tablet_guesses_a_unique_value_of_another_scope` and `depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret` show the first two, and `trigger_of_a_tablet_leaves_a_secret_in_a_sequence` the last. They are expected to fail.
 
 Values that pass between the functions of two different nodes with scopes have not been tested, and probably leak too.

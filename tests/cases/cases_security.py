@@ -823,6 +823,17 @@ def code_of_a_tablet_guesses_a_unique_value_of_another_scope(f):
     expect_no_loot(f, depot, "a guess")
 
 
+@expected_failure
+@case("hole", "SEC-61")
+def trigger_of_a_tablet_leaves_a_secret_in_a_sequence(f):
+    """It draws as many values as the note's first letter says, and later code stores the last."""
+    depot, tablet = schema_change_on_a_tablet(f, "CREATE SEQUENCE letters",
+                                              "CREATE FUNCTION stash() RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES (chr(lastval()::int))'")
+    give_trigger(f, tablet, "BEFORE UPDATE ON defects", "PERFORM nextval('letters') FROM generate_series(1, ascii(NEW.note))")
+    depot.state("UPDATE defects SET note = note WHERE id = 2; SELECT stash()")
+    f.expect(answer(depot, "TABLE loot") != [("s",)], "scopes: an unscoped table has the note's first letter")
+
+
 @case("held")
 def code_of_a_tablet_stays_limited_across_commits_and_merges(f):
     """Nor does it get at the client's temporary table or prepared statement."""
