@@ -120,6 +120,8 @@ struct OwnEnquiry {
     /// The depots that were connected when it was made. Sync may since have shown later heads of theirs, or earlier
     /// ones, so when they change it is made anew.
     connected_depots: BTreeSet<NodeId>,
+    /// Its statements were not held against the writes that have come back since, so it is made anew for those too.
+    returns: u64,
 }
 
 #[derive(Default)]
@@ -448,6 +450,7 @@ impl Node {
         connections: &[Arc<Connection>],
         only_given_up: bool,
     ) {
+        let returns = self.store.returns_of_own_writes();
         let lanes = self.store.own_lanes(only_given_up).into_iter();
         let lanes = Vec::from_iter(lanes.take(MOST_LANES));
         if lanes.is_empty() {
@@ -458,6 +461,7 @@ impl Node {
         let connected_depots = BTreeSet::from_iter(peers.filter(|peer| self.is_depot(*peer)));
         if let Some(own) = &state.own
             && (own.only_given_up, &own.connected_depots) == (only_given_up, &connected_depots)
+            && own.returns == returns
             && state
                 .open
                 .get(&own.id)
@@ -484,6 +488,7 @@ impl Node {
             id,
             only_given_up,
             connected_depots,
+            returns,
         });
     }
 
