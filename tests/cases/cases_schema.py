@@ -1850,13 +1850,14 @@ BACK_UP = "CREATE TABLE {0}_spare AS TABLE {0}"
 @case("loss", "SCHEMA-91")
 def later_copy_elsewhere_hides_what_the_first_missed(f):
     """The same where the backup stays, is made by the dropping transaction, or is of a column; where the copy went on by way of a table that is gone;
-    and where the second half of a split looks at the first half's column."""
+    where a transaction only looks at the table and updates the copy; and where the second half of a split looks at the first half's column."""
     drop, drop_column = "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
     fill = "ALTER TABLE {{0}} ADD {0} int; UPDATE {{0}} SET {0} = mm".format
     expect_all_listed(f, [("CREATE TABLE {0}_new AS TABLE {0}", f"{BACK_UP}; COMMIT; {drop}"), (COPY_WITH_KEY, f"{BACK_UP}; {drop}"),
                           ("CREATE TABLE {0}_new AS SELECT * FROM {0} WHERE id < 150", f"{BACK_UP}; COMMIT; {drop}"),
                           (fill("depth"), f"{BACK_UP}; {drop_column}"), (fill("depth"), f"{fill('spare')}; COMMIT; {drop_column}"),
                           (BACK_UP + "; CREATE TABLE {0}_new AS TABLE {0}_spare; DROP TABLE {0}_spare", drop),
+                          (COPY_WITH_KEY, "SELECT * FROM {0} WHERE id = 2; UPDATE {0}_new SET day = 0; COMMIT; " + drop),
                           (fill("depth"), "CREATE TABLE {0}_new AS SELECT id, depth FROM {0}; " + drop),
                           ("CREATE TABLE {0}_a AS SELECT id, mm FROM {0}", "SELECT sum(mm) FROM {0}; CREATE TABLE {0}_b AS SELECT id, day FROM {0}; " + drop)])
 

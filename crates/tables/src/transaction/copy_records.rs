@@ -135,7 +135,9 @@ impl CopyRecord {
         let Some(earlier) = earlier else {
             return self;
         };
-        let is_all_again = self.is_whole && self.objects.is_superset(&earlier.objects);
+        let is_all_again = self.is_whole
+            && self.objects.is_superset(&earlier.objects)
+            && self.traced.is_superset(&earlier.traced);
         if is_all_again || self.first_at.saturating_sub(earlier.first_at) >= COPY_MICROS {
             return self;
         }
