@@ -1240,7 +1240,7 @@ def dropped_type_blocks_inserts(f):
         f.expect(got == [("1", "high", "{low}", "(3)", "4", "other")], f"usable: an insert on {node.name} gives {got}")
     f.sync()
     f.expect((state := nodes[0].state("DROP TYPE size")) == "2BP01", f"in-use: a drop gets {state}")
-    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT"])
+    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT, ALTER code TYPE int"])
     f.sync()
     for node in nodes:
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
@@ -1309,6 +1309,57 @@ def what_an_index_names_stays_as_long_as_the_index(f):
     arrives(f, north, "SELECT to_regtype('sev'), to_regproc('twice')", [(None, None)])
 
 
+@case("stuck", "SCHEMA-114")
+def report_with_a_temporary_table_never_binds_a_new_column(f):
+    """Its own node has rewritten one table since its snapshot, and added a column to another. It can read both, in any order."""
+    node = f.add("node")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)", "INSERT INTO notes VALUES ('a')"])
+    with connect(node.port) as before, connect(node.port) as within:
+        before.execute("CREATE TEMP TABLE scratch (id int)")
+        for conn in before, within:
+            conn.execute("SET statement_timeout = '30s'; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        within.execute("CREATE TEMP TABLE scratch (id int)")
+        node.run([EPOCH_TO_TIME, "ALTER TABLE notes ADD grade int DEFAULT 2"])
+        steps = {"SELECT seen FROM visits": [("5",)], "SELECT grade FROM notes": [("2",)], "CREATE TEMP TABLE picked AS SELECT seen FROM visits": "SELECT 1",
+                 "CREATE TEMP VIEW grades AS SELECT grade FROM notes": "CREATE VIEW", "INSERT INTO scratch SELECT seen FROM visits": "INSERT 0 1",
+                 "SELECT * FROM grades, picked, scratch": [("2", "5", "5")], "COMMIT": "COMMIT"}
+        for conn in before, within:
+            for sql, wanted in steps.items():
+                f.require((got := ask(conn, sql)) == wanted, f"snapshot: {sql} gives {got}")
+
+
+@case("stuck", "SCHEMA-112")
+def index_on_a_temporary_table_costs_a_report_its_schema(f):
+    """A REPEATABLE READ report indexes its temporary table. It still reads a table that a peer has migrated since its snapshot."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    with connect(north.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TEMP TABLE picked AS SELECT id FROM visits")
+        south.run([EPOCH_TO_TIME])
+        f.sync()
+        got = [ask(conn, sql) for sql in ("CREATE INDEX ON picked (id)", "ALTER TABLE picked ADD mark int", "SELECT seen FROM visits JOIN picked USING (id)",
+                                          "DROP TABLE picked", "SELECT seen FROM visits", "COMMIT")]
+    f.expect(got == ["CREATE INDEX", "ALTER TABLE", [("5",)], "DROP TABLE", [("5",)], "COMMIT"], f"snapshot: the report got {got}")
+
+
+@case("stuck", "SCHEMA-113")
+def new_column_of_a_peer_ends_a_report_that_calls_a_stable_function(f):
+    """The function reads its caller's snapshot. Only one that reads the new column, which that snapshot lacks, has to fail."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    queries = {"SELECT seen FROM visits WHERE id = 1": [("5",)], "SELECT count(*) FROM visits": [("1",)],
+               "SELECT to_json(visits) FROM visits": "ERROR 40001", "SELECT (SELECT NEW_COLUMN FROM visits)": "ERROR 40001",
+               "SELECT count(*) FROM visits WHERE NEW_COLUMN = 1": "ERROR 40001",
+               "WITH w AS MATERIALIZED (TABLE visits) SELECT NEW_COLUMN FROM w": "ERROR 40001"}
+    for number, (query, wanted) in enumerate(queries.items()):
+        query = query.replace("NEW_COLUMN", f"c{number}")
+        north.run([f"CREATE OR REPLACE FUNCTION look_up(int) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN ({query}); END $$"])
+        with connect(north.port) as conn:
+            conn.execute("BEGIN; DECLARE report CURSOR FOR SELECT look_up(n) FROM generate_series(1, 2) n")
+            south.run([f"ALTER TABLE visits ADD c{number} int; UPDATE visits SET c{number} = 1"])
+            f.sync()
+            f.expect((got := ask(conn, "FETCH report")) == wanted, f"snapshot: {query} gives {got}")
+            conn.execute("ROLLBACK")
+
+
 @case("stuck", "SCHEMA-78")
 def drop_ignores_parameters_triggers_and_domains(f):
     """On one node, a drop of what they use asks for CASCADE, which takes the function, the trigger, the domain's check or the domain along."""
@@ -1323,6 +1374,37 @@ def drop_ignores_parameters_triggers_and_domains(f):
             conn.execute(";".join(["BEGIN", *uses, "SAVEPOINT used"]))
             got = [ask(conn, sql) for sql in (drop, "ROLLBACK TO used", f"{drop} CASCADE", count, "INSERT INTO jobs VALUES (1)", "ROLLBACK")]
             f.expect((got[0], got[3], got[4]) == ("ERROR 2BP01", [("0",)], "INSERT 0 1"), f"as-postgresql: {drop} gives {got}")
+
+
+@case("loss", "SCHEMA-110")
+def column_of_a_dropped_type_does_not_restore(f):
+    """One depot drops unused types and a function, while another uses them with no default. A dump must be able to name them. They go with their users."""
+    nodes = apart(f, [*SPARES, "CREATE DOMAIN mm AS int", "CREATE DOMAIN gap AS mm", "CREATE TYPE size AS (mm int)", "CREATE DOMAIN code AS text"],
+                  ["DROP TYPE sev, size", "DROP DOMAIN gap, mm, code", "DROP FUNCTION three"],
+                  ["CREATE TABLE jobs (sev sev[], gap gap)", "CREATE FUNCTION area(s size) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+                   "CREATE VIEW report AS SELECT three(), 'a'::code"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'jobs'::regclass AND attnum > 0 ORDER BY attnum")
+        f.expect(got == [("sev[]",), ("gap",)], f"restores: on {node.name} the columns are of {got}")
+        got = answer(node, "SELECT *, area('(1)'::size), 2::mm FROM report")
+        f.expect(got == [("3", "a", "1", "2")], f"usable: the view on {node.name} gives {got}")
+    nodes[0].run(["DROP TABLE jobs", "DROP VIEW report", "DROP TYPE size CASCADE"])
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('sev', 'mm', 'gap', 'size', 'code') "
+                         "UNION ALL SELECT proname FROM pg_proc WHERE proname = 'three' OR proname = 'area' AND pronamespace = 'public'::regnamespace", [])
+
+
+@case("wrong", "SCHEMA-111")
+def longer_name_brings_a_dropped_object_back(f):
+    """One depot drops a type and a function, while another puts their successors in defaults."""
+    nodes = apart(f, [*SPARES, "CREATE TYPE sev_v2 AS ENUM ('low')", "CREATE FUNCTION three_v2() RETURNS int LANGUAGE sql AS 'SELECT 3'"],
+                  ["DROP TYPE sev", "DROP FUNCTION three"], ["CREATE TABLE jobs (sev sev_v2 DEFAULT 'low', n int DEFAULT three_v2())"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT typname FROM pg_type WHERE typname = 'sev' UNION ALL SELECT proname FROM pg_proc WHERE proname = 'three'")
+        f.expect(got == [], f"dropped: {node.name} still has {got}")
 
 
 @case("held", "SCHEMA-80")
@@ -1350,7 +1432,6 @@ def materialized_view_takes_up_a_later_column(f):
     f.expect(node.rows(dumped) == [(1,)], f"restores: {dumped}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-81")
 def dumped_view_takes_up_a_later_column(f):
     """A view joins a table to a WITH query, and the table gains a column that the query has too. The view's dump must give the view's rows."""

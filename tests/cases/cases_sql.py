@@ -581,7 +581,6 @@ def stable_function_in_a_suspended_portal_and_at_bind(f):
         replies.close()
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def large_view_column_that_is_used_often_is_computed_early(f):
     """A view's column of thousands of parts does not fail on a row for which nothing reads it, however often it is named."""
@@ -601,7 +600,6 @@ def wide_view_that_is_read_often_is_refused(f):
             (f"SELECT count(*) FROM ({reads}) s", "200"))
 
 
-@expected_failure
 @case("wrong", "ENGINE-6")
 def view_column_in_a_correlated_with_query_is_computed_early(f):
     """A view's column that a materialized query of WITH reads does not fail on a row for which that query has no rows."""
@@ -610,7 +608,6 @@ def view_column_in_a_correlated_with_query_is_computed_early(f):
             ("SELECT (WITH n AS MATERIALIZED (SELECT number WHERE kind = 'number') SELECT * FROM n) FROM numbers", "NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-34")
 def locking_the_documents_of_a_view_runs_out_of_memory(f):
     """A join keeps the number that a view reads from a document, and not the document, also if its row is then locked."""
@@ -622,7 +619,6 @@ def locking_the_documents_of_a_view_runs_out_of_memory(f):
                ("SELECT sum(size) FROM (SELECT a.size + b.size AS size FROM sizes a JOIN sizes b USING (id) FOR UPDATE) s", "448000000"))
 
 
-@expected_failure
 @case("wrong", "SQL-93")
 def upsert_does_not_cascade_to_a_child_that_it_inserts(f):
     """An upsert changes a key, and inserts a child of the old key into the same table. The child follows its parent."""
@@ -631,7 +627,6 @@ def upsert_does_not_cascade_to_a_child_that_it_inserts(f):
             ("TABLE parts ORDER BY id", "2|10;10|NULL"))
 
 
-@expected_failure
 @case("wrong", "SQL-94")
 def costly_condition_fails_first_under_or_false(f):
     """A cheaper condition guards a cast also if `OR false` follows them, as query builders write."""
@@ -645,7 +640,6 @@ def parse(conn, sql):
     return state and state.decode()
 
 
-@expected_failure
 @case("wrong", "SQL-95")
 def parse_takes_no_snapshot(f):
     """Under REPEATABLE READ, the Parse of a first query fixes what the transaction sees."""
@@ -657,6 +651,31 @@ def parse_takes_no_snapshot(f):
         script(f, conn, ("SELECT count(*) FROM answers", "0"))
 
 
+@case("wrong", "SQL-95")
+def bind_takes_no_snapshot(f):
+    """So does a Parse that repeats an earlier one, and the Bind of a statement that an earlier transaction has prepared."""
+    node, query = f.add("node"), "SELECT count(*) FROM answers"
+    with psycopg.connect(host="127.0.0.1", port=node.port, user="siding", password=PASSWORD, sslmode="disable", autocommit=True) as conn:
+        script(f, conn, "CREATE TABLE answers (n int)")
+        f.require(not parse(conn, query), "set-up: Parse failed")
+        conn.pgconn.prepare(b"total", query.encode())
+        script(f, conn, "BEGIN ISOLATION LEVEL SERIALIZABLE")
+        f.require(not parse(conn, query), "set-up: Parse failed")
+        node.run(["INSERT INTO answers VALUES (1)"])
+        script(f, conn, (query, "0"), "COMMIT", "BEGIN ISOLATION LEVEL REPEATABLE READ")
+        # No driver sends a Bind without its Execute.
+        bind = b"\0total\0" + bytes(6)
+        with socket.socket(fileno=os.dup(conn.pgconn.socket)) as raw:
+            raw.settimeout(120)
+            raw.sendall(b"B" + (4 + len(bind)).to_bytes(4, "big") + bind + b"S\0\0\0\4")
+            answers = b""
+            while not answers.endswith(b"Z\0\0\0\5T"):
+                answers += raw.recv(1000) or b"Z\0\0\0\5T"
+        f.require(answers.startswith(b"2"), f"set-up: Bind gets {answers}")
+        node.run(["INSERT INTO answers VALUES (2)"])
+        script(f, conn, (query, "1"))
+
+
 def expect_parse_does_not_wait(f, change, *statements):
     node = f.add("node")
     with connect(node.port) as admin, connect(node.port) as conn:
@@ -666,14 +685,12 @@ def expect_parse_does_not_wait(f, change, *statements):
             f.expect(not (state := parse(conn, sql)), f"no wait for {sql}: Parse gets {state}")
 
 
-@expected_failure
 @case("stuck", "SQL-96")
 def parse_waits_for_set_statistics(f):
     """An open transaction has set a column's statistics target, which keeps no reader out."""
     expect_parse_does_not_wait(f, "ALTER TABLE answers ALTER n SET STATISTICS 100", "TABLE answers")
 
 
-@expected_failure
 @case("stuck", "SQL-96")
 def parse_of_explain_waits_for_a_views_table(f):
     """Under EXPLAIN and DECLARE, a view's tables are locked only when the statement runs."""
@@ -739,6 +756,71 @@ def frames_of_with_queries_escape_the_memory_limit(f):
     for name, limit in [("whole", ""), ("begun", " LIMIT 1")]:
         reads = " UNION ALL ".join(f"(SELECT c1 FROM q{i}{limit})" for i in range(400))
         stays_small(f, name, f"WITH {queries} SELECT count(*) FROM ({reads}) s", table)
+
+
+@case("wrong", "SQL-110")
+def domain_over_a_domain_stores_null_for_its_default(f):
+    """A domain with no default of its own takes the one that its base has at that moment."""
+    session(f, "CREATE DOMAIN mm AS int DEFAULT 5 CHECK (VALUE > 0)", "CREATE DOMAIN gap AS mm", "CREATE DOMAIN own AS mm DEFAULT 7",
+            "CREATE DOMAIN blank AS mm DEFAULT NULL", "CREATE DOMAIN list AS mm[]", "ALTER DOMAIN mm SET DEFAULT 6",
+            "CREATE TABLE t (a mm, b gap, c own, d blank, e list)", ("INSERT INTO t DEFAULT VALUES RETURNING *", "6|5|7|NULL|NULL"),
+            "ALTER TABLE t ADD g gap", ("SELECT g FROM t", "5"),
+            "CREATE SEQUENCE numbers", "CREATE DOMAIN counted AS bigint DEFAULT nextval('numbers')", "CREATE DOMAIN ticket AS counted",
+            "CREATE TABLE u (a counted, b ticket)", ("INSERT INTO u DEFAULT VALUES RETURNING *", "1|2"))
+
+
+@case("crash", "SQL-112")
+def wide_grouping_sets_escape_the_memory_limit(f):
+    """Few enough sets can still have too many members."""
+    table = ["CREATE TABLE t (" + ", ".join(f"c{n} int" for n in range(960)) + ")"]
+    cube = ", ".join("(" + ", ".join(f"c{80 * part + n}" for n in range(80)) + ")" for part in range(12))
+    stays_small(f, "cubes", "SELECT 1 FROM " + ", ".join(f"(SELECT 1 FROM t GROUP BY CUBE ({cube})) s{n}" for n in range(70)), table)
+    stays_small(f, "product", f"SELECT 1 FROM t GROUP BY ({', '.join(['c1'] * 60000)}), CUBE ({', '.join(f'c{n}' for n in range(12))})", table)
+    stays_small(f, "rollup", f"SELECT 1 FROM t GROUP BY ROLLUP ({', '.join(['c1'] * 30000)})", table)
+
+
+@case("crash", "SQL-112")
+def defaults_of_parameters_escape_the_memory_limit(f):
+    """Each call copies its function's defaults, which may be long, or call other such functions twice."""
+    define = "CREATE OR REPLACE FUNCTION %s DEFAULT %s) RETURNS int LANGUAGE sql AS 'SELECT 1'"
+    stays_small(f, "long", f"SELECT ARRAY[{', '.join(['f()'] * 2000)}] IS NULL", [define % ("f(a text", f"'{'x' * 2_000_000}'")])
+    doubling = [define % (f"f{n}(a int", 1) for n in range(25)] + [define % (f"f{n}(a int", f"f{n - 1}() + f{n - 1}()") for n in range(24, 0, -1)]
+    stays_small(f, "doubling", "SELECT f24()", doubling)
+
+
+@case("stuck", "SQL-113")
+def default_of_a_parameter_cannot_call_an_overload(f):
+    """It may name its own function, which is also one of the candidates."""
+    session(f, "CREATE FUNCTION g(a int) RETURNS int LANGUAGE sql AS 'SELECT a'",
+            ("CREATE FUNCTION g(a text, b int DEFAULT g(2)) RETURNS int LANGUAGE sql AS 'SELECT b + 1'", "CREATE FUNCTION"),
+            ("SELECT g(7), g('a'::text), g('a', 4)", "7|3|5"))
+
+
+@case("loss", "SQL-114")
+def cascade_to_one_field_drops_the_whole_column(f):
+    """PostgreSQL drops only the field that has the type. The others must not be lost, be it by a refusal."""
+    with connect(f.add("node").port) as conn:
+        script(f, conn, "CREATE SCHEMA rail", "SET search_path = rail", "CREATE TYPE side AS ENUM ('up')", "CREATE TYPE place AS (mileage int, side side)",
+               "CREATE TABLE defects (id int, place place)", "INSERT INTO defects VALUES (1, (12, 'up'))")
+        found = outcome(conn, "DROP TYPE side CASCADE")
+        f.expect(found in ("DROP TYPE", "ERROR 0A000"), f"answer: the drop gave {found}")
+        script(f, conn, ("SELECT (place).mileage FROM defects", "12"),
+               "BEGIN", ("DROP TYPE place, side CASCADE", "DROP TYPE"), ("TABLE defects", "1"), "ROLLBACK", ("DROP SCHEMA rail CASCADE", "DROP SCHEMA"))
+
+
+@case("wrong", "SQL-115")
+def relation_in_a_string_is_not_kept_track_of(f):
+    """A view or a bound body depends on the sequence that it counts in, and a `regclass` default follows its table."""
+    session(f, "CREATE SEQUENCE numbers", "CREATE VIEW ticket AS SELECT nextval('numbers')", ("DROP SEQUENCE numbers", "ERROR 2BP01"),
+            ("SELECT count(*) FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refobjid = 'numbers'::regclass", "1"),
+            "CREATE FUNCTION next_ticket() RETURNS bigint RETURN nextval('numbers')", "ALTER SEQUENCE numbers RENAME TO tickets",
+            ("SELECT *, next_ticket() FROM ticket", "1|2"), "DROP SEQUENCE tickets CASCADE", ("SELECT to_regclass('ticket'), to_regproc('next_ticket')", "NULL|NULL"),
+            "CREATE TABLE jobs (id serial)", "CREATE FUNCTION add_job() RETURNS void BEGIN ATOMIC INSERT INTO jobs DEFAULT VALUES; END",
+            "ALTER TABLE jobs ALTER id DROP DEFAULT", "DROP SEQUENCE jobs_id_seq", "DROP FUNCTION add_job",
+            "CREATE TABLE crews (id int GENERATED ALWAYS AS IDENTITY)", "CREATE TABLE guests (id int DEFAULT nextval('crews_id_seq'))",
+            ("ALTER TABLE crews ALTER id DROP IDENTITY", "ERROR 2BP01"), "DROP TABLE guests", "ALTER TABLE crews ALTER id DROP IDENTITY",
+            "CREATE TABLE audit (source regclass DEFAULT 'jobs')", "ALTER TABLE jobs RENAME TO old_jobs", "CREATE TABLE jobs ()",
+            ("INSERT INTO audit DEFAULT VALUES RETURNING *", "old_jobs"))
 
 
 @case("crash", "SQL-92")

@@ -231,18 +231,20 @@ def take_a_region_from_the_hub(f):
     return depot, hub, tablet
 
 
-def give_a_hidden_region_back(f, scopes, grant):
+def give_a_hidden_region_back(f, scopes, grant, region=1):
     """A regional depot that is cut off hears from a mate that it has lost region 1, and hides it. It takes half of its tablet's transaction."""
     depot = founder(f, *DEFECTS, NOTES, "INSERT INTO defects VALUES (1, 1, 'a'), (2, 2, 'a'), (3, 3, 'a')")
     hub = listening(f, "hub", [depot], scopes)
-    tablet = behind(f, "tablet", depot, hub, (1,))
+    tablet = f.add("tablet", [depot, hub], tuple({1, region}))
     f.add("mate", [depot, hub], (2,))
     f.settle()
+    del tablet.links["depot"]
+    leave(tablet)
     leave(hub, depot)
     depot.rows("SELECT siding.set_scopes('hub', ARRAY['2'])")
     for node in (hub, tablet):
         comes_to(f, "set-up", node, "SELECT scopes FROM siding.nodes WHERE name = 'hub'", [("{2}",)])
-    tablet.rows("UPDATE defects SET note = 'mended' WHERE id = 1; INSERT INTO notes VALUES (1, 'see defect 1')")
+    tablet.rows("UPDATE defects SET note = 'mended'; INSERT INTO notes VALUES (1, 'see defect 1')")
     comes_to(f, "set-up", hub, "SELECT count(*) FROM notes", [("1",)])
     depot.rows(grant)
     hub.heal()
@@ -266,8 +268,8 @@ def hidden_region_that_is_given_back_alone_is_never_fetched(f):
 
 @case("stuck", "SYNC-113")
 def hidden_region_that_is_given_back_with_all_is_never_fetched(f):
-    """The same if it is to hold everything."""
-    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_all_scopes('hub')")
+    """The same if it is to hold everything, and the tablet has also written a region that it never held."""
+    give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_all_scopes('hub')", region=3)
 
 
 @case("stuck", "SYNC-112")
@@ -1032,15 +1034,61 @@ def released_half_of_a_move_out_of_the_global_scope_turns_up_after_all(f):
     comes_to(f, "merged", second, "SELECT * FROM defects ORDER BY id", [("2", "2", "done"), ("3", "2", "seen")], 60)
 
 
-@expected_failure
 @case("wrong", "SYNC-63")
 def child_that_changed_parent_before_the_rule_stays_with_the_old_one(f):
     """An offline tablet gives a note to another defect, while the depot gives both tables their scopes. The note must go where its defect is."""
-    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects ON DELETE CASCADE)", "INSERT INTO notes VALUES (1, 2)")
+    change_parent_before_the_rule(f, "ON DELETE CASCADE", "UPDATE notes SET defect = 1", "1")
+
+
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_late_parent_before_the_rule_stays_with_the_old_one(f):
+    """The same for a foreign key with no action, and a defect that the tablet inserts too."""
+    change_parent_before_the_rule(f, "", "INSERT INTO defects VALUES (3, 1, 'open'); UPDATE notes SET defect = 3", "3")
+
+
+@case("held")
+def control_child_of_a_late_key_does_not_follow_an_impostor(f):
+    """SYNC-63: the defect that the tablet meant has been deleted, and a tablet of region 3 has given its key to another."""
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
     leave(tablet, depot)
     tablet.rows("UPDATE notes SET defect = 1")
+    depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')", "DELETE FROM defects WHERE id = 1"])
+    thief = f.add("thief", [depot], (3,))
+    f.require(until(lambda: answer(thief, "TABLE notes") == [], 60), "set-up: the thief has no schema")
+    thief.rows("INSERT INTO defects VALUES (1, 3, 'mine')")
+    f.require(until(lambda: depot.rows("SELECT 1 FROM defects WHERE region = 3"), 60), "set-up: the impostor did not arrive")
+    tablet.heal()
+    f.sync()
+    f.expect(until(lambda: "foreign_key" in str(listed(depot)), 60), f"listed: the depot lists {listed(depot)}")
+    f.expect(not until(lambda: thief.rows("TABLE notes"), 3), "kept: the thief has the note")
+
+
+def change_parent_before_the_rule(f, action, statement, defect):
+    depot, tablet = f.pair(DEFECTS[0], TWO_DEFECTS, f"CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects {action})", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows(statement)
     depot.run([DEFECTS[1], "SELECT siding.set_scope_parent('notes', 'defect')"])
     tablet.heal()
     f.sync()
-    comes_to(f, "follows", tablet, "TABLE notes", [("1", "1")], 20)
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", defect)], 20)
     f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
+
+
+@case("wrong", "SYNC-114")
+def late_row_without_a_scope_is_not_listed(f):
+    """A table is given a scope column while a tablet is away. The tablet's new row has NULL there, and so goes to every tablet."""
+    depot, tablet = f.pair(NOTES)
+    other = f.add("other", [depot], (2,))
+    leave(tablet, depot)
+    tablet.rows("INSERT INTO notes VALUES (1, 'late')")
+    depot.run(["ALTER TABLE notes ADD region int", "SELECT siding.set_scope_column('notes', 'region')"])
+    tablet.heal()
+    f.sync()
+    for node in (depot, tablet):
+        comes_to(f, "listed", node, "SELECT kind, constraint_name FROM siding.conflicts", [("not_null", "notes_region_not_null")], 15)
+    f.expect((state := tablet.state("UPDATE notes SET note = 'edited'")) is None, f"no-worse: {state}")
+    f.sync()
+    depot.rows("UPDATE notes SET region = 1")
+    f.sync()
+    f.expect((got := [answer(node, "TABLE notes") for node in (tablet, other)]) == [[("1", "edited", "1")], []], f"scopes: {got}")
+    f.expect(not listed(depot), f"listed: {listed(depot)}")

@@ -20,7 +20,7 @@ use crate::LastSeen;
 use crate::fleet::delivery::{Enquiry, Statement};
 
 /// The version of all that peers say to each other, sync's frames included.
-pub const VERSION: u16 = 4;
+pub const VERSION: u16 = 5;
 const MAGIC: &[u8] = b"siding";
 
 /// The limit on a frame of this lane, which is also all that a stranger can make a node read.
@@ -43,6 +43,8 @@ pub struct Hello {
     pub joining: bool,
     /// Whether the sender is mending, and may yet go back to its damaged database and forget what it is sent.
     pub may_go_back: bool,
+    /// Whether the sender has been told that it is no longer a member. The receiver may not have heard.
+    pub is_dismissed: bool,
     /// Whether the sender is a strict node. If it dialled, its commits count on the receiver's disk.
     pub strict: bool,
     /// Microseconds since 1970.
@@ -70,6 +72,10 @@ pub enum Rejection {
     Itself,
     #[error("the two are already connected")]
     Duplicate,
+    #[error("both nodes are damaged, and wait for a new copy")]
+    BothMending,
+    #[error("one of the two is damaged, and is busy helping another damaged node")]
+    MendingAnother,
 }
 
 /// What may follow the hellos.
@@ -94,6 +100,8 @@ pub enum Notice {
     /// The enquiry with this id stands no longer.
     Withdrawal(u64),
     Statement(Statement),
+    /// What [`Hello::is_dismissed`] is now.
+    Dismissed(bool),
 }
 
 /// What stands for a node in [`Notice::Neighbours`]. It sorts as the keys do.

@@ -36,7 +36,7 @@ const FULL_PEER_MEMORY: Duration = Duration::from_secs(3);
 
 /// A node's part in its fleet. Dropping it shuts it down.
 pub struct Network {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     local_address: Option<SocketAddr>,
     runtimes: Mutex<Option<Runtimes>>,
 }
@@ -93,6 +93,8 @@ pub struct CopyProgress {
     pub is_merging: bool,
     /// Whether a whole copy is here, and is being given a limited time to catch up.
     pub awaits_newer: bool,
+    /// Whether another damaged depot is being given a limited time to offer what it can read.
+    pub awaits_offer: bool,
     pub lacks_room: bool,
 }
 
@@ -292,6 +294,7 @@ impl Network {
     pub fn copy_progress(&self) -> CopyProgress {
         let mut progress = CopyProgress {
             awaits_newer: self.node.catch_up.awaits_newer_copy(),
+            awaits_offer: self.node.awaits_offer(),
             ..CopyProgress::default()
         };
         for connection in self.node.connections() {
@@ -344,20 +347,26 @@ impl Network {
 
     /// The commits of this node's clients that have not come this far, if there are any.
     pub fn unsynced(&self, reached: Reached) -> Option<Unsynced> {
-        // A depot's own disk counts, for as long as it is a depot of its fleet.
-        let holds_everything = *self.node.store.snapshot().holdings() == ScopeSet::Everything;
-        if reached == Reached::Depot && holds_everything && self.shut_out().is_none() {
+        if reached == Reached::Depot && self.is_own_depot() {
             return None;
         }
         self.node.unsynced(reached)
     }
 
+    /// A depot's own disk counts, for as long as it is a depot of its fleet. One that has lost
+    /// scopes holds them until it has handed them over, but is then no depot any more.
+    fn is_own_depot(&self) -> bool {
+        *self.node.store.snapshot().holdings() == ScopeSet::Everything
+            && self.node.holds_everything(self.node.id)
+            && self.shut_out().is_none()
+    }
+
     /// This node's own attachments that no depot has, if there are any.
     pub fn undelivered(&self) -> Result<Option<Undelivered>> {
-        let is_shut_out = self.shut_out().is_some();
-        if *self.node.store.snapshot().holdings() == ScopeSet::Everything && !is_shut_out {
+        if self.is_own_depot() {
             return Ok(None);
         }
+        let is_shut_out = self.shut_out().is_some();
         self.node.replica.blobs().set_shut_out(is_shut_out);
         Ok(self.node.replica.blobs().undelivered(Instant::now())?)
     }

@@ -90,6 +90,8 @@ pub struct Uses {
     pub reads_catalogs: bool,
     /// Whether the node held every scope, if the plan depends on that.
     pub held_everything: Option<bool>,
+    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    pub row_functions: Vec<(u32, Oid)>,
 }
 
 /// A bound query whose select list is not yet in slots: its user decides what types it needs, and where.
@@ -348,6 +350,16 @@ impl<'a> Binder<'a> {
             self.count_parts(value.memory_size() / BYTES_PER_PART)?;
         }
         Ok(())
+    }
+
+    /// Counts the default of a function's parameter by its parts and the length of its literals.
+    fn count_default(&self, default: &Expr) -> Result<()> {
+        let mut parts = 0;
+        default.walk(&mut |part| {
+            let bytes = part.as_constant().map_or(0, |it| it.memory_size());
+            parts += 1 + bytes / BYTES_PER_PART;
+        });
+        self.count_copies(parts)
     }
 
     /// Counts the use of a column, which through an updatable view is a copy of any expression.

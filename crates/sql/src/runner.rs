@@ -17,7 +17,7 @@ use elsa::FrozenVec;
 pub use ending::Mark;
 use siding_query::Prepared;
 use siding_syntax::ast::TransactionModes;
-use siding_tables::{Catalog, Oid, Snapshot, Transaction};
+use siding_tables::{Catalog, Isolation, Oid, Snapshot, Transaction};
 use siding_values::{Context, Error, Result, Settings, Type, bail, error};
 
 use crate::memory::Budget;
@@ -67,6 +67,8 @@ pub struct Runner {
     pub limits: Limits,
     /// Whether a CALL is being bound, to which procedures are visible.
     pub binding_call: Cell<bool>,
+    /// The functions whose parameters' defaults are being bound.
+    pub binding_defaults: RefCell<Vec<Oid>>,
     pub triggers: TriggerState,
     /// The queries and writes that are running, the innermost last.
     pub running: RefCell<Vec<Rc<Prepared>>>,
@@ -129,6 +131,7 @@ impl Runner {
             has_called_foreign_code: Cell::new(false),
             limits: Limits::default(),
             binding_call: Cell::new(false),
+            binding_defaults: RefCell::default(),
             triggers: TriggerState::default(),
             running: RefCell::default(),
             literals: RefCell::default(),
@@ -169,6 +172,14 @@ impl Runner {
         match &*current {
             Some(snapshot) if self.in_stable_function.get() => snapshot.clone(),
             _ => current.insert(self.transaction.snapshot()).clone(),
+        }
+    }
+
+    /// Above READ COMMITTED, fixes what the transaction sees from now on, unless an earlier statement has.
+    pub fn pin_snapshot(&self) {
+        if self.transaction.isolation() != Isolation::ReadCommitted {
+            self.has_queried.set(true);
+            self.transaction.snapshot();
         }
     }
 
