@@ -899,6 +899,9 @@ def hidden_copy_of_a_scope_does_not_show_on_a_tablet_behind_a_mate(f):
     f.expect(until(lambda: not any(n.rows("TABLE siding.collection") for n in f.nodes), 60), f"collection: {answer(tablet, 'TABLE siding.collection')}")
     depot.run(["SELECT siding.set_scopes('tablet', ARRAY['1', '2'])"])
     f.agree([tablet, relay], queries)
+    f.sync()
+    ids = answer(depot, "SELECT id FROM t ORDER BY id")
+    f.expect(ids == [("1",), ("3",), ("5",)], f"deletes: the depot has {ids} once the old copy has been handed over")
     f.expect(not tablet.rows("SELECT * FROM siding.check()"), "check: it finds faults")
 
 
