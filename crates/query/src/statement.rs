@@ -15,7 +15,7 @@ use crate::bind::{Binder, Bound, watching};
 use crate::copying;
 use crate::execute::{Execution, Measurements, WithParameters};
 use crate::explain::{ExplainOptions, Explainer};
-use crate::plan::Step;
+use crate::plan::{Slots, Step, add_reads};
 use crate::planner::{Facts, Planned, simplify};
 
 /// How many plans a statement keeps, for different parameters.
@@ -100,7 +100,7 @@ impl Prepared {
     ///
     /// A reader whose node has rewritten a table since its snapshot needs the snapshot's schema for that table, and for
     /// the catalogs. Names and labels that it has from those must keep their meaning, or a dump would not fit together. So
-    /// it takes the newest schema only for what the snapshot's lacks.
+    /// it takes the newest schema only for what the snapshot's lacks, and a mixture only for a statement that needs both.
     pub fn under_fitting_schema(host: &dyn Host, bind: impl Fn() -> Result<Self>) -> Result<Self> {
         let transaction = host.transaction();
         if !transaction.has_two_schemas() {
@@ -114,11 +114,20 @@ impl Prepared {
         transaction.take_snapshots_schema();
         match (bind(), newer) {
             (Ok(older), Some(newer)) if !newer.needs_more_than(&older) => Ok(older),
-            (_, Some(newer)) => {
+            (_, Some(_)) => {
+                // Temporary objects give a schema a new version each time that it is taken, so the first plan is outdated.
                 transaction.take_newer_schema();
-                Ok(newer)
+                bind()
             }
-            (older, None) => older,
+            (Ok(older), None) => Ok(older),
+            (Err(error), None) => {
+                transaction.take_mixed_schema();
+                let mixed = bind().ok().filter(|plan| plan.can_read_snapshot(host));
+                mixed.filter(|plan| !plan.writes()).ok_or_else(|| {
+                    transaction.take_snapshots_schema();
+                    error
+                })
+            }
         }
     }
 
@@ -197,6 +206,11 @@ impl Prepared {
     /// The tables, views, columns, functions and types that the statement names, in order and once each.
     pub fn dependencies(&self) -> Vec<Oid> {
         self.bound.uses.dependencies.iter().copied().collect()
+    }
+
+    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    pub fn row_functions(&self) -> &[(u32, Oid)] {
+        &self.bound.uses.row_functions
     }
 
     /// Whether its latest run may read or write a table, itself or through views. A part that the planner dropped
@@ -314,10 +328,13 @@ impl Prepared {
     }
 
     /// Takes the table locks for a statement that is not to run yet, so that its parameters' types stay right.
+    /// Unless it `expands_views`, only the relations that it names are locked.
     /// False if the catalog has changed: then it must be prepared again.
-    pub fn reserve(&self, host: &dyn Host) -> Result<bool> {
+    pub fn reserve(&self, host: &dyn Host, expands_views: bool) -> Result<bool> {
         for (relation, mode) in &self.bound.uses.locks {
-            host.transaction().reserve_table(*relation, *mode)?;
+            if expands_views || self.bound.uses.dependencies.contains(relation) {
+                host.transaction().reserve_table(*relation, *mode)?;
+            }
         }
         Ok(self.is_current(host))
     }
@@ -394,12 +411,30 @@ impl Prepared {
         is_read
     }
 
+    /// Whether its outcome may depend on a column. One that writes or locks rows takes them whole.
+    fn needs_column(&self, column: Oid) -> bool {
+        let plan = &self.bound.plan;
+        let mut read = Slots::new();
+        plan.walk(&mut |node| node.step.add_reads(&mut read));
+        let results = plan.subqueries.iter().flatten().map(|it| &it.result);
+        for expr in plan.outputs.iter().chain(results) {
+            add_reads(expr, &mut read);
+        }
+        for table in plan.common_tables.iter().flatten() {
+            read.extend(&table.slots);
+        }
+        let mut sources = read.iter().filter_map(|it| plan.slots[*it].source.as_ref());
+        self.writes_or_locks()
+            || sources.any(|(table, position)| table.position_of(column) == Some(*position))
+    }
+
     /// Starts the statement, once it is locked. Nothing is read or written until the first row is asked for.
     pub fn run(&self, host: &dyn Host, snapshot: Snapshot, parameters: Vec<Value>) -> Result<Rows> {
         let locks = self.bound.uses.locks.iter();
         let read = locks.filter(|(oid, mode)| *mode != TableLock::RowExclusive || self.scans(*oid));
         let tables = read.map(|(oid, _)| *oid);
-        host.transaction().require_readable(&snapshot, tables)?;
+        host.transaction()
+            .require_readable(&snapshot, tables, |column| self.needs_column(column))?;
         let planned = self
             .watching_plan(host, &snapshot, &parameters)
             .unwrap_or_else(|| self.plan(host, &snapshot, &parameters));
