@@ -726,7 +726,7 @@ impl Round {
             is_over_quota,
             ..
         } = &self.setting;
-        if !has_room || *is_over_quota || !self.is_settled() {
+        if !has_room || *is_over_quota || !self.is_settled() || !self.covers_shared_scopes() {
             return;
         }
         let mut inbox = replica.inbox.lock();
