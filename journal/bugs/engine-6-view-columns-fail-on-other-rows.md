@@ -18,4 +18,4 @@ PostgreSQL has no such bound, and takes the memory.
 PostgreSQL. Sixty views that each use the column of the last twice took 2 ms a row with a bound of 50,000 parts, against 0.1 ms before.
 
 **Last.** A column that is past the bound, or that a correlated, materialized query of WITH reads, is still computed early, but only its error is postponed. If it fails, its value is a lazy one,
-like a large value's, and raises the error where it is first needed (`postpone_error` in `query/src/planner/defer.rs`). The script `queries/postponed_errors_of_view_columns` shows that. See also SQL-78 and SQL-79.
+like a large value's, and raises the error where it is first needed, or else where it leaves its query (`postpone_error` in `query/src/planner/defer.rs`). The script `queries/postponed_errors_of_view_columns` shows that. See also SQL-78 and SQL-79.

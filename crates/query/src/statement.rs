@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use siding_syntax::ast;
 use siding_tables::catalog::Sources;
 use siding_tables::{Copying, Oid, Showing, Snapshot, Table, TableLock, Wait};
-use siding_values::{Expr, Field, Result, Type, Value};
+use siding_values::{Expr, Field, Result, Type, Value, require_computed};
 
 use crate::Host;
 use crate::bind::{Binder, Bound, watching};
@@ -518,6 +518,7 @@ impl Rows {
         let found = self
             .running
             .with_dependent_mut(|_, execution| execution.next(host, &mut self.row))?;
+        require_computed(&self.row)?;
         Ok(found.then_some(&self.row))
     }
 

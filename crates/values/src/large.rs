@@ -238,6 +238,19 @@ impl From<LargeValue> for Value {
     }
 }
 
+/// Raises any error that was postponed for a value of this row. It must not outlive its query in a variable or a trigger.
+#[inline]
+pub fn require_computed(row: &[Value]) -> Result<()> {
+    for value in row {
+        match value {
+            Value::Large(large) if large.tag == FAILED_TAG => _ = large.load(&NoSession)?,
+            Value::Record(record) => require_computed(&record.values)?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// Loads each value of a row that needs it.
 #[inline]
 pub fn load_row(row: &mut [Value], context: &dyn Context) -> Result<()> {

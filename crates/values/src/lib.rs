@@ -41,7 +41,7 @@ pub use function::{
     Volatility, builtins, resolve,
 };
 pub use json::Json;
-pub use large::{BlobSource, LargeValue, load_row};
+pub use large::{BlobSource, LargeValue, load_row, require_computed};
 pub use network::Inet;
 pub use numeric::Numeric;
 pub use quote::{quote_identifier, quote_literal};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use siding_tables::catalog::KeySource;
 use siding_tables::{Locked, LockedRow, RowId, RowLock, Table, Wait};
-use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error};
+use siding_values::{Body, Expr, ExprKind, Result, Value, bail, error, require_computed};
 
 use super::buffer::Overwritten;
 use super::effects::{Effects, Writer};
@@ -175,6 +175,7 @@ impl<'p> WriteRows<'p> {
                     .iter()
                     .try_for_each(|value| value.check_fixed_cast(run))?;
                 evaluate_lazily_into(&mut self.row, values, frame, run)?;
+                require_computed(&self.row)?;
                 self.insert(run, frame)
             }
             (Action::Update { shared, columns }, Some(old)) => {
@@ -185,6 +186,7 @@ impl<'p> WriteRows<'p> {
                 for (position, value) in columns {
                     self.row[*position] = value.eval_lazily(frame, run)?;
                 }
+                require_computed(&self.row)?;
                 if self.values_may_write
                     && let (WriteTarget::Table(table), Old::Stored(old)) =
                         (&self.write.target, &old)

@@ -86,3 +86,16 @@ CREATE TABLE copied AS TABLE often;
 TABLE kept;
 > id int4 | number int4
 > 1 | 1
+-- The error does not outlive its statement.
+DO $$ DECLARE n int; BEGIN SELECT number INTO n FROM often WHERE id = 1; END $$;
+> ERROR 22P02
+DO $$ DECLARE r record; BEGIN FOR r IN TABLE often LOOP END LOOP; END $$;
+> ERROR 22P02
+CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+> CREATE FUNCTION
+CREATE TRIGGER skip BEFORE INSERT OR UPDATE ON kept FOR EACH ROW EXECUTE FUNCTION skip();
+> CREATE TRIGGER
+INSERT INTO kept TABLE often;
+> ERROR 22P02
+UPDATE kept SET number = often.number FROM often WHERE often.id = kept.id;
+> ERROR 22P02
