@@ -16,3 +16,6 @@ and the fault run still exempts moved rows from its check that files are freed.
 Erasing the old cell, as a delete does, was considered and not done. If a concurrent move brings the row back, a tablet that lacks the other scope would show NULL
 until a depot has forwarded the new value. And the erasure can outlive the overwrite: tablets of the old scope carry the one and not the other, so the loss of one depot would take both photographs.
 Erasing would be sound once every holder of both scopes has seen the move and the overwrite, which only the collector could tell. That has not been tried.
+
+Keeping the cell and freeing only its bytes, as for an attachment, was considered too. The old scope's tablets cannot know of the overwrite, so each first copy of that scope would ask for the bytes. A depot would have to
+answer that the value is lost, and the tablet would go on asking for it, and count it as damaged. A concurrent move back would then show a row that cannot be read. That risks more than the disk that it saves, and has not been tried either.
