@@ -19,15 +19,16 @@ update of a collected row was dropped unlisted. A head now names the refused tra
 After more than that, it vouches for no later time in that run, so such a writer's updates can again be listed although a delete saw them.
 The test is `a_refused_update_that_is_settled_after_its_row_was_collected_is_listed`.
 
+**A row that has moved.** The author's head says nothing there, since the cell may have been forwarded. But the delete stays for good in each scope that the row was moved to, with the digests of what it saw.
+Those kept the write out of `siding.conflicts` only on nodes that hold such a scope. Such a node now erases the write, so the others agree (`erasures_of_seen_writes` in `store/src/crdt/location.rs`).
+The test is `a_settled_update_of_a_row_that_has_moved_back_is_not_listed_if_the_delete_saw_it`. A row that was inserted before its table had scopes is collected everywhere, and is not helped.
+
 **What is left.** The other order: the delete saw only the second announcement, the row was collected without the author (which takes a revocation
-or a restore), and the author's own arrives afterwards. Nothing remembers what that delete saw, so the write is listed.
-So is the write of a row that had left its scope and come back. These are marked as open: `an_update_is_not_listed_if_the_delete_saw_its_settled_copy` and
-`a_settled_update_of_a_row_that_has_moved_back_is_not_listed_if_the_delete_saw_it`.
+or a restore), and the author's own arrives afterwards. Nothing remembers what that delete saw, so the write is listed. This is marked as open: `an_update_is_not_listed_if_the_delete_saw_its_settled_copy`.
 
-Neither can be mended with what nodes keep today. Had the deleter never been sent the settled copy, and had another write of the same keeper been at that place, it would have the
-very same heads and no row, and the update would have to be listed. The second is alike for a node that lacks the other scope: a write that was made there and forwarded has also been passed by its
-author's head here. Listing is the safe side of both. A node that still has the row's fragment in the other scope has the delete's digests there, which keep the write out of
-`siding.conflicts`. The test does not look at those, and fails on the value that is left unerased.
+It cannot be mended with what nodes keep today. Had the deleter never been sent the settled copy, and had another write of the same keeper been at that place, it would have the
+very same heads and no row, and the update would have to be listed. Listing is the safe side. A tombstone could stay until the heads cover the author of each write that it erased. But the author
+of a settled copy is usually gone for good, so it would never be collected.
 
-That does not show that no fix is possible. If a keeper's heads named the transactions that it has settled, and live sets carried those, both pairs of histories would differ. It has not been built.
+That does not show that no fix is possible. If a keeper's heads named the transactions that it has settled, and live sets carried those, the two histories would differ. It has not been built.
 A mistake there drops a late write unlisted, as two earlier forms of this fix did, where the bug only lists one too many.

@@ -180,6 +180,7 @@ pub(crate) fn forward(
             copies.push(erasure);
             sources.extend(sources_of(now, document, winner)?);
         }
+        copies.extend(erasures_of_seen_writes(now, key, document));
     }
     sources.sort_unstable();
     sources.dedup();
@@ -268,6 +269,24 @@ fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cel
         let is_key = winner.erased && winner.value == old.value;
         let keep = if is_key { &[old.column][..] } else { &[] };
         erasures.push((old.erasure(old.scope, keep), winner));
+    }
+    erasures
+}
+
+/// Erasures of the writes that a row's delete saw, and that have come again after its own erasures were collected.
+///
+/// A write that is settled, or passes a held batch, has a second place. The delete's digests keep it from being listed here,
+/// but they may be left only in a scope that the row was moved to. Nodes which lack that scope would list it.
+fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> Vec<Cell> {
+    let (seen, _) = document
+        .value(ColumnId::DELETED)
+        .unwrap_or_default()
+        .as_chunks();
+    let mut erasures = Vec::new();
+    for cell in document.columns().filter(|cell| !cell.erased) {
+        if seen.contains(&cell.version.digest()) && document.was_seen_by_delete(cell) {
+            erasures.push(cell.erasure(cell.scope, &now.schema().key_columns(key.table)));
+        }
     }
     erasures
 }
