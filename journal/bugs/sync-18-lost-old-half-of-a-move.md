@@ -12,6 +12,9 @@ of fellow copies, but it also holds for a head of the global scope, and forwarde
 
 Each head says how many of its last positions are redoable, so earlier moves and what merges have forwarded can be lost along with the move. A write that the move could have read is still waited for.
 
+**What the simulation then found.** Forwarding does not tell a scope where a row goes next, once that knows it has left. So an old half was not redone if a losing move had been there first (seed 5000 of `settled_late`).
+A merge now tells every row's fragment in a scope where a redoable position is missing. The test is `an_old_half_is_redone_although_a_losing_move_has_taken_the_row_away`.
+
 **What is left.** If more than 32 lanes of the old scope have moved since the writer last wrote there (in its first write of a run, that is all of them), the move needs its own position, as before.
 That position then stands for those lanes in the moves that follow. The same goes for a transaction of more than 128 scopes, and once in 64 writers that a head has come to name.
 Some bound is needed. The restored depot must decide whether it covers a version vector that only the lost one knew, so the new half has to carry that vector, and a head goes with every batch of its lane.

@@ -19,6 +19,8 @@
 //! A drag may be out of date when it arrives: it follows the parent to scope B, and the parent has since come back to A. A
 //! node that holds only A then drags the child back itself, with the values that it left there.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use crate::crdt::provenance::{Link, Mover, needs_no_link};
@@ -96,11 +98,15 @@ pub(crate) type Sources = SmallVec<[(ScopeId, Dot); 2]>;
 /// What a move writes does not grow with the number of scopes that the row has visited, since a
 /// scope that knows that the row has left is not told where it goes next. One that saw it dragged
 /// away is told of a new parent, or it would take the row back when the old one returns.
+///
+/// So are the scopes `to_redo`, in which the old half of some move has not come. That may be this row's
+/// winning move, and the scope may have been told of another that raced it.
 pub(crate) fn forward(
     now: &Snapshot,
     key: RowKey,
     document: &mut Document,
     holdings: &ScopeSet,
+    to_redo: &BTreeSet<ScopeId>,
 ) -> Result<Sources> {
     let mut sources = Sources::new();
     let Some(home) = document.location().map(|location| location.scope) else {
@@ -136,8 +142,8 @@ pub(crate) fn forward(
         for scope in document.fragments().map(|fragment| fragment[0].scope) {
             let own_view = document.location_cell_in(scope);
             let is_misled = |view: &Cell| {
-                let has_old_parent = may_be_undone(view) && view.version < relocation.version;
-                is_location_in(view, scope) || has_old_parent
+                let must_know = may_be_undone(view) || to_redo.contains(&scope);
+                is_location_in(view, scope) || (must_know && view.version < relocation.version)
             };
             if scope != home && own_view.is_none_or(is_misled) {
                 informed.push(scope);

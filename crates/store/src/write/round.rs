@@ -158,7 +158,7 @@ impl<'a> Round<'a> {
         document.hide(hidden);
         keep_dead(now, holdings, key, document)?;
         rescue(key, document, withdrawn, holdings);
-        let sources = forward(now, key, document, holdings)?;
+        let sources = forward(now, key, document, holdings, placer.scopes_to_redo())?;
         placer.place(document, &sources)?;
         if location
             != document

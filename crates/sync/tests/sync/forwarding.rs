@@ -707,3 +707,23 @@ fn a_node_that_cannot_redo_an_old_half_waits_for_it_or_for_another_depots() {
         assert!(fleet.sync(mate, reader).ends[1].session.status().in_sync);
     }
 }
+
+/// The second depot's own move has told scope a that the row has left. The first depot's wins, and its old half is lost.
+#[test]
+fn an_old_half_is_redone_although_a_losing_move_has_taken_the_row_away() {
+    for other_rows in [1, 3000] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "a", "b"]);
+        let key = fleet.insert(FIRST, "a", 1)[0];
+        fleet.sync(SECOND, FIRST);
+        for (depot, to) in [(SECOND, 'c'), (FIRST, 'b')] {
+            fleet.pass(Duration::from_secs(5));
+            scatter(&fleet, depot, &[(key, to)]);
+        }
+        fleet.insert(FIRST, "b", other_rows);
+        for (node, depot) in [(IN_B, FIRST), (IN_B, SECOND), (IN_A, SECOND)] {
+            fleet.sync(node, depot);
+        }
+        let row = fleet.store(IN_A).snapshot().document(key).unwrap();
+        assert_eq!(row.scope(), Some(scope('b')), "with {other_rows} rows");
+    }
+}
