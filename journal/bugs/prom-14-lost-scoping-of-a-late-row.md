@@ -10,6 +10,7 @@ of `record.py`, where 464 transactions were held. 737ac3f has it too.
 would be lost unlisted. To list it without an operator would also list every row whose new half is merely late. And to erase only once another node has the new half would mean never, with one depot and no
 tablet of that region: every tablet that joins would be sent the row. None of these was built. What might do is for the row's author to keep its values aside, unshared, as it keeps an attachment through a withdrawal.
 A depot that still has the row [keeps it](sync-61-release-of-a-lost-scoping-erased-the-table.md) through the release.
-[SYNC-18](sync-18-lost-old-half-of-a-move.md) is the like for a client's move.
+[SYNC-18](sync-18-lost-old-half-of-a-move.md) is the like for a client's move. Its fix does not carry over, since here it is the *new* half that is lost, and that has the only values. The row may be part of a transaction whose
+other rows are on the tablets, so to go on unasked would show half of it. Values that their authors had kept aside would not end the wait either: one commit of upkeep moves many authors' rows, and nobody could tell when all are back.
 
 **Test.** The case `lost_scoping_of_a_late_row_holds_tablet`.

@@ -12,4 +12,8 @@ comes through a mate of region 2, which knows no more than the reader. So no rul
 The safe side would hold back every writer of two regions, on every tablet that shows any row from the other one, until a depot is reached. That trades a rare and passing half for
 crews that do not get each other's work. The only exact way is for heads to name the rows that each transaction wrote in other scopes, for good. That is a log, and tells tablets the ids of rows that they may not read.
 
+**The argument was checked again.** It holds for any batch that does not name the rows, and two ways to name them more cheaply fail. A list in the transaction's own cells vanishes when those are overwritten, while the
+half that is missing stays missing. A filter of fixed size in the head fills up over a run, and then holds back as the safe side does. Naming them would also not be enough at the reader alone: if it hears from the writer first, and then of the
+move from a depot that lacks the write, it shows the same half, so it would have to hold that depot's batch back until the writer has reached it. So a fix is not impossible, but costs a log in the heads and the promise of 60 s.
+
 **Test.** The case `writer_that_knows_of_no_move_brings_half_a_transaction`.
