@@ -1137,14 +1137,12 @@ def index_that_casts_back_to_text_does_not_restore(f):
     expect_index_of_text_restores(f, "CREATE INDEX by_year ON visits (left(seen, 4)) WHERE seen <> ''")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def unique_index_that_casts_back_to_text_does_not_restore(f):
     """The same for a unique index, which a dump must not replace by one that enforces nothing."""
     expect_index_of_text_restores(f, "CREATE UNIQUE INDEX by_year ON visits (left(seen, 4))")
 
 
-@expected_failure
 @case("promise", "SCHEMA-70")
 def generated_column_that_casts_back_to_text_does_not_restore(f):
     """The same for a generated column, without which its whole table is not restored."""
@@ -1154,6 +1152,39 @@ def generated_column_that_casts_back_to_text_does_not_restore(f):
     year = north.one("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits'::regclass")
     table = f"CREATE TABLE restored (seen date, year text GENERATED ALWAYS AS ({year}) STORED)"
     f.expect(not (state := north.state(table)), f"restores: {table} gets {state}")
+
+
+def expect_casts_back_restore(f, forms):
+    """Each form has a column's old and new type, an expression of the old one, and values of the new. The restored column must compute what the original does."""
+    north, _ = apart(f, [SPARES[0], *[f"CREATE TABLE visits{n} (seen {old})" for n, (old, *_) in enumerate(forms)]],
+                     [f"ALTER TABLE visits{n} ALTER seen TYPE {new} USING seen::{new}" for n, (_, new, *_) in enumerate(forms)],
+                     [f"ALTER TABLE visits{n} ADD part text GENERATED ALWAYS AS ({part}) STORED" for n, (_, _, part, _) in enumerate(forms)])
+    f.settle()
+    for n, (_, new, _, values) in enumerate(forms):
+        part = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'visits{n}'::regclass")
+        sql = f"CREATE TABLE restored{n} (seen {new}, part text GENERATED ALWAYS AS ({part}) STORED)"
+        f.require(not (state := north.state(sql)), f"restores: {sql} gets {state}")
+        rows = ", ".join(["(NULL)", *(f"('{value}')" for value in values)])
+        north.run(["SET timezone = 'America/Denver'; SET datestyle = German", *(f"INSERT INTO {table}{n} VALUES {rows}" for table in ("visits", "restored"))])
+        parts = [north.rows(f"SELECT part FROM {table}{n} ORDER BY seen") for table in ("visits", "restored")]
+        f.expect(parts[0] == parts[1] and len(set(parts[0])) == len(values) + 1, f"same: {part} gives {parts}")
+
+
+@case("promise", "SCHEMA-70")
+def cast_back_to_or_from_text_restores_with_its_meaning(f):
+    """The same for other pairs of types, and for odd values."""
+    times = ["2027-07-01 23:30", "0044-03-15 01:02:03.25 BC", "12345-01-02 00:00:00.000001", "infinity", "-infinity"]
+    expect_casts_back_restore(f, [*[(old, new, "upper(seen)", times) for old, new in [("text", "date"), ("varchar(40)", "timestamp"), ("text", "timestamptz")]],
+                                  ("text", "sev", "upper(seen)", ["low", "high"]), ("sev", "text", "(seen > 'low')::text", ["low", "high"]),
+                                  ("date", "text", "(seen - date '2027-01-01')::text", ["2027-07-01", "0999-01-02"]),
+                                  ("timestamp", "varchar(40)", "extract(epoch FROM seen)::text", ["2027-07-01 23:30:01.25", "2027-07-01T00:00:00"])])
+
+
+@expected_failure
+@case("promise", "SCHEMA-70")
+def cast_back_of_an_interval_to_text_does_not_restore(f):
+    """The same for a cast that is not spelled out."""
+    expect_casts_back_restore(f, [("text", "interval", "upper(seen)", ["1 day"])])
 
 
 @case("wrong", "SCHEMA-65")
@@ -1209,7 +1240,7 @@ def dropped_type_blocks_inserts(f):
         f.expect(got == [("1", "high", "{low}", "(3)", "4", "other")], f"usable: an insert on {node.name} gives {got}")
     f.sync()
     f.expect((state := nodes[0].state("DROP TYPE size")) == "2BP01", f"in-use: a drop gets {state}")
-    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT"])
+    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT, ALTER code TYPE int"])
     f.sync()
     for node in nodes:
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
@@ -1278,6 +1309,57 @@ def what_an_index_names_stays_as_long_as_the_index(f):
     arrives(f, north, "SELECT to_regtype('sev'), to_regproc('twice')", [(None, None)])
 
 
+@case("stuck", "SCHEMA-114")
+def report_with_a_temporary_table_never_binds_a_new_column(f):
+    """Its own node has rewritten one table since its snapshot, and added a column to another. It can read both, in any order."""
+    node = f.add("node")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 5)", "INSERT INTO notes VALUES ('a')"])
+    with connect(node.port) as before, connect(node.port) as within:
+        before.execute("CREATE TEMP TABLE scratch (id int)")
+        for conn in before, within:
+            conn.execute("SET statement_timeout = '30s'; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        within.execute("CREATE TEMP TABLE scratch (id int)")
+        node.run([EPOCH_TO_TIME, "ALTER TABLE notes ADD grade int DEFAULT 2"])
+        steps = {"SELECT seen FROM visits": [("5",)], "SELECT grade FROM notes": [("2",)], "CREATE TEMP TABLE picked AS SELECT seen FROM visits": "SELECT 1",
+                 "CREATE TEMP VIEW grades AS SELECT grade FROM notes": "CREATE VIEW", "INSERT INTO scratch SELECT seen FROM visits": "INSERT 0 1",
+                 "SELECT * FROM grades, picked, scratch": [("2", "5", "5")], "COMMIT": "COMMIT"}
+        for conn in before, within:
+            for sql, wanted in steps.items():
+                f.require((got := ask(conn, sql)) == wanted, f"snapshot: {sql} gives {got}")
+
+
+@case("stuck", "SCHEMA-112")
+def index_on_a_temporary_table_costs_a_report_its_schema(f):
+    """A REPEATABLE READ report indexes its temporary table. It still reads a table that a peer has migrated since its snapshot."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    with connect(north.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TEMP TABLE picked AS SELECT id FROM visits")
+        south.run([EPOCH_TO_TIME])
+        f.sync()
+        got = [ask(conn, sql) for sql in ("CREATE INDEX ON picked (id)", "ALTER TABLE picked ADD mark int", "SELECT seen FROM visits JOIN picked USING (id)",
+                                          "DROP TABLE picked", "SELECT seen FROM visits", "COMMIT")]
+    f.expect(got == ["CREATE INDEX", "ALTER TABLE", [("5",)], "DROP TABLE", [("5",)], "COMMIT"], f"snapshot: the report got {got}")
+
+
+@case("stuck", "SCHEMA-113")
+def new_column_of_a_peer_ends_a_report_that_calls_a_stable_function(f):
+    """The function reads its caller's snapshot. Only one that reads the new column, which that snapshot lacks, has to fail."""
+    north, south = two_depots(f, *VISITS, "INSERT INTO visits VALUES (1, 5)")
+    queries = {"SELECT seen FROM visits WHERE id = 1": [("5",)], "SELECT count(*) FROM visits": [("1",)],
+               "SELECT to_json(visits) FROM visits": "ERROR 40001", "SELECT (SELECT NEW_COLUMN FROM visits)": "ERROR 40001",
+               "SELECT count(*) FROM visits WHERE NEW_COLUMN = 1": "ERROR 40001",
+               "WITH w AS MATERIALIZED (TABLE visits) SELECT NEW_COLUMN FROM w": "ERROR 40001"}
+    for number, (query, wanted) in enumerate(queries.items()):
+        query = query.replace("NEW_COLUMN", f"c{number}")
+        north.run([f"CREATE OR REPLACE FUNCTION look_up(int) RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN ({query}); END $$"])
+        with connect(north.port) as conn:
+            conn.execute("BEGIN; DECLARE report CURSOR FOR SELECT look_up(n) FROM generate_series(1, 2) n")
+            south.run([f"ALTER TABLE visits ADD c{number} int; UPDATE visits SET c{number} = 1"])
+            f.sync()
+            f.expect((got := ask(conn, "FETCH report")) == wanted, f"snapshot: {query} gives {got}")
+            conn.execute("ROLLBACK")
+
+
 @case("stuck", "SCHEMA-78")
 def drop_ignores_parameters_triggers_and_domains(f):
     """On one node, a drop of what they use asks for CASCADE, which takes the function, the trigger, the domain's check or the domain along."""
@@ -1292,6 +1374,37 @@ def drop_ignores_parameters_triggers_and_domains(f):
             conn.execute(";".join(["BEGIN", *uses, "SAVEPOINT used"]))
             got = [ask(conn, sql) for sql in (drop, "ROLLBACK TO used", f"{drop} CASCADE", count, "INSERT INTO jobs VALUES (1)", "ROLLBACK")]
             f.expect((got[0], got[3], got[4]) == ("ERROR 2BP01", [("0",)], "INSERT 0 1"), f"as-postgresql: {drop} gives {got}")
+
+
+@case("loss", "SCHEMA-110")
+def column_of_a_dropped_type_does_not_restore(f):
+    """One depot drops unused types and a function, while another uses them with no default. A dump must be able to name them. They go with their users."""
+    nodes = apart(f, [*SPARES, "CREATE DOMAIN mm AS int", "CREATE DOMAIN gap AS mm", "CREATE TYPE size AS (mm int)", "CREATE DOMAIN code AS text"],
+                  ["DROP TYPE sev, size", "DROP DOMAIN gap, mm, code", "DROP FUNCTION three"],
+                  ["CREATE TABLE jobs (sev sev[], gap gap)", "CREATE FUNCTION area(s size) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+                   "CREATE VIEW report AS SELECT three(), 'a'::code"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'jobs'::regclass AND attnum > 0 ORDER BY attnum")
+        f.expect(got == [("sev[]",), ("gap",)], f"restores: on {node.name} the columns are of {got}")
+        got = answer(node, "SELECT *, area('(1)'::size), 2::mm FROM report")
+        f.expect(got == [("3", "a", "1", "2")], f"usable: the view on {node.name} gives {got}")
+    nodes[0].run(["DROP TABLE jobs", "DROP VIEW report", "DROP TYPE size CASCADE"])
+    f.sync()
+    for node in nodes:
+        arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('sev', 'mm', 'gap', 'size', 'code') "
+                         "UNION ALL SELECT proname FROM pg_proc WHERE proname = 'three' OR proname = 'area' AND pronamespace = 'public'::regnamespace", [])
+
+
+@case("wrong", "SCHEMA-111")
+def longer_name_brings_a_dropped_object_back(f):
+    """One depot drops a type and a function, while another puts their successors in defaults."""
+    nodes = apart(f, [*SPARES, "CREATE TYPE sev_v2 AS ENUM ('low')", "CREATE FUNCTION three_v2() RETURNS int LANGUAGE sql AS 'SELECT 3'"],
+                  ["DROP TYPE sev", "DROP FUNCTION three"], ["CREATE TABLE jobs (sev sev_v2 DEFAULT 'low', n int DEFAULT three_v2())"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT typname FROM pg_type WHERE typname = 'sev' UNION ALL SELECT proname FROM pg_proc WHERE proname = 'three'")
+        f.expect(got == [], f"dropped: {node.name} still has {got}")
 
 
 @case("held", "SCHEMA-80")
@@ -1319,7 +1432,6 @@ def materialized_view_takes_up_a_later_column(f):
     f.expect(node.rows(dumped) == [(1,)], f"restores: {dumped}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-81")
 def dumped_view_takes_up_a_later_column(f):
     """A view joins a table to a WITH query, and the table gains a column that the query has too. The view's dump must give the view's rows."""
@@ -1841,6 +1953,25 @@ def migration_supersedes_an_earlier_backup(f):
     f.expect(not (wrong := listed_after(f, [(f"{before} -- {n}", after) for n, (before, after) in enumerate(steps)])), f"listed-unless-seen: after {wrong}")
 
 
+@case("wrong", "SCHEMA-100")
+def drop_lists_a_copied_value_that_was_converted_since(f):
+    """A USING copies a column, or a copied column is rewritten. A drop lists a tablet's write that came after the copy, and not one that came before."""
+    migrations = {"gauges": ("ALTER TABLE gauges ALTER day TYPE bigint USING mm", "ALTER TABLE gauges DROP mm"),
+                  "readings": ("CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE readings ALTER mm TYPE bigint USING mm + 0 * id; COMMIT; DROP TABLE readings")}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} (id int PRIMARY KEY, day int, mm int)" for table in migrations])
+    for table, (copy, removal) in migrations.items():
+        tablet.run([f"INSERT INTO {table} VALUES (1, 1, 10), (2, 2, 20)", f"UPDATE {table} SET mm = 7001 WHERE id = 1"])
+        f.settle()
+        depot.rows(copy)
+        f.settle()
+        tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 2")
+        f.settle()
+        depot.rows(removal)
+        f.settle()
+    entries = depot.rows("SELECT table_name::text, row_data->>'id', row_data->>'mm' FROM siding.conflicts ORDER BY 1, 2")
+    f.expect(entries == [("gauges", "2", "7002"), ("readings", "2", "7002")], f"listed-unless-seen: {entries}")
+
+
 @case("loss", "SCHEMA-1")
 def drop_forgets_a_batch_of_another_session(f):
     """Each batch of a copy has a session of its own. An update that arrives between two must be listed."""
@@ -1948,7 +2079,6 @@ def drop_destroys_what_an_unknown_copy_missed(f):
         expect_late_update_kept(f, depot, tablet, admin)
 
 
-@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_another_depots_copy_missed(f):
     """One depot copies a table, and another drops it. An update arrives on both in between."""
@@ -1958,6 +2088,25 @@ def drop_destroys_what_another_depots_copy_missed(f):
     north.rows("INSERT INTO rebuilt TABLE readings")
     with connect(south.port) as admin:
         expect_late_update_kept(f, north, tablet, admin)
+
+
+@case("loss", "SCHEMA-1")
+def drop_lists_just_what_another_depots_copy_lacks(f):
+    """The same for a column, and for the dropping depot's own write. What the copy has is not listed, and neither is what a second copy has made up for."""
+    tables = ["readings", "gauges", "twice"]
+    north, south = two_depots(f, *[f"CREATE TABLE {table} AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i" for table in tables])
+    south.run([f"UPDATE {table} SET mm = 7001 WHERE id = 1" for table in tables])
+    f.settle()
+    north.run(["CREATE TABLE rebuilt AS TABLE readings", "ALTER TABLE gauges ADD depth int", "UPDATE gauges SET depth = mm", "CREATE TABLE again AS TABLE twice"])
+    f.settle()
+    south.run([f"UPDATE {table} SET mm = 7002 WHERE id = 2" for table in tables])
+    f.settle()
+    north.rows("TRUNCATE again; INSERT INTO again TABLE twice")
+    f.settle()
+    south.run(["DROP TABLE readings, twice", "ALTER TABLE gauges DROP mm"])
+    f.settle()
+    for node in north, south:
+        arrives(f, node, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1", [("gauges", "7002"), ("readings", "7002")])
 
 
 @case("loss", "SCHEMA-1")
@@ -2017,7 +2166,6 @@ def delete_destroys_what_an_earlier_transactions_export_missed(f):
     expect_kept(f, merged_during(f, ["TABLE readings", "BEGIN"], ["DELETE FROM readings"], True), ["7001", "7002"], "readings")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-34")
 def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
     """One table is rewritten after a snapshot, and another gets a column. A statement that uses both must be answered, as in PostgreSQL."""
@@ -2027,6 +2175,24 @@ def one_statement_cannot_use_a_rewritten_table_and_a_new_column(f):
         conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2", "ALTER TABLE notes ADD pages int"])
         f.expect((got := ask(conn, "SELECT seen, pages FROM visits, notes")) == [], f"as-postgresql: {got}")
+
+
+@case("wrong", "SCHEMA-34")
+def one_statement_joins_old_rows_and_new_objects(f):
+    """The same with rows, a new table, a replaced one, and a type that the migration has dropped. Each table shows the snapshot's rows, and later statements are as before."""
+    node = f.add("alone")
+    node.run([*VISITS, SPARES[0], "ALTER TABLE visits ADD sev sev", "INSERT INTO visits VALUES (1, 10, 'high')", "INSERT INTO notes VALUES ('a')",
+              "CREATE TABLE limits AS SELECT 60 AS speed"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["ALTER TABLE visits ALTER seen TYPE int USING seen * 2 + id, ALTER sev TYPE text", "DROP TYPE sev", "ALTER TABLE notes ADD pages int DEFAULT 3",
+                  "BEGIN; CREATE TABLE rebuilt AS SELECT speed + 1 AS speed FROM limits; DROP TABLE limits; ALTER TABLE rebuilt RENAME TO limits; COMMIT",
+                  "CREATE TABLE fresh AS SELECT 1 AS n", "INSERT INTO notes VALUES ('later')"])
+        joined = "SELECT seen, sev, speed, pages, (SELECT count(*) FROM fresh) FROM visits, limits, notes WHERE id = 1"
+        got = [ask(conn, sql) for sql in (joined, "SELECT count(*) FROM pg_class WHERE relname = 'fresh'", joined, "TABLE limits", "INSERT INTO notes VALUES ('own', 4)",
+                                          "SELECT sum(pages) FROM notes", "COMMIT", "SELECT seen, speed FROM visits, limits")]
+    row = [("10", "high", "60", "3", "0")]
+    f.expect(got == [row, [("0",)], row, [("60",)], "INSERT 0 1", [("7",)], "COMMIT", [("21", "61")]], f"one-snapshot: {got}")
 
 
 @case("held", "SCHEMA-28")

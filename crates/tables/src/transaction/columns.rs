@@ -9,10 +9,11 @@
 
 use std::sync::Arc;
 
-use siding_store::DotSet;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
+use super::copy_records::EarlierCopies;
+use super::define::lock_that_admits_readers;
 use super::{Transaction, conversions};
 use crate::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
 use crate::errors::vanished;
@@ -106,10 +107,15 @@ impl Transaction {
     ) -> Result<()> {
         column.number = old.number;
         column.storage = old.storage.clone();
-        self.lock_column(&column)?;
-        let definition = Definition::Column(column);
+        let (definition, old) = (
+            Definition::Column(column.clone()),
+            Definition::Column(old.clone()),
+        );
+        if lock_that_admits_readers(&old, &definition).is_none() {
+            self.lock_column(&column)?;
+        }
         self.write_definition(definition.clone())?;
-        self.validate(&definition, Some(&Definition::Column(old.clone())), context)
+        self.validate(&definition, Some(&old), context)
     }
 
     pub(super) fn prepare_to_drop(&self, catalog: &Catalog, column: &Column) -> Result<()> {
@@ -131,7 +137,7 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        let copy = self.seen_by_copies(column.oid, table.oid)?;
+        let copy = self.copies_before_drop(column.oid, table.oid)?;
         self.sweep_at_commit(
             table,
             &self.latest(),
@@ -148,7 +154,7 @@ impl Transaction {
         table: &Arc<Table>,
         rows: &Snapshot,
         kind: SweepKind,
-        copy: Option<Arc<DotSet>>,
+        copy: Option<EarlierCopies>,
     ) {
         let was_used = copy.is_some() || self.reader.first_uses.lock().contains_key(&table.oid);
         let sweep = Sweep {

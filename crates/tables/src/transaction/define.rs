@@ -136,7 +136,7 @@ impl Transaction {
             cells.retain(|cell, value| old_cells.get(cell) != Some(value));
         }
         catalog.add_spellings(definition.clone(), &mut cells);
-        self.lock_definition(&definition, old.is_none())?;
+        self.lock_definition(&definition, old.as_ref())?;
 
         let heading = definition.heading();
         if old
@@ -214,7 +214,10 @@ impl Transaction {
     pub fn scopes_of_author(&self, oid: Oid) -> Result<ScopeSet> {
         let now = self.database().store().snapshot();
         let definition = now.document(stored::key(oid)).map_err(from_store)?;
-        let mut scopes = ScopeSet::Everything;
+        let mut scopes = match definition.value(stored::EARLIER_AUTHORS) {
+            Some(bytes) => postcard::from_bytes(bytes).unwrap_or(ScopeSet::only([])),
+            None => ScopeSet::Everything,
+        };
         for seal in stored::code_cells(&definition).filter_map(|cell| cell.seal.as_ref()) {
             let author = Roster::new(&now).member(seal.signer);
             if let Some(author) = author.map_err(from_members)? {
@@ -224,18 +227,54 @@ impl Transaction {
         Ok(scopes)
     }
 
+    /// To be called before the options of a function are changed. They share a cell with its body, which this
+    /// node then signs without having written it.
+    pub fn keep_scopes_of_author(&self, oid: Oid) -> Result<()> {
+        let state = self.state.lock();
+        let mut changes = state.definitions.iter().filter(|(_, it, _)| *it == oid);
+        // The committed author is of no concern once the transaction has replaced the function.
+        let is_settled = changes.any(|(.., cells)| cells.contains_key(&stored::ROUTINE));
+        drop(state);
+        let scopes = self.scopes_of_author(oid)?;
+        if !is_settled && scopes != ScopeSet::Everything {
+            self.set_earlier_authors(oid, &scopes)?;
+        }
+        Ok(())
+    }
+
+    /// To be called when a function has been written anew, which makes this node its only author.
+    pub fn forget_earlier_authors(&self, oid: Oid) -> Result<()> {
+        let catalog = self.catalog();
+        let object = catalog.objects.get(oid);
+        if object.is_some_and(|it| it.cells.contains_key(&stored::EARLIER_AUTHORS)) {
+            self.set_earlier_authors(oid, &ScopeSet::Everything)?;
+        }
+        Ok(())
+    }
+
+    fn set_earlier_authors(&self, oid: Oid, scopes: &ScopeSet) -> Result<()> {
+        self.database().require_schema_rights()?;
+        self.lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
+        let cells = Cells::from([(stored::EARLIER_AUTHORS, stored::to_bytes(scopes))]);
+        self.stage(oid, cells);
+        Ok(())
+    }
+
     /// Whether this node holds some scope that is not among `scopes`.
     pub fn holds_more_than(&self, scopes: &ScopeSet) -> bool {
         scopes.union(self.database().store().snapshot().holdings()) != *scopes
     }
 
-    fn lock_definition(&self, definition: &Definition, is_new: bool) -> Result<()> {
-        let heading = definition.heading();
+    fn lock_definition(&self, definition: &Definition, old: Option<&Definition>) -> Result<()> {
+        let (heading, is_new) = (definition.heading(), old.is_none());
         if !is_temporary(heading.oid) {
             self.database().require_schema_rights()?;
             self.require_newest_schema()?;
         }
         let lock = |oid, mode| self.lock_table(oid, mode, Wait::Block);
+        if let Some((table, mode)) = old.and_then(|old| lock_that_admits_readers(old, definition)) {
+            return lock(table, mode);
+        }
         match definition {
             Definition::Index(index) if is_new => lock(index.table, TableLock::Share),
             Definition::Trigger(trigger) if is_new => {
@@ -310,7 +349,7 @@ impl Transaction {
         let Some(definition) = self.catalog().definition(oid) else {
             return Ok(());
         };
-        self.lock_definition(&definition, false)?;
+        self.lock_definition(&definition, Some(&definition))?;
         let catalog = self.catalog();
         let mut cells = Cells::from([(stored::DROPPED, Vec::new())]);
         match &definition {
@@ -320,7 +359,7 @@ impl Transaction {
                 if let Some(table) = catalog.table(oid) {
                     self.require_all_rows(table)?;
                 }
-                self.remove_rows(oid, self.seen_by_copies(oid, oid)?)?;
+                self.remove_rows(oid, self.copies_before_drop(oid, oid)?)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
@@ -464,4 +503,39 @@ impl Catalog {
             Definition::Comment(_) | Definition::Extension(_) | Definition::Setting(_) => None,
         }
     }
+}
+
+/// The table and the lock that will do for a change which alters nothing that a query reads, such as `SET STATISTICS`.
+pub(super) fn lock_that_admits_readers(
+    old: &Definition,
+    new: &Definition,
+) -> Option<(Oid, TableLock)> {
+    let mut rest = new.clone();
+    let lock = match (&mut rest, old) {
+        (Definition::Column(column), Definition::Column(old)) => {
+            column.advice.clone_from(&old.advice);
+            (column.table, TableLock::ShareUpdateExclusive)
+        }
+        (Definition::Table(table), Definition::Table(old)) => {
+            table.advice.clone_from(&old.advice);
+            table.options.clone_from(&old.options);
+            (table.oid, TableLock::ShareUpdateExclusive)
+        }
+        (Definition::Index(index), Definition::Index(old)) => {
+            index.options.clone_from(&old.options);
+            (index.table, TableLock::ShareUpdateExclusive)
+        }
+        (Definition::Trigger(trigger), Definition::Trigger(old)) => {
+            trigger.enabled = old.enabled;
+            (trigger.table, TableLock::ShareRowExclusive)
+        }
+        // The rows must stand still while they are validated.
+        (Definition::Constraint(constraint), Definition::Constraint(old)) => {
+            constraint.validated = old.validated;
+            (constraint.table, TableLock::ShareRowExclusive)
+        }
+        _ => return None,
+    };
+    // If nothing differs, the object is being dropped.
+    (rest == *old && new != old).then_some(lock)
 }
