@@ -19,6 +19,8 @@
 //! A drag may be out of date when it arrives: it follows the parent to scope B, and the parent has since come back to A. A
 //! node that holds only A then drags the child back itself, with the values that it left there.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use crate::crdt::provenance::{Link, Mover, needs_no_link};
@@ -96,11 +98,15 @@ pub(crate) type Sources = SmallVec<[(ScopeId, Dot); 2]>;
 /// What a move writes does not grow with the number of scopes that the row has visited, since a
 /// scope that knows that the row has left is not told where it goes next. One that saw it dragged
 /// away is told of a new parent, or it would take the row back when the old one returns.
+///
+/// So are the scopes `to_redo`, in which the old half of some move has not come. That may be this row's
+/// winning move, and the scope may have been told of another that raced it.
 pub(crate) fn forward(
     now: &Snapshot,
     key: RowKey,
     document: &mut Document,
     holdings: &ScopeSet,
+    to_redo: &BTreeSet<ScopeId>,
 ) -> Result<Sources> {
     let mut sources = Sources::new();
     let Some(home) = document.location().map(|location| location.scope) else {
@@ -136,8 +142,8 @@ pub(crate) fn forward(
         for scope in document.fragments().map(|fragment| fragment[0].scope) {
             let own_view = document.location_cell_in(scope);
             let is_misled = |view: &Cell| {
-                let has_old_parent = may_be_undone(view) && view.version < relocation.version;
-                is_location_in(view, scope) || has_old_parent
+                let must_know = may_be_undone(view) || to_redo.contains(&scope);
+                is_location_in(view, scope) || (must_know && view.version < relocation.version)
             };
             if scope != home && own_view.is_none_or(is_misled) {
                 informed.push(scope);
@@ -180,6 +186,7 @@ pub(crate) fn forward(
             copies.push(erasure);
             sources.extend(sources_of(now, document, winner)?);
         }
+        copies.extend(erasures_of_seen_writes(now, key, document));
     }
     sources.sort_unstable();
     sources.dedup();
@@ -268,6 +275,24 @@ fn erasures_of_old_values(document: &Document, home: ScopeId) -> Vec<(Cell, &Cel
         let is_key = winner.erased && winner.value == old.value;
         let keep = if is_key { &[old.column][..] } else { &[] };
         erasures.push((old.erasure(old.scope, keep), winner));
+    }
+    erasures
+}
+
+/// Erasures of the writes that a row's delete saw, and that have come again after its own erasures were collected.
+///
+/// A write that is settled, or passes a held batch, has a second place. The delete's digests keep it from being listed here,
+/// but they may be left only in a scope that the row was moved to. Nodes which lack that scope would list it.
+fn erasures_of_seen_writes(now: &Snapshot, key: RowKey, document: &Document) -> Vec<Cell> {
+    let (seen, _) = document
+        .value(ColumnId::DELETED)
+        .unwrap_or_default()
+        .as_chunks();
+    let mut erasures = Vec::new();
+    for cell in document.columns().filter(|cell| !cell.erased) {
+        if seen.contains(&cell.version.digest()) && document.was_seen_by_delete(cell) {
+            erasures.push(cell.erasure(cell.scope, &now.schema().key_columns(key.table)));
+        }
     }
     erasures
 }
