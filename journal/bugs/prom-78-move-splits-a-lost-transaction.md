@@ -8,6 +8,8 @@ where a tablet got them, and then its folder was put back. So the tablet had a p
 The fault run assumes that no half can be lost if that depot's clients keep to one scope. Only seeds that are multiples of 3 lose a depot's folder without a sync, and CI's seed is not one.
 
 Seed 3016 of `record.py` ended with heads of the same shape: a restored depot had forwarded the erasures of a moved row from a place that it then lost. The client's transaction was not identified there.
+In seed 2010 it was. A depot deleted a part in region 3, with a receipt there, and copied the delete to region 2, where the part had once been. A tablet got that copy, and the depot was emptied before
+region 3 had heard. `--without lost_deletes` steps round this.
 
 **What was done.** Nothing in the node, since to go on unasked would show half a transaction. The fault run is unchanged too: to release whatever is held would hide the needless waits of PROM-4 and SYNC-52.
 

@@ -329,13 +329,35 @@ impl<'a> Check<'a> {
         }
         let is_forgotten_by_author = history.has_forgotten(write.node, (write.start, write.end));
         let Some(delivered_at) = self.delivered_at(write) else {
-            return is_forgotten_by_author || self.may_lose_with_backup(write);
+            return is_forgotten_by_author
+                || self.may_lose_with_log(write)
+                || self.may_lose_with_backup(write);
         };
         // The depot that has it may be the one that can lose its folder, also by way of a mate.
         let may_be_losable = member.depots.iter().any(|peer| *peer >= LOSABLE_DEPOT);
         let is_forgotten_by_depot =
             may_be_losable && history.has_forgotten(LOSABLE_DEPOT, (write.start, delivered_at));
         (is_forgotten_by_author && is_forgotten_by_depot) || self.may_lose_with_backup(write)
+    }
+
+    /// An author frees what it has replaced or deleted. If that change then goes with the end of its
+    /// log, the row has its old value again, and the file stays gone.
+    fn may_lose_with_log(&self, write: &Write) -> bool {
+        let Some(Action::Put { content, .. }) = write.action() else {
+            return false;
+        };
+        let frees = |later: &&&Write| {
+            later.node == write.node
+                && (later.replaces(content) || later.action() == Some(Action::Delete))
+        };
+        let is_cut_off = |later: &&Write| {
+            self.history.events.iter().any(|event| {
+                matches!(*event, Event::Rewind { node, to, at, is_copy: false }
+                    if node == later.node && to <= later.end && later.start <= at)
+            })
+        };
+        let row = write.photo.and_then(|it| self.changes.get(&it.made));
+        row.into_iter().flatten().filter(frees).any(is_cut_off)
     }
 
     /// One depot and its backup count as two copies, and a run may throw both away.
