@@ -21,3 +21,6 @@ each that was written before the fleet had a second node.
 **What is left.** A child that still has no cell is spared by other tablets and listed, if it is older than their parent or its writer has had a scope that they lack. That is one that came
 straight from a mate, one whose parent came after it or is in a scope that its writer never had, and one whose key two rows had. Without a depot's word the tablet holds the same rows whether the child is its parent's or an unseen twin's,
 so it cannot be right in both histories, and it takes the side that loses nothing. `tablet_cascade_spares_a_mates_child_that_no_depot_has_had` is expected to fail.
+
+The tablet could go by the depot's rule where the child's writer has had only scopes that the tablet has, and take the child whatever its age. That was considered, and not built. A mate writes an order for defect 7 of
+region 1, that defect moves to region 2, and region 1 gets another defect 7. A depot has both rows and can ask which was meant. A tablet that has only the second would delete the first one's order, unlisted.
