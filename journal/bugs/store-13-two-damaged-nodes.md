@@ -16,7 +16,8 @@ Nodes that could still work go back to their damaged databases (STORE-6).
 rows missing where it gave an error.
 
 Now the one with the lower id salvages *on trial* (`net/src/fleet/mutual_mending.rs`): into a database that its next start throws away, and that only another mending depot may see. The other mends from that,
-and fills its holes from its own damaged files (STORE-20). The first then mends from it. A depot that still works sets its database aside if it fails to supply a mending one, so that the two meet in that state.
+and fills its holes from its own damaged files (STORE-20). The first then mends from it. The first form of this let a tablet fetch the holes from the second depot before that had salvaged,
+which now sends its tablets away meanwhile, and throws its copy away if it is restarted. A depot that still works sets its database aside if it fails to supply a mending one, so that the two meet in that state.
 The tests are `two_depots_with_bad_blocks_never_mend_each_other`, `two_depots_mend_each_other_although_one_cannot_start`, `two_depots_mend_each_other_although_neither_can_start` and
 `tablet_sees_no_holes_while_its_depots_mend_each_other`.
 

@@ -7,7 +7,7 @@
 //! higher   waits             | takes it, and fills its holes in the salvage | is sound
 //! ```
 //!
-//! The trial has holes, so no client and no other peer is let in to see it. If the other never comes for it, the node goes back
+//! The trial has holes, so no client and no tablet is let in to see it, on either node. If the other never comes for it, the node goes back
 //! to its damaged database if that can be used, as it would have done anyway.
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -46,6 +46,8 @@ pub(crate) struct MutualMending {
     is_awaited: AtomicBool,
     /// When one with a lower id last was.
     met_offerer_at: Mutex<Option<Instant>>,
+    /// Whether an offer has been taken up in this run. This node's copy then has the trial's holes until its own salvage.
+    has_taken_offer: AtomicBool,
 }
 
 impl MutualMending {
@@ -75,8 +77,28 @@ impl Node {
         if is_offer && self.has_sound_supplier() {
             return Some(Rejection::MendingAnother);
         }
+        let has_holes = self.mutual_mending.has_taken_offer.load(Ordering::Relaxed)
+            && self.store.needs_salvage();
+        if has_holes && (hello.joining || !self.could_supply_copy(line)) {
+            return Some(Rejection::MendingAnother);
+        }
         let may_see_trial = is_peer_mending && self.could_supply_copy(line);
         (self.mutual_mending.is_on_trial() && !may_see_trial).then_some(Rejection::MendingAnother)
+    }
+
+    /// If the `hello` of a peer that is being let in makes an offer, sends away those who must not see its holes here either.
+    pub fn take_any_offer(&self, hello: &Hello) -> Result<()> {
+        let is_offer = hello.may_go_back && !hello.joining;
+        if is_offer && self.has_every_scope() && self.store.discard_copy_unless_salvaged()? {
+            let has_taken_offer = &self.mutual_mending.has_taken_offer;
+            has_taken_offer.store(true, Ordering::Relaxed);
+            for connection in self.connections() {
+                if !self.could_supply_copy(&connection.line) {
+                    connection.end(Trouble::Rejecting(Rejection::MendingAnother));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether a peer is connected that has all of this node's scopes, and is not mending.

@@ -319,6 +319,7 @@ impl Node {
             Ok(admitted) => admitted,
             Err(refusal) => return Ok(Err(Rejection::Membership(refusal))),
         };
+        self.take_any_offer(hello)?;
         self.authority.set_may_go_back(peer, hello.may_go_back);
         self.authority.introduce(peer, hello.credential.clone());
         hello

@@ -123,6 +123,11 @@ impl Store {
         if self.can_give_up_mending() {
             return self.give_up_mending(false);
         }
+        self.discard_copy_unless_salvaged()
+    }
+
+    /// Has the next start begin another copy, unless a salvage ends first. Tells whether there is a salvage yet to begin.
+    pub fn discard_copy_unless_salvaged(&self) -> Result<bool> {
         let turn = self.salvage_turn.try_lock();
         if turn.is_none() || !self.needs_salvage() {
             return Ok(false);
