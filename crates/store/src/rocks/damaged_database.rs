@@ -97,7 +97,7 @@ impl DamagedDatabase {
                 // The log is flushed before each ingestion, so files with lower numbers have all that came before it.
                 None => table.is_ingested.then_some(last_sequence),
             };
-            has_unlisted_successor |= listed.is_none() && !table.is_ingested;
+            has_unlisted_successor |= listed.is_none() && list.takes_for_compacted(&table);
             last_sequence = last_sequence.max(sequence.unwrap_or(table.last_sequence));
             let newest = listed.map_or(u64::MAX, |file| file.last_sequence);
             self.gaps
@@ -136,12 +136,9 @@ impl DamagedDatabase {
     /// That does no harm unless it reached the bottom. It has then dropped the deletions and set the sequence numbers to 0, so
     /// the inputs below `missing` would win with the very values that `missing` had replaced.
     fn note_replaced_below(&mut self, missing: &ListedFile, list: &FileList) {
-        let last_listed = list.files.values().map(|it| it.last_sequence).max();
         let mut compacted_to = Vec::new();
         for Table { number, file, .. } in &self.tables {
-            // A file with nothing but later changes comes from a flush.
-            let is_compacted = !file.is_ingested && Some(file.first_sequence) <= last_listed;
-            if list.files.contains_key(number) || !is_compacted {
+            if list.files.contains_key(number) || !list.takes_for_compacted(file) {
                 continue;
             }
             // This one may have taken `missing`, while the one at the bottom has yet to end.
@@ -545,6 +542,12 @@ impl FileList {
         }
         list.is_whole &= !list.files.is_empty();
         Ok(list)
+    }
+
+    /// Whether a `file` that this lacks was made by a compaction. One with nothing but later changes comes from a flush.
+    fn takes_for_compacted(&self, file: &TableFile) -> bool {
+        let last_listed = self.files.values().map(|it| it.last_sequence).max();
+        !file.is_ingested && Some(file.first_sequence) <= last_listed
     }
 
     fn apply(&mut self, edit: Edit) {
