@@ -6,7 +6,7 @@ import struct
 import subprocess
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psycopg
@@ -453,12 +453,28 @@ def compaction_of_a_small_database_goes_on_in_less_room_than_it_takes(f):
 def first_large_commit_is_compacted_into_hundreds_of_files(f):
     """A new node takes 130 MB in one commit. Each file stays open, so their number must not grow with the database."""
     depot = f.add("depot")
-    depot.run(["CREATE TABLE t (id int PRIMARY KEY, a text, b text)", "CREATE INDEX ON t (a)", "INSERT INTO t VALUES (0, 'a', 'b')",
-               "INSERT INTO t SELECT i, md5(i::text), md5((i + 1)::text) || md5((i * 3)::text) FROM generate_series(1, 1000000) i"])
-    files = lambda: {path.name for path in (depot.dir / "rows").glob("*.sst")}  # noqa: E731
-    oldest = min(files())
-    until(lambda: oldest not in files(), 30)  # Now and then no compaction is due, and the files are then few anyway.
-    f.expect(len(files()) < 80, f"few-files: there are {len(files())}")
+    depot.run(["CREATE TABLE t (id int PRIMARY KEY, a text, b text)", "CREATE INDEX ON t (a)", "INSERT INTO t VALUES (0, 'a', 'b')"])
+    # Five files make a compaction due, and the commit's own can be just two. Each start adds a tiny one.
+    for _ in range(3):
+        depot.stop()
+        depot.start()
+    oldest = min(tables(depot))
+    depot.rows("INSERT INTO t SELECT i, md5(i::text), md5((i + 1)::text) || md5((i * 3)::text) FROM generate_series(1, 1000000) i")
+
+    def outputs():
+        """The sizes of the files that are not tiny, nor as large as the commit's own."""
+        while True:
+            with suppress(FileNotFoundError):
+                return [size for size in (path.stat().st_size for path in tables(depot)) if 256 << 10 < size < 12 << 20]
+    is_compacted = lambda: not oldest.exists() and sum(outputs()) > 24 << 20  # noqa: E731
+    for attempt in range(1, 30):
+        if until(is_compacted, 10, 0.2):
+            break
+        # The tiny files may have been joined just before the commit. This adds two.
+        depot.rows(f"INSERT INTO t SELECT {attempt} * -10000 + i, md5(i::text), repeat(md5(i::text), 9) FROM generate_series(1, 5000) i")
+    f.require(until(is_compacted, 10), "set-up: the commit's files were not compacted")
+    sizes, count = outputs(), len(list((depot.dir / "rows").glob("*.sst")))
+    f.expect(count < 80 and sum(sizes) / len(sizes) > 2 << 20, f"few-files: there are {count}, and {len(sizes)} have {sum(sizes) >> 20} MB")
 
 
 def outgrow_disk(f, free_share):
