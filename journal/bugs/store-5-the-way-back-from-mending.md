@@ -12,5 +12,6 @@ The first needs as much free as the database takes (STORE-24). The salvage no lo
 
 **Cost.** A node with between one and about two and a half times its database free makes one vain attempt.
 
-**What is left.** Logins are still refused for as long as the copy keeps coming, which on a slow and steady link is long. Curing that means fetching the copy beside the database in use, which has not been tried.
+**What is left.** Logins are still refused for as long as the copy keeps coming, which on a slow and steady link is long. Curing that means fetching the copy beside the database in use, which has not been tried, for lack of time:
+it needs a second store and a second set of sessions in one process. Giving the copy up sooner is no cure, since such a tablet would then never be mended.
 `slow_copy_locks_a_damaged_tablet_out` is expected to fail.
