@@ -2160,6 +2160,41 @@ def delete_destroys_what_any_kind_of_export_missed(f):
     f.expect(counts == dict.fromkeys(tables[:len(exports)], 2), f"listed-unless-seen: {counts}")
 
 
+def expect_listed_unless_seen(f, unseen, seen):
+    """Each transaction has two halves, between which a tablet's insert and update arrive. The second half deletes both rows."""
+    halves = {f"readings{n}": it for n, it in enumerate(unseen + seen)}
+    depot, tablet = f.pair("CREATE TABLE archive (id int PRIMARY KEY, body text)", "INSERT INTO archive VALUES (0, '')",
+                           *[f"CREATE TABLE {table} (id int PRIMARY KEY, mm int, note text); INSERT INTO {table} VALUES (1, 10)" for table in halves])
+    for table, (before, after) in halves.items():
+        with connect(depot.port) as conn:
+            conn.execute(before.format(table))
+            f.sync()
+            tablet.rows(f"INSERT INTO {table} VALUES (2, 7001); UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            conn.execute(f"{after.format(table)}; COMMIT")
+    counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
+    f.expect(counts == dict.fromkeys([*halves][:len(unseen)], 2), f"listed-unless-seen: {counts}")
+
+
+@case("loss", "SCHEMA-130")
+def lock_by_key_hides_what_an_export_missed(f):
+    """A transaction exports a table, and then locks its rows by their keys to delete them. Only a lock that shows the values makes up for the export."""
+    export, by_key = "BEGIN; TABLE {0}", "SELECT id FROM {0} FOR UPDATE; DELETE FROM {0}"
+    unseen = [(export, by_key), (export, "DELETE FROM {0} WHERE id IN (SELECT id FROM {0} FOR UPDATE SKIP LOCKED)"),
+              ("BEGIN; LOCK {0} IN SHARE MODE; TABLE {0}", f"SELECT siding.wait_for_sync(); {by_key}")]
+    seen = [(export, "SELECT * FROM {0} FOR UPDATE; DELETE FROM {0}"), (export, f"TABLE {{0}}; {by_key}"), ("BEGIN; SELECT count(*) FROM {0}", by_key)]
+    expect_listed_unless_seen(f, unseen, seen)
+
+
+@case("loss", "SCHEMA-131")
+def returning_hides_what_a_copy_missed_of_other_rows(f):
+    """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""
+    export, copy = "BEGIN; SELECT id, mm FROM {0}", "CREATE TABLE old_{0} AS TABLE {0}"
+    deletes = ["BEGIN; DELETE FROM {0} WHERE id = 9 RETURNING *; DELETE FROM {0}", "BEGIN; DELETE FROM {0} WHERE mm > 0 RETURNING note"]
+    seen = [(export, "DELETE FROM {0} RETURNING mm"), (copy, "DELETE FROM {0} RETURNING *")]
+    expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
+
+
 @expected_failure
 @case("loss", "SCHEMA-28")
 def delete_destroys_what_an_earlier_transactions_export_missed(f):

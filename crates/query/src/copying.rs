@@ -131,21 +131,13 @@ impl<'a> Origins<'a> {
                     && let Some(column) = table.columns.get(*position)
                 {
                     found.insert((column.oid, table.oid));
-                    if !is_mere_key(table, *position) {
+                    if !table.is_mere_key(*position) {
                         found.insert((table.oid, table.oid));
                     }
                 }
             }
         }
     }
-}
-
-/// Whether a column is part of the primary key of a table that has other columns too.
-fn is_mere_key(table: &Table, position: usize) -> bool {
-    table.primary_key().is_some_and(|key| {
-        let is_part = key.keys.iter().any(|it| it.position() == Some(position));
-        is_part && key.keys.len() < table.columns.len()
-    })
 }
 
 /// The tables and columns that the result's values are made of, each with its table.
@@ -213,19 +205,14 @@ fn of_reads(bound: &Bound) -> Copying {
     copying
 }
 
-/// The values that the statement's result shows. `None` if it only finds rows, or is an insert or an update.
+/// The values that the statement's result shows. `None` for a query that only finds rows, an insert or an update.
 pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
-    if has_only_keys(bound) {
-        return None;
-    }
     match &bound.plan.root.step {
         Step::Write(write) if write.command == Command::Delete => {
             let table = bound.catalog.table(write.target.oid())?;
             let returned = origins_of_result(bound);
             let is_read = |position: usize, column: Oid| {
-                is_mere_key(table, position)
-                    || returned.contains(&(column, table.oid))
-                    || bound.uses.dependencies.contains(&column)
+                table.is_mere_key(position) || returned.contains(&(column, table.oid))
             };
             let columns = table.columns.iter().enumerate();
             let unread = columns.filter(|(position, column)| !is_read(*position, column.oid));
@@ -235,6 +222,7 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
             })
         }
         Step::Write(_) => None,
+        _ if has_only_keys(bound) => None,
         _ => {
             let origins = origins_of_result(bound);
             let locks = bound.uses.locks.iter();
@@ -254,7 +242,7 @@ fn has_only_keys(bound: &Bound) -> bool {
     let is_key = |(table, number)| {
         let table = bound.catalog.table(table)?;
         let position = table.columns.iter().position(|it| it.number == number)?;
-        Some(is_mere_key(table, position))
+        Some(table.is_mere_key(position))
     };
     let mut columns = bound.columns.iter();
     columns.all(|column| column.origin.and_then(is_key) == Some(true))

@@ -145,6 +145,14 @@ impl Table {
             })
     }
 
+    /// Whether a column is part of the primary key, and the table has other columns too.
+    pub fn is_mere_key(&self, position: usize) -> bool {
+        self.primary_key().is_some_and(|key| {
+            let is_part = key.keys.iter().any(|it| it.position() == Some(position));
+            is_part && key.keys.len() < self.columns.len()
+        })
+    }
+
     pub fn foreign_keys(&self) -> impl Iterator<Item = (&Arc<Constraint>, &ForeignKey)> {
         self.constraints
             .iter()

@@ -207,7 +207,9 @@ impl<'p> WriteRows<'p> {
                 let writer = self.writer(Event::Delete);
                 let is_done = match &old {
                     Old::Stored(old) => {
-                        run.session().transaction().see_again(old, &self.returned)?;
+                        run.session()
+                            .transaction()
+                            .see_returned(old, &self.returned)?;
                         effects(run).delete(run.session(), &writer, old)?
                     }
                     Old::Shown(old) => writer.instead(run.session(), Some(old), &mut Vec::new())?,
