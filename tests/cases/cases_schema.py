@@ -2195,6 +2195,19 @@ def returning_hides_what_a_copy_missed_of_other_rows(f):
     expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
 
 
+@case("loss", "SCHEMA-132")
+def trigger_that_keeps_nothing_hides_what_an_export_missed(f):
+    """A delete's trigger mentions the old row, but its values go nowhere: a message that is not sent, a hash, a fallback, or an upsert's unused half."""
+    def halves(body):
+        return (f"CREATE FUNCTION {{0}}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN OLD; END $$;"
+                "CREATE TRIGGER t AFTER DELETE ON {0} FOR EACH ROW EXECUTE FUNCTION {0}(); COMMIT; BEGIN; TABLE {0}", "DELETE FROM {0}")
+    store = "INSERT INTO archive VALUES ((SELECT max(id) + 1 FROM archive), {})".format
+    unseen = ["RAISE DEBUG '%', OLD", store("md5(OLD::text)"), store("coalesce(OLD.id::text, OLD::text)"),
+              "INSERT INTO archive VALUES (0, OLD::text) ON CONFLICT (id) DO UPDATE SET body = 'again'"]
+    seen = ["RAISE WARNING '%', OLD", store("jsonb_build_object('id', OLD.id, 'mm', coalesce(OLD.mm, 0), 'note', OLD.note)")]
+    expect_listed_unless_seen(f, [*map(halves, unseen)], [*map(halves, seen)])
+
+
 @expected_failure
 @case("loss", "SCHEMA-28")
 def delete_destroys_what_an_earlier_transactions_export_missed(f):

@@ -299,8 +299,11 @@ impl<'a> Frame<'a> {
         let Some(passed_on) = self.passed_on else {
             return;
         };
-        let has_written_nothing = matches!(action, Action::Run { .. }) && self.row_count == 0;
-        if !has_written_nothing && let Some(fields) = self.types[OLD].fields() {
+        let has_had_effect = match action {
+            Action::Raise(raise) => raise.severity.is_some_and(|it| self.runner.has_shown(it)),
+            _ => self.row_count > 0,
+        };
+        if has_had_effect && let Some(fields) = self.types[OLD].fields() {
             let positions = fields_passed_on(action, fields);
             passed_on.borrow_mut().extend(positions);
         }

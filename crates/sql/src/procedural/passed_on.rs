@@ -14,6 +14,21 @@ use super::program::{Action, Names, Slot, Source, Sql, find};
 /// The slot of `OLD` in a trigger function.
 pub const OLD: Slot = 1;
 
+/// The functions whose result has all of their arguments' values. Another may give only a length, a hash or a part.
+const KEEPING_FUNCTIONS: [&str; 11] = [
+    "to_json",
+    "to_jsonb",
+    "row_to_json",
+    "json_build_object",
+    "jsonb_build_object",
+    "json_build_array",
+    "jsonb_build_array",
+    "concat",
+    "concat_ws",
+    "quote_literal",
+    "quote_nullable",
+];
+
 /// The positions of the fields of `OLD` that a step which has just run has passed on.
 pub fn fields_passed_on(action: &Action, fields: &[Field]) -> BTreeSet<usize> {
     let pieces: Vec<&Sql> = match action {
@@ -24,7 +39,7 @@ pub fn fields_passed_on(action: &Action, fields: &[Field]) -> BTreeSet<usize> {
         Action::Run {
             source: Source::Written(sql),
             ..
-        } if is_insert(sql) => vec![sql],
+        } if is_plain_insert(sql) => vec![sql],
         _ => Vec::new(),
     };
     let mut positions = BTreeSet::new();
@@ -41,10 +56,11 @@ pub fn fields_passed_on(action: &Action, fields: &[Field]) -> BTreeSet<usize> {
     positions
 }
 
-fn is_insert(sql: &Sql) -> bool {
+/// An upsert may have written something else in the place of its values.
+fn is_plain_insert(sql: &Sql) -> bool {
     matches!(
-        sql.statement,
-        ast::Statement::Data(ast::DataStatement::Insert(_))
+        &sql.statement,
+        ast::Statement::Data(ast::DataStatement::Insert(insert)) if insert.on_conflict.is_none()
     )
 }
 
@@ -74,6 +90,9 @@ impl Visitor for Mentions<'_> {
     fn expression(&mut self, expr: &mut ast::Expr) {
         let path = match expr {
             ast::Expr::Column(path, _) | ast::Expr::Star(path, _) => path,
+            ast::Expr::Coalesce(operands) if !operands.is_empty() => {
+                return self.expression(&mut operands[0]);
+            }
             _ if !passes_all_on(expr) => return,
             _ => return walk_expression(self, expr),
         };
@@ -92,11 +111,10 @@ impl Visitor for Mentions<'_> {
 fn passes_all_on(expr: &ast::Expr) -> bool {
     match expr {
         ast::Expr::Operator { operator, .. } => operator.name == "||",
+        ast::Expr::Call(call) => KEEPING_FUNCTIONS.contains(&call.name.name.as_str()),
         ast::Expr::Array(..)
         | ast::Expr::Row(_)
         | ast::Expr::Cast { .. }
-        | ast::Expr::Call(_)
-        | ast::Expr::Coalesce(_)
         | ast::Expr::AllFields(_) => true,
         _ => false,
     }
