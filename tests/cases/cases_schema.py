@@ -2602,6 +2602,19 @@ def second_create_function_undoes_a_replacement(f):
     expect_replacement_stays(f, "FUNCTION speed_limit() RETURNS int LANGUAGE sql AS 'SELECT {}'", "SELECT speed_limit()")
 
 
+@case("wrong", "SCHEMA-133")
+def dropped_function_takes_its_successors_calls(f):
+    """One depot gives a function a new signature, by DROP and CREATE, while another uses it in a view. Only the view may go on calling the old one."""
+    def create(name, parameter, mph):
+        return f"CREATE FUNCTION {name}({parameter}) RETURNS int LANGUAGE sql AS 'SELECT {mph}'"
+    nodes = apart(f, [create("speed_limit", "int", 60), create("load_limit", "int", 60)], ["CREATE VIEW limits AS SELECT speed_limit(1), load_limit(1)"],
+                  ["DROP FUNCTION speed_limit, load_limit", create("speed_limit", "bigint", 20), create("load_limit", "int, int DEFAULT 0", 20)])
+    f.settle()
+    for node in nodes:
+        got = [answer(node, "SELECT speed_limit(1), load_limit(1)"), answer(node, "TABLE limits")]
+        f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
+
+
 @case("wrong", "SCHEMA-92")
 def second_create_view_undoes_a_replacement(f):
     """The same for a view."""

@@ -224,6 +224,13 @@ impl Catalog {
         cells
     }
 
+    /// Whether this function has been dropped, and not replaced since.
+    pub fn is_dropped_function(&self, oid: Oid) -> bool {
+        self.objects.get(oid).is_some_and(|object| {
+            object.is_dropped() && stored::field(&object.cells, stored::REVIVED) != Some(true)
+        })
+    }
+
     /// The dropped objects that stay. Among them are the functions that were replaced while they were kept.
     pub(super) fn kept_objects<'a>(&self, objects: &'a Objects) -> Vec<&'a Definition> {
         let (mut dropped, mut kept) = dropped_and_revived(objects);
