@@ -2615,6 +2615,18 @@ def dropped_function_takes_its_successors_calls(f):
         f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
 
 
+@case("wrong", "SCHEMA-134")
+def second_creation_takes_a_changed_functions_rights(f):
+    """A superuser's function may change the fleet on every depot. That must hold when its change has beaten another depot's creation."""
+    def define(name, scope):
+        return f"CREATE OR REPLACE FUNCTION {name}() RETURNS bool LANGUAGE sql AS $$ SELECT siding.create_invite(ARRAY['{scope}']) IS NOT NULL $$"
+    changes = [define("altered", 1), "ALTER FUNCTION altered STRICT", define("put_back", 1), define("put_back", 2), define("put_back", 1)]
+    nodes = apart(f, [], changes, [define("altered", 3), define("put_back", 3)])
+    f.settle()
+    for node, name in itertools.product(nodes, ["altered", "put_back"]):
+        f.expect((got := answer(node, f"SELECT {name}()")) == [("t",)], f"keeps-rights: {name} on {node.name} gives {got}")
+
+
 @case("wrong", "SCHEMA-92")
 def second_create_view_undoes_a_replacement(f):
     """The same for a view."""

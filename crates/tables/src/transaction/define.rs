@@ -188,7 +188,15 @@ impl Transaction {
     /// Tells the fleet that a superuser has written the function `oid`, which this transaction has
     /// defined, and that it has this digest.
     pub fn endorse(&self, oid: Oid, digest: &[u8]) -> Result<()> {
-        if !is_temporary(oid) && !self.is_endorsed(oid, digest)? {
+        // A changed function needs its endorsement written as a change too, or a peer's creation would replace that alone.
+        let is_changed = {
+            let state = self.state.lock();
+            state
+                .definitions
+                .iter()
+                .any(|(_, it, cells)| *it == oid && cells.contains_key(&stored::ROUTINE))
+        };
+        if !is_temporary(oid) && (is_changed || !self.is_endorsed(oid, digest)?) {
             self.stage(oid, Cells::from([(stored::ENDORSEMENT, digest.to_vec())]));
         }
         Ok(())
