@@ -2069,6 +2069,29 @@ def expect_late_update_kept(f, depot, tablet, admin):
 UNCOPIED = ["CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i", "CREATE TABLE rebuilt (id int, mm int)"]
 
 
+def expect_listed_unless_copied(f, missed, copied):
+    """Each migration has a first copy, after which a tablet's update arrives, and later steps that end in a DROP."""
+    migrations = {f"readings{n}": it for n, it in enumerate(missed + copied)}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} (id int PRIMARY KEY, mm int, note text); INSERT INTO {table} SELECT generate_series(1, 9), 10" for table in migrations])
+    for table, (first, *later) in migrations.items():
+        with connect(depot.port) as admin:
+            admin.execute(first.format(table))
+            f.sync()
+            tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            for sql in later:
+                admin.execute(sql.format(table))
+    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [(table, "7002") for table in [*migrations][:len(missed)]], f"listed-unless-copied: {got}")
+
+
+@case("loss", "SCHEMA-135")
+def temporary_copy_hides_what_a_migration_missed(f):
+    """A session copies a table, later compares that with a second copy in a temporary table with a key, and drops the original."""
+    temporary = "CREATE TEMP TABLE scratch (LIKE {0} INCLUDING ALL); INSERT INTO scratch TABLE {0}"
+    expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", temporary, "DROP TABLE {0}")], [])
+
+
 @expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_an_unknown_copy_missed(f):

@@ -97,7 +97,7 @@ enum Standing {
     /// Its target is gone, or goes with the table. It still counts, since it may have been copied on.
     Gone,
     Present,
-    /// It has every row, in a table with an index or in another column of the same table.
+    /// It has every row, in a lasting table with an index or in another column of the same table.
     Successor,
 }
 
@@ -234,6 +234,8 @@ impl Removal<'_> {
         };
         if home.oid == self.object || copy.target == self.object {
             Standing::Gone
+        } else if home.is_temporary() {
+            Standing::Present
         } else if copy.is_whole && (self.is_within_table(copy) || !home.indexes.is_empty()) {
             Standing::Successor
         } else {
