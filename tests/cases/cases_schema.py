@@ -2092,6 +2092,20 @@ def temporary_copy_hides_what_a_migration_missed(f):
     expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", temporary, "DROP TABLE {0}")], [])
 
 
+@case("loss", "SCHEMA-136")
+def top_up_hides_what_the_first_copy_missed(f):
+    """A migration's second pass writes every row of the copy, but leaves the values that are there. Only one that copies them again makes up for the first."""
+    table, column = "CREATE TABLE new_{0} (LIKE {0} INCLUDING ALL); INSERT INTO new_{0} TABLE {0}", "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm"
+    upsert, drop_table, drop_column = "INSERT INTO new_{0} TABLE {0} ON CONFLICT (id) DO ", "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
+    missed = [(table, upsert + "NOTHING; UPDATE new_{0} SET note = 'migrated'", drop_table), (table, upsert + "UPDATE SET note = excluded.note", drop_table),
+              (column, "UPDATE {0} SET depth = coalesce(depth, mm)", drop_column),
+              (column, "UPDATE {0} SET depth = mm WHERE depth IS NULL; UPDATE {0} SET note = 'migrated'", drop_column),
+              (column, "UPDATE {0} SET depth = coalesce(depth, mm); " + drop_column)]
+    copied = [(table, upsert + "UPDATE SET mm = excluded.mm, note = excluded.note", drop_table), (column, "UPDATE {0} SET depth = mm", drop_column),
+              (table, "TRUNCATE new_{0}; INSERT INTO new_{0} TABLE {0}; UPDATE new_{0} SET note = 'migrated'", drop_table)]
+    expect_listed_unless_copied(f, missed, copied)
+
+
 @expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_an_unknown_copy_missed(f):

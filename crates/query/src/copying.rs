@@ -312,7 +312,7 @@ fn is_part_of(target: &WriteTarget, object: Oid) -> bool {
 /// Adds what an update copies from one column of its row to another, and what it overwrites.
 fn add_update<'a>(
     copying: &mut Copying,
-    write: &Write,
+    write: &'a Write,
     table: &Table,
     action: &'a Action,
     origins: Option<&Origins<'a>>,
@@ -349,4 +349,35 @@ fn add_update<'a>(
             copying.overwritten.push(table.columns[*position].oid);
         }
     }
+
+    // `SET depth = coalesce(depth, mm)` keeps what an earlier copy has put there.
+    let mut renewed = Vec::from_iter(columns.iter().map(|(position, _)| *position));
+    renewed.retain(|position| !all_read.contains(position));
+    let mut targets = Vec::from_iter(renewed.iter().map(|it| table.columns[*it].oid));
+    if write.command != Command::Update
+        && origins.is_some_and(|it| sets_all_that_is_inserted(write, table, &renewed, it))
+    {
+        targets.push(table.oid);
+    }
+    copying.updated.push((table.oid, targets));
+}
+
+/// Whether `set` has the position of each column that an upsert or a MERGE copies to in a new row, other than unique keys.
+fn sets_all_that_is_inserted<'a>(
+    write: &'a Write,
+    table: &Table,
+    set: &[usize],
+    origins: &Origins<'a>,
+) -> bool {
+    let unique_indexes = table.indexes.iter().filter(|it| it.unique);
+    let keys = unique_indexes.flat_map(|it| &it.keys);
+    let keys = Vec::from_iter(keys.filter_map(|it| it.position()));
+    write.all_clauses().all(|clause| {
+        let Action::Insert(values) = &clause.action else {
+            return true;
+        };
+        values.iter().enumerate().all(|(position, value)| {
+            set.contains(&position) || keys.contains(&position) || origins.of([value]).is_empty()
+        })
+    })
 }

@@ -40,6 +40,8 @@ pub(super) struct CopyRecord {
     pub traced: BTreeSet<Oid>,
     /// Whether one transaction wrote as many rows as the table had.
     pub is_whole: bool,
+    /// Whether the copying statements themselves wrote that many anew, and did not just top up an earlier copy.
+    pub is_fresh: bool,
     /// All writes that the first batch can have copied.
     pub seen: Arc<SeenWrites>,
     /// When the first and the last batch were committed.
@@ -135,7 +137,7 @@ impl CopyRecord {
         let Some(earlier) = earlier else {
             return self;
         };
-        let is_all_again = self.is_whole
+        let is_all_again = self.is_fresh
             && self.objects.is_superset(&earlier.objects)
             && self.traced.is_superset(&earlier.traced);
         if is_all_again || self.first_at.saturating_sub(earlier.first_at) >= COPY_MICROS {
@@ -166,7 +168,7 @@ impl CopyRecord {
             return false;
         }
         if self.target == other.target {
-            return is_own || self.first_at > other.first_at;
+            return self.is_fresh && (is_own || self.first_at > other.first_at);
         }
         let (standing, others) = (removal.standing(self), removal.standing(other));
         standing > others || is_own && standing == others && standing != Standing::Gone
