@@ -2664,6 +2664,18 @@ def second_creation_takes_a_changed_functions_rights(f):
         f.expect((got := answer(node, f"SELECT {name}()")) == [("t",)], f"keeps-rights: {name} on {node.name} gives {got}")
 
 
+@case("wrong", "SCHEMA-137")
+def set_not_null_passes_over_a_row_without_a_scope(f):
+    """A late row has NULL in its table's new scope column, and is listed. SET NOT NULL must fail on it all the same."""
+    depot, tablet = f.pair("CREATE TABLE notes (id int, region int)")
+    tablet.stop(), tablet.cut(), tablet.start()
+    tablet.rows("INSERT INTO notes VALUES (1, NULL)")
+    depot.rows("SELECT siding.set_scope_column('notes', 'region')")
+    tablet.heal()
+    arrives(f, depot, "SELECT kind FROM siding.conflicts", [("not_null",)])
+    f.expect((state := depot.state("ALTER TABLE notes ALTER region SET NOT NULL")) == "23502", f"refused: {state}")
+
+
 @case("wrong", "SCHEMA-92")
 def second_create_view_undoes_a_replacement(f):
     """The same for a view."""

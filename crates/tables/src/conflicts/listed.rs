@@ -8,7 +8,6 @@ use super::verify::{Suspect, guilty_rows};
 use crate::catalog::Oid;
 use crate::errors::from_store;
 use crate::keys::Membership;
-use crate::scopes::refuses_null;
 use crate::snapshot::Snapshot;
 
 /// What a row can break, by the OID of a column, an index or a constraint.
@@ -44,7 +43,7 @@ impl Listed {
         Ok(match rule {
             Rule::NotNull(column) => table
                 .position_of(column)
-                .is_some_and(|at| refuses_null(table, at) && values[at].is_null()),
+                .is_some_and(|at| table.columns[at].not_null && values[at].is_null()),
             Rule::Unique(index) => {
                 let mut key = Vec::new();
                 table
