@@ -404,10 +404,17 @@ impl Payload {
         if scope == ScopeId::GLOBAL {
             addition.requirements.listed_copies.extend(&fellow_copies);
         }
-        // A node that holds all that they were copied from makes the copies itself.
-        if head.awaits_forwarding() && !head.needs_only(&checker.store.snapshot().shown_scopes()) {
-            addition.fellow_copies.append(&mut fellow_copies);
-            addition.fellow_copies.extend(&head.redoable);
+        if head.awaits_forwarding() {
+            // A node that holds all that they were copied from makes the copies itself.
+            if head.needs_only(&checker.store.snapshot().shown_scopes()) {
+                let sources = head.needs.iter();
+                let sources = sources.filter(|need| need.as_fellow_copy_of(writer).is_none());
+                let scopes = &mut addition.requirements.scopes_to_copy_from;
+                scopes.extend(sources.map(|need| need.scope));
+            } else {
+                addition.fellow_copies.append(&mut fellow_copies);
+                addition.fellow_copies.extend(&head.redoable);
+            }
         }
         addition
             .requirements

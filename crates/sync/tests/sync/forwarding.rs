@@ -727,3 +727,48 @@ fn an_old_half_is_redone_although_a_losing_move_has_taken_the_row_away() {
         assert_eq!(row.scope(), Some(scope('b')), "with {other_rows} rows");
     }
 }
+
+/// Has the first depot move a row of scope a to b, and update one of c, in one transaction. The `others` had both rows before.
+fn move_and_update(fleet: &mut Fleet, others: &[usize]) -> [RowKey; 2] {
+    let [moved, updated] = ["a", "c"].map(|name| fleet.insert(FIRST, name, 1)[0]);
+    for &node in others {
+        fleet.sync(node, FIRST);
+    }
+    let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
+    let mut draft = store.draft(&snapshot);
+    for (key, name) in [(moved, 'b'), (updated, 'c')] {
+        let (seen, location) = (snapshot.document(key).unwrap(), Location::of(scope(name)));
+        let values = (key == updated).then_some((VALUE, b"moved"));
+        draft.update(key, &seen, location, values).unwrap();
+    }
+    store.commit(draft).unwrap();
+    [moved, updated]
+}
+
+/// Whether `node` shows the move of [`move_and_update`], and whether it shows the update.
+fn shown_halves(fleet: &Fleet, node: usize, [moved, updated]: [RowKey; 2]) -> [bool; 2] {
+    let row = fleet.store(node).snapshot().document(moved).unwrap();
+    [!row.is_visible(), shows(fleet, node, updated, b"moved")]
+}
+
+/// The reader holds all three scopes when the batch comes, and would redo the old half. It then loses the new half's scope.
+#[test]
+fn a_node_that_hides_the_scope_of_a_new_half_waits_for_the_old_one() {
+    let (mate, reader) = (1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "abc"]);
+    let keys = move_and_update(&mut fleet, &[mate, reader]);
+    fleet.sync(mate, FIRST);
+    fleet.connect(mate, reader);
+    fleet.settle();
+    fleet.set_scopes(reader, "ac");
+    fleet.inform(reader);
+    for _ in 0..5 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+    }
+    assert_eq!(fleet.store(reader).snapshot().hidden_scopes().len(), 1);
+    assert_eq!(shown_halves(&fleet, reader, keys), [false; 2]);
+    fleet.inform(FIRST);
+    fleet.sync(reader, FIRST);
+    assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
+}
