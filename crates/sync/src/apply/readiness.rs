@@ -483,9 +483,13 @@ fn offers_that_cover(group: &[&Transfer], lane: Lane, position: Seq) -> ScopeSet
             peers.insert(transfer.peer);
         }
     }
-    let mut offers = group.to_vec();
-    offers.retain(|transfer| peers.contains(&transfer.peer));
-    scopes_with(&ScopeSet::only([]), &offers)
+    let mut scopes = ScopeSet::only([]);
+    for transfer in group.iter().filter(|it| peers.contains(&it.peer)) {
+        if let Some(offered) = transfer.manifest.shown_in() {
+            scopes = scopes.union(&offered);
+        }
+    }
+    scopes
 }
 
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {

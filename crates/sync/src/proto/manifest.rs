@@ -72,6 +72,8 @@ pub(crate) struct Manifest {
     /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them
     /// with it.
     pub whole_in: Option<ScopeSet>,
+    /// Those of them that the sender has hidden. They have fallen behind the others, and nothing is forwarded there.
+    pub hidden: BTreeSet<ScopeId>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's
     /// heads.
     pub repairs: Option<ScopeSet>,
@@ -93,7 +95,8 @@ pub(crate) struct Manifest {
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads
     /// as the sender's.
     pub compared: Option<u64>,
-    /// Not sent. For the receiver, the scopes that the sender's own batches are whole in, if it has said so in this round.
+    /// Not sent. For the receiver, the scopes that the sender's own batches are whole in and that it has not hidden, if it has
+    /// said so in this round.
     pub sender_holds: Option<ScopeSet>,
 }
 
@@ -169,6 +172,14 @@ impl Manifest {
         bytes.put_u64(self.snapshot_id.unwrap_or(0));
         self.encode_spans(&mut bytes);
         short_hash(&bytes)
+    }
+
+    /// The scopes of `whole_in` in which the sender has seen to all that must be forwarded.
+    pub(crate) fn shown_in(&self) -> Option<ScopeSet> {
+        Some(match self.whole_in.as_ref()? {
+            ScopeSet::Only(scopes) => ScopeSet::only(scopes.difference(&self.hidden).copied()),
+            ScopeSet::Everything => ScopeSet::Everything,
+        })
     }
 
     pub(crate) fn end(&self) -> Cursor {
@@ -250,7 +261,8 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or repairs, if flagged | early, if flagged | passed_on, if flagged |
+    /// | flags | whole_in or repairs, if flagged | count | hidden scope: 8 ..., after whole_in |
+    /// | early, if flagged | passed_on, if flagged |
     /// | snapshot id: 8, if flagged | count | returned writer: 8 ..., if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
@@ -276,6 +288,12 @@ impl Manifest {
         );
         for scopes in self.whole_in.iter().chain(&self.repairs) {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
+        }
+        if self.whole_in.is_some() {
+            bytes.put_varint(self.hidden.len() as u64);
+            for scope in &self.hidden {
+                bytes.put_u64(scope.0);
+            }
         }
         if let Some(early) = &self.early {
             bytes.put_bytes(&postcard::to_stdvec(early).expect("places serialise"));
@@ -316,6 +334,10 @@ impl Manifest {
             (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
         };
         let (whole_in, repairs) = (scopes(1).transpose()?, scopes(2).transpose()?);
+        let mut hidden = BTreeSet::new();
+        if whole_in.is_some() {
+            hidden.extend(reader.list(|reader| reader.u64().map(ScopeId))?);
+        }
         let mut early = None;
         if flags & 32 != 0 {
             early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
@@ -362,6 +384,7 @@ impl Manifest {
             snapshot_id,
             spans,
             whole_in,
+            hidden,
             repairs,
             returned_writers,
             is_relayed: flags & 8 != 0,

@@ -429,6 +429,7 @@ impl Lag {
             left_out,
             mut blocked,
         } = obstacles;
+        let shown = snapshot.shown_scopes();
         let mut spans = Vec::new();
         // Each pair is a scope, and one that must be sent with it.
         let mut ties = BTreeSet::new();
@@ -452,9 +453,9 @@ impl Lag {
                 {
                     continue;
                 }
-                // This node may have the right to a scope and not hold it yet.
-                let is_seen_to = scopes.contains(dependency.scope)
-                    && snapshot.holdings().contains(dependency.scope);
+                // This node may have the right to a scope and not hold it yet, or have hidden it.
+                let is_seen_to =
+                    scopes.contains(dependency.scope) && shown.contains(dependency.scope);
                 if is_fellow && is_seen_to {
                     ties.insert((scope, dependency.scope));
                 } else if !scopes.contains(dependency.scope)

@@ -772,3 +772,33 @@ fn a_node_that_hides_the_scope_of_a_new_half_waits_for_the_old_one() {
     fleet.sync(reader, FIRST);
     assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
 }
+
+/// The mate has lost scope a and hidden it, so its copy lacks the old half. The reader has not heard of that.
+#[test]
+fn a_hidden_scope_of_the_sender_stands_for_no_old_half() {
+    let (hub, mate, reader) = (1, 2, 3);
+    for (scopes, is_gaining) in [("ac", false), ("c", true)] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "ac", scopes]);
+        let keys = move_and_update(&mut fleet, &[hub, mate, reader]);
+        fleet.sync(hub, FIRST);
+        fleet.set_scopes(mate, "c");
+        fleet.inform(mate);
+        fleet.sync(mate, hub);
+        assert_eq!(fleet.store(mate).snapshot().hidden_scopes().len(), 1);
+        assert!(shows(&fleet, mate, keys[1], b"moved"));
+
+        fleet.set_scopes(mate, "ac");
+        fleet.set_scopes(reader, "ac");
+        if is_gaining {
+            fleet.sync(reader, hub);
+            fleet.inform(reader);
+            fleet.inform(mate);
+        }
+        fleet.sync(mate, reader);
+        let [has_left, is_updated] = shown_halves(&fleet, reader, keys);
+        assert_eq!(has_left, is_updated, "with {scopes}");
+        fleet.inform(FIRST);
+        fleet.sync(reader, FIRST);
+        assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
+    }
+}
