@@ -313,13 +313,15 @@ impl Replica {
         }
         // These were asked for under wider rights.
         let mut unwanted = Vec::new();
-        if let Some(rights) = self.authority.rights(&self.store.node()) {
+        let rights = self.authority.rights(&self.store.node());
+        if let Some(rights) = &rights {
             let wanted = rights.read.union(view.snapshot.holdings());
             let transfers = &view.transfers;
             unwanted = transfers.select(|it| !it.is_applying() && !is_within(&it.scopes, &wanted));
         }
         for &scope in view.snapshot.hidden_scopes() {
-            let is_carried = self.wants.scopes_to_carry.lock().contains(&scope);
+            let is_given_back = rights.as_ref().is_some_and(|it| it.read.contains(scope));
+            let is_carried = is_given_back && self.wants.scopes_to_carry.lock().contains(&scope);
             let reaches_it = |transfer: &Transfer| {
                 let mut repaired = transfer.manifest.repairs.iter();
                 (transfer.scopes.contains(scope) && !is_carried)

@@ -426,3 +426,42 @@ fn a_scope_comes_back_with_the_tablets_own_writes_or_by_a_release() {
         assert_eq!(fleet.rows(tablet), if is_lost { 2 } else { 3 });
     }
 }
+
+/// The tablet has long hidden scope a, and a mate once waited for something in b. The tablet then loses b too, while it holds back a batch with rows there.
+#[test]
+fn a_batch_with_rows_of_a_scope_that_is_lost_is_not_kept_to_be_passed_on() {
+    let (depot, tablet, in_bc, in_c, waiter) = (0, 1, 2, 3, 4);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "abcd", "bc", "c", "bc"]);
+    fleet.insert(depot, "ac", 1);
+    fleet.sync(in_c, depot);
+    fleet.set_scopes(tablet, "bcd");
+    fleet.inform(tablet);
+    fleet.sync(tablet, in_c);
+    assert_eq!(fleet.store(tablet).snapshot().hidden_scopes().len(), 1);
+
+    let pass_time = |fleet: &mut Fleet| {
+        for _ in 0..20 {
+            fleet.settle();
+            fleet.pass(Duration::from_secs(1));
+        }
+    };
+    fleet.insert(depot, "bc", 1);
+    fleet.sync(in_c, depot);
+    fleet.connect(waiter, in_c);
+    fleet.connect(waiter, tablet);
+    pass_time(&mut fleet);
+    fleet.links.clear();
+
+    let keys = fleet.insert(depot, "bcd", 3000);
+    fleet.sync(in_bc, depot);
+    let link = fleet.connect(tablet, in_bc);
+    pass_time(&mut fleet);
+    assert!(fleet.status(link, 0).holding_back);
+    fleet.set_scopes(tablet, "c");
+    fleet.inform(tablet);
+    pass_time(&mut fleet);
+    assert!(!fleet.status(link, 0).holding_back, "held back");
+    let row = fleet.store(tablet).snapshot().document(keys[3000]).unwrap();
+    assert!(row.is_visible());
+    assert!(fleet.staging_files(tablet).is_empty(), "the batch is kept");
+}
