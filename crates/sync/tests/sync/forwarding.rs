@@ -802,3 +802,35 @@ fn a_hidden_scope_of_the_sender_stands_for_no_old_half() {
         assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
     }
 }
+
+/// The second depot has redone the lost old half. It then moves another row of that lane, and writes in very many scopes.
+#[test]
+fn a_wide_change_needs_no_old_half_that_was_lost() {
+    let third = 2;
+    for is_one_transaction in [true, false] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all", "b"]);
+        let key = fleet.insert(FIRST, "a", 1)[0];
+        fleet.sync(SECOND, FIRST);
+        scatter(&fleet, FIRST, &[(key, 'b')]);
+        let later = fleet.insert(FIRST, "b", 1)[0];
+        fleet.sync(IN_B, FIRST);
+        fleet.sync(IN_B, SECOND);
+
+        let (store, snapshot) = (fleet.store(SECOND), fleet.store(SECOND).snapshot());
+        let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(later).unwrap());
+        let in_c = Location::of(scope('c'));
+        draft.update::<&[u8]>(later, &seen, in_c, []).unwrap();
+        if !is_one_transaction {
+            store.commit(draft).unwrap();
+            draft = store.draft(&store.snapshot());
+        }
+        for name in ('\u{4e00}'..).take(130).chain(['c']) {
+            let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope(name)));
+            let location = Location::of(scope(name));
+            draft.insert(key, location, [(VALUE, b"new")]).unwrap();
+        }
+        store.commit(draft).unwrap();
+        let status = fleet.sync(SECOND, third).ends[1].session.status();
+        assert!(status.in_sync, "held back, {is_one_transaction}");
+    }
+}
