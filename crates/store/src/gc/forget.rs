@@ -20,7 +20,7 @@ fn dropped_head_key(writer: WriterId, scope: ScopeId) -> Vec<u8> {
     [&dropped_heads_prefix(writer)[..], &scope.0.to_be_bytes()].concat()
 }
 
-/// The local key under which a client's last position in that lane does.
+/// The local key under which it does if a client has written in that lane.
 fn own_write_key(scope: ScopeId, writer: WriterId) -> Vec<u8> {
     [OWN_WRITES, &scope.0.to_be_bytes(), &writer.0.to_be_bytes()].concat()
 }
@@ -198,11 +198,10 @@ impl Store {
                     if head.origin.node == self.node() {
                         let key = keys::prefixed(keys::LOCAL, &dropped_head_key(writer, scope));
                         out.sink.put(&key, &head.position.to_be_bytes());
-                        // Only a transaction gives a head a time.
-                        let written = head.position.saturating_sub(head.tail);
-                        if head.latest > 0 && written > 0 {
+                        // Only a transaction gives a head a time. Its tail counts too, since that may be a client's move.
+                        if head.latest > 0 {
                             let key = keys::prefixed(keys::LOCAL, &own_write_key(scope, writer));
-                            out.sink.put(&key, &written.to_be_bytes());
+                            out.sink.put(&key, &head.position.to_be_bytes());
                         }
                     }
                 }

@@ -465,3 +465,27 @@ fn a_batch_with_rows_of_a_scope_that_is_lost_is_not_kept_to_be_passed_on() {
     assert!(row.is_visible());
     assert!(fleet.staging_files(tablet).is_empty(), "the batch is kept");
 }
+
+/// The tablet's last write in scope a moved a row out of it. It hands both scopes over to the first depot, and the second gives a back.
+#[test]
+fn a_scope_comes_back_without_the_row_that_the_tablet_moved_away() {
+    let (first, second, tablet) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "abc"]);
+    let key = fleet.insert(second, "a", 1)[0];
+    fleet.sync(tablet, second);
+    let (store, snapshot) = (fleet.store(tablet), fleet.store(tablet).snapshot());
+    let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(key).unwrap());
+    let in_b = Location::of(scope('b'));
+    draft.update::<&[u8]>(key, &seen, in_b, []).unwrap();
+    store.commit(draft).unwrap();
+    for (scopes, depot) in [("c", first), ("ac", second)] {
+        fleet.set_scopes(tablet, scopes);
+        fleet.inform(tablet);
+        fleet.sync(tablet, depot);
+        assert_eq!(fleet.rows(tablet), 0, "with {scopes}");
+    }
+    fleet.sync(first, second);
+    fleet.sync(tablet, second);
+    assert_eq!(*fleet.store(tablet).snapshot().holdings(), holdings("ac"));
+    assert_eq!(fleet.rows(tablet), 0);
+}
