@@ -23,7 +23,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq, without_hidden};
 
 use crate::apply::merge::check_in_time;
 use crate::authority::{Authority, Review};
@@ -361,6 +361,8 @@ impl<'a> Judge<'a> {
                 unmet.push(write);
             }
         }
+        // Nothing is forwarded from a hidden scope.
+        let shown = without_hidden(scopes, snapshot.hidden_scopes());
         for scope in snapshot.scopes()? {
             if snapshot.hidden_scopes().contains(&scope) {
                 continue;
@@ -369,7 +371,7 @@ impl<'a> Judge<'a> {
                 let (writer, head) = found?;
                 let mut dependencies = head.needs.clone();
                 dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
-                if !head.needs_only(scopes) {
+                if !head.needs_only(&shown) {
                     let mut copies = head.redoable.clone();
                     // The global scope's head only lists its fellow copies for others.
                     if scope != ScopeId::GLOBAL {

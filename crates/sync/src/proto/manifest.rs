@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId};
+use siding_store::{
+    Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId, without_hidden,
+};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, Put, short_hash};
@@ -176,10 +178,7 @@ impl Manifest {
 
     /// The scopes of `whole_in` in which the sender has seen to all that must be forwarded.
     pub(crate) fn shown_in(&self) -> Option<ScopeSet> {
-        Some(match self.whole_in.as_ref()? {
-            ScopeSet::Only(scopes) => ScopeSet::only(scopes.difference(&self.hidden).copied()),
-            ScopeSet::Everything => ScopeSet::Everything,
-        })
+        Some(without_hidden(self.whole_in.as_ref()?, &self.hidden).into_owned())
     }
 
     pub(crate) fn end(&self) -> Cursor {

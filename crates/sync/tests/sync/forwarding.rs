@@ -834,3 +834,31 @@ fn a_wide_change_needs_no_old_half_that_was_lost() {
         assert!(status.in_sync, "held back, {is_one_transaction}");
     }
 }
+
+/// The reader has hidden the new half's scope, so it cannot redo the old half in a scope that it gains.
+#[test]
+fn a_node_that_has_hidden_the_scope_of_a_new_half_gains_the_old_scope_only_with_the_old_one() {
+    let (hub, stale, reader) = (1, 2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "a", "bc"]);
+    let keys = move_and_update(&mut fleet, &[hub, stale, reader]);
+    fleet.sync(hub, FIRST);
+    fleet.set_scopes(reader, "c");
+    fleet.inform(reader);
+    fleet.sync(reader, hub);
+    assert_eq!(fleet.store(reader).snapshot().hidden_scopes().len(), 1);
+
+    fleet.set_scopes(reader, "ac");
+    for peer in [stale, FIRST] {
+        fleet.inform(peer);
+        fleet.inform(reader);
+        fleet.sync(reader, peer);
+        assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
+    }
+    assert!(
+        fleet
+            .store(reader)
+            .snapshot()
+            .holdings()
+            .contains(scope('a'))
+    );
+}
