@@ -1475,12 +1475,13 @@ def default_by_a_quoted_function_repeats_keys(f):
     default_by_a_function_repeats_keys(f, '"NextJob"')
 
 
-def expect_new_keys_after(f, *change, insert="INSERT INTO jobs SELECT FROM generate_series(1, 20)"):
+def expect_new_keys_after(f, *change, insert="INSERT INTO jobs SELECT FROM generate_series(1, 20)", is_small=False):
     """A tablet takes keys offline, while `change` has them come from the sequence `numbers`."""
-    depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
+    serial, integer, taken = ("smallserial", "smallint", 100) if is_small else ("serial", "int", 500)
+    depot, tablet = f.pair(f"CREATE TABLE jobs (id {serial} PRIMARY KEY)")
     tablet.cut()
-    tablet.rows("INSERT INTO jobs SELECT FROM generate_series(1, 500)")
-    depot.run(["CREATE SEQUENCE numbers AS int", *change])
+    tablet.rows(f"INSERT INTO jobs SELECT FROM generate_series(1, {taken})")
+    depot.run([f"CREATE SEQUENCE numbers AS {integer}", *change])
     tablet.heal()
     f.settle()
     f.expect(not (state := tablet.state(insert)), f"unique-keys: an insert gets {state}")
@@ -1518,6 +1519,38 @@ def function_that_inserts_from_a_new_sequence_repeats_keys(f):
 def domain_with_a_new_sequence_repeats_keys(f):
     """The same where the default is that of the key's domain."""
     expect_new_keys_after(f, "CREATE DOMAIN number AS int DEFAULT nextval('numbers')", "ALTER TABLE jobs ALTER id DROP DEFAULT, ALTER id TYPE number")
+
+
+@case("stuck", "STRICT-130")
+def keys_of_another_table_use_up_a_small_sequence(f):
+    """Each function counts in a sequence of its own, and writes a table whose keys have nothing to do with that."""
+    bodies = ["UPDATE assets SET ticket = nextval('{}') WHERE id = asset",
+              "INSERT INTO assets VALUES (asset, nextval('{}')) ON CONFLICT (id) DO UPDATE SET ticket = excluded.ticket",
+              "n := nextval('{}'); INSERT INTO assets (ticket, id) SELECT n, asset ON CONFLICT DO NOTHING"]
+    schema = ["CREATE TABLE assets (id int PRIMARY KEY, ticket int)", "INSERT INTO assets SELECT generate_series(1, 9999)"]
+    for i, body in enumerate(bodies):
+        schema += [f"CREATE SEQUENCE tickets_{i} MAXVALUE 9999",
+                   f"CREATE FUNCTION report_{i}(asset int) RETURNS void LANGUAGE plpgsql AS $$DECLARE n int; BEGIN {body.format(f'tickets_{i}')}; END$$"]
+    _, tablet = f.pair(*schema)
+    for i, body in enumerate(bodies):
+        f.expect(not (state := tablet.state(f"SELECT report_{i}(5)")), f"serial-keys: {body} gets {state}")
+
+
+def expect_new_small_keys_from(f, body):
+    expect_new_keys_after(f, f"CREATE FUNCTION add_job() RETURNS void LANGUAGE plpgsql AS $$DECLARE n int; BEGIN {body}; END$$",
+                          "ALTER TABLE jobs ALTER id DROP DEFAULT", insert="SELECT add_job() FROM generate_series(1, 20)", is_small=True)
+
+
+@case("held", "STRICT-130")
+def function_that_inserts_from_a_small_sequence_passes_over_keys(f):
+    """The keys of the column that it does fill still count."""
+    expect_new_small_keys_from(f, "INSERT INTO jobs VALUES (nextval('numbers'))")
+
+
+@case("held", "STRICT-130")
+def function_that_inserts_a_counted_variable_passes_over_keys(f):
+    """The same by way of a variable."""
+    expect_new_small_keys_from(f, "n := nextval('numbers'); INSERT INTO jobs (id) SELECT n")
 
 
 @case("held", "SCHEMA-93")

@@ -50,11 +50,11 @@ impl<'a> Columns<'a> {
     }
 
     /// [`Self::filled_by`], and the integer columns that functions, triggers or a domain fill from the sequence.
-    pub fn keyed_by(&self, sequence: &Sequence) -> Vec<(&'a Arc<Table>, usize)> {
+    pub fn keyed_by(&self, sequence: &Sequence, is_small: bool) -> Vec<(&'a Arc<Table>, usize)> {
         let mut columns = self.filled_by(sequence.oid);
         let code = CountingCode::of(self.catalog, sequence);
         for table in self.catalog.tables().filter(|table| !table.is_temporary()) {
-            for position in code.fills(table) {
+            for position in code.fills(table, is_small) {
                 let is_known =
                     |(known, at): &(&Arc<Table>, usize)| (known.oid, *at) == (table.oid, position);
                 if !columns.iter().any(is_known) {

@@ -2,6 +2,7 @@
 //!
 //! Code is stored as text and may build its statements as it runs, so this goes by the words in it. To
 //! take a column for filled when it is not only leaves gaps, since the sequence passes over that column's keys.
+//! But those can be all the values that a node has of a small sequence, so there it takes better evidence.
 
 use foldhash::{HashMap, HashSet};
 
@@ -51,8 +52,8 @@ impl<'a> CountingCode<'a> {
         code
     }
 
-    /// The positions of the integer columns of `table` that such code may fill.
-    pub fn fills(&self, table: &Table) -> Vec<usize> {
+    /// The positions of the integer columns of `table` that such code may fill. `is_small` is said of the sequence.
+    pub fn fills(&self, table: &Table, is_small: bool) -> Vec<usize> {
         let triggers = self.counting_triggers(table);
         let into_table = Words::of(&table.name);
         let is_written = self.counting.iter().any(|function| {
@@ -65,17 +66,34 @@ impl<'a> CountingCode<'a> {
                 continue;
             }
             let default = Words::of(self.default_of(column));
-            let is_free_key = default.0.is_empty()
-                && column.identity.is_none()
-                && begins_unique_index(table, position);
-            if self.counts(&default)
-                || triggers.iter().any(|body| body.assigns(column))
-                || (is_written && is_free_key)
-            {
+            let is_key = begins_unique_index(table, position);
+            let is_free_key = is_key && default.0.is_empty() && column.identity.is_none();
+            let is_assigned = triggers.iter().any(|body| body.assigns(column));
+            let is_given_values = if is_small {
+                (is_assigned && is_key) || (is_free_key && self.writes_count(table, position))
+            } else {
+                is_assigned || (is_free_key && is_written)
+            };
+            if is_given_values || self.counts(&default) {
                 positions.push(position);
             }
         }
         positions
+    }
+
+    /// Whether a function writes this column with an expression that counts, or with a variable that such a one has set.
+    fn writes_count(&self, table: &Table, position: usize) -> bool {
+        for body in self.counting.iter().map(|function| &self.bodies[function]) {
+            let is_counted_variable = |name: &Words| {
+                let mut statements = body.0.split(|word| word == ";").map(Words::from);
+                statements.any(|statement| statement.sets(name) && self.counts(&statement))
+            };
+            let mut values = body.values_written(table, position).into_iter();
+            if values.any(|value| self.counts(&value) || is_counted_variable(&value)) {
+                return true;
+            }
+        }
+        false
     }
 
     /// The bodies of the functions of the triggers on `table` that count, and of the functions that they call.
@@ -143,6 +161,34 @@ fn begins_unique_index(table: &Table, position: usize) -> bool {
 /// A text's words in lower case, and each of its other signs, without spaces and double quotes.
 struct Words(Vec<String>);
 
+impl From<&[String]> for Words {
+    fn from(words: &[String]) -> Self {
+        Self(words.to_vec())
+    }
+}
+
+/// The items of the list that `words` begin with, and what follows its closing bracket or its statement.
+fn split_list(words: &[String]) -> (Vec<Words>, &[String]) {
+    let (mut items, mut start, mut depth) = (Vec::new(), 0, 0);
+    for (at, word) in words.iter().enumerate() {
+        match word.as_str() {
+            "(" | "[" => depth += 1,
+            ")" | "]" if depth > 0 => depth -= 1,
+            "," if depth == 0 => {
+                items.push(words[start..at].into());
+                start = at + 1;
+            }
+            ")" | ";" | "from" | "where" if depth == 0 => {
+                items.push(words[start..at].into());
+                return (items, &words[at + 1..]);
+            }
+            _ => {}
+        }
+    }
+    items.push(words[start..].into());
+    (items, &[])
+}
+
 impl Words {
     fn of(text: &str) -> Self {
         let is_letter = |sign: char| sign.is_alphanumeric() || sign == '_';
@@ -173,10 +219,63 @@ impl Words {
 
     /// Whether `name` follows `keyword`, with or without its schema.
     fn has_after(&self, keyword: &str, name: &Self) -> bool {
-        self.around(name).any(|(before, _)| match before {
+        !self.following(keyword, name).is_empty()
+    }
+
+    /// What comes after each such occurrence.
+    fn following<'w>(&'w self, keyword: &str, name: &'w Self) -> Vec<&'w [String]> {
+        let found = self.around(name).filter(|(before, _)| match before {
             [.., word, _, dot] if dot == "." => word == keyword,
             [.., word] => word == keyword,
             [] => false,
+        });
+        found.map(|(_, after)| after).collect()
+    }
+
+    /// The expressions that its `INSERT`s and `UPDATE`s give to one column of `table`.
+    fn values_written(&self, table: &Table, position: usize) -> Vec<Self> {
+        let (name, column) = (
+            Self::of(&table.name),
+            Self::of(&table.columns[position].name),
+        );
+        let mut values = Vec::new();
+        for mut rest in self.following("into", &name) {
+            let mut place = Some(position);
+            if rest.first().is_some_and(|word| word == "(") {
+                let (columns, after) = split_list(&rest[1..]);
+                place = columns.iter().position(|it| it.0 == column.0);
+                rest = after;
+            }
+            let row = match rest {
+                [values, _, row @ ..] if values == "values" => row,
+                [select, row @ ..] if select == "select" => row,
+                _ => continue,
+            };
+            values.extend(place.and_then(|place| split_list(row).0.into_iter().nth(place)));
+        }
+        for rest in self.following("update", &name) {
+            let Some(set) = rest.iter().position(|word| word == "set") else {
+                continue;
+            };
+            for assignment in split_list(&rest[set + 1..]).0 {
+                if let Some([_equals, value @ ..]) = assignment.0.strip_prefix(&column.0[..]) {
+                    values.push(value.into());
+                }
+            }
+        }
+        values
+    }
+
+    /// Whether this statement is `variable := ...`, its declaration with a value, or has `INTO variable`.
+    fn sets(&self, variable: &Self) -> bool {
+        let is_assignment =
+            |after: &[String]| after.iter().take(2).any(|it| it == ":" || it == "=");
+        self.around(variable).any(|(before, after)| {
+            match before.last().map_or("begin", String::as_str) {
+                "into" | "strict" => true,
+                "begin" | "declare" | "then" | "else" | "loop" => is_assignment(after),
+                _ => false,
+            }
         })
     }
 

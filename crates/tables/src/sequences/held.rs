@@ -15,6 +15,7 @@ use std::sync::Arc;
 use siding_store::TableId;
 use siding_values::{Result, Value};
 
+use super::layout::Layout;
 use super::{Columns, Subject};
 use crate::catalog::{Index, Table};
 use crate::keys::KeyRange;
@@ -36,8 +37,8 @@ pub(super) struct HeldKeys {
 }
 
 impl HeldKeys {
-    pub fn new(subject: Subject) -> Self {
-        let columns = Columns::of(subject.catalog).keyed_by(subject.sequence);
+    pub fn new(subject: Subject, layout: &Layout) -> Self {
+        let columns = Columns::of(subject.catalog).keyed_by(subject.sequence, layout.is_small());
         let owned = |(table, position): (&Arc<Table>, usize)| (Arc::clone(table), position);
         Self {
             columns: columns.into_iter().map(owned).collect(),

@@ -535,7 +535,9 @@ impl Running {
         };
         let layout = self.terms.layout;
         let last = stretch.first + i128::from(stretch.count.min(LOOKED_AHEAD) - 1) * layout.step;
-        let held = self.held.get_or_insert_with(|| HeldKeys::new(subject));
+        let held = self
+            .held
+            .get_or_insert_with(|| HeldKeys::new(subject, &layout));
         let value = layout.value(stretch.first);
         if held.contains(value, layout.value(last), rows)? {
             return Ok(true);
