@@ -956,6 +956,24 @@ def holder_of_a_stolen_invite_takes_an_absent_tablets_name(f):
     f.expect(not has_leaked, "scopes: the thief shows the note of region 2")
 
 
+@case("hole", "SEC-130")
+def dropped_login_comes_back_in_a_database_that_is_kept(f):
+    """The log is lost with all that could tell of it, so the database is not replaced. The spare copies of the logins are sound."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE t (note text)", "CREATE USER dismissed PASSWORD 'known'"])
+    depot.stop()
+    depot.start()
+    depot.run(["DROP USER dismissed", "CREATE USER hired PASSWORD 'other'"])
+    depot.kill()
+    rows = depot.dir / "rows"
+    for path in [*rows.glob("*.log"), rows / "WATERMARK", rows / "OWN-HEADS"]:
+        path.unlink()
+    for start in ("first", "second"):
+        found = depot.start().rows("SELECT rolname FROM pg_roles WHERE rolname IN ('dismissed', 'hired')")
+        f.expect(found == [("hired",)], f"logins: {found} at the {start} start")
+        depot.stop()
+
+
 @case("hole", "SEC-45")
 def member_aims_a_depots_packets_at_a_third_party(f):
     """The tablet's next packets come from an address that never answers. QUIC allows three times their size in reply."""

@@ -5,10 +5,11 @@
 //!
 //! A damaged database is replaced by what can be read of it, which may be an earlier value: a dropped login would be
 //! back. So spare copies are kept in two files, and count if the database has been replaced since they were written.
+//! They also count if they have a later edition, since a database can lose its last commits and be kept.
 //! If both are lost as well, nothing says which logins were dropped, and so none is kept.
 //!
 //! ```text
-//! | BLAKE3 of the rest: 32 | the database's replacement number: 8 | the roles |
+//! | BLAKE3 of the rest: 32 | the database's replacement number: 8 | the edition |
 //! ```
 
 use std::collections::BTreeMap;
@@ -188,6 +189,22 @@ impl Verifier {
     }
 }
 
+/// The roles as one change has left them.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Edition {
+    roles: Roles,
+    /// Counts the changes.
+    number: u64,
+}
+
+impl Edition {
+    /// The one that follows the stored one.
+    fn next(store: &Store, roles: Roles) -> Result<Self> {
+        let number = read(store)?.number + 1;
+        Ok(Self { roles, number })
+    }
+}
+
 /// The node's roles, in memory and on disk.
 pub struct Logins {
     store: Arc<Store>,
@@ -198,23 +215,23 @@ pub struct Logins {
 
 impl Logins {
     pub fn open(store: Arc<Store>) -> Result<Self> {
-        let roles = match roles_after_damage(&store)? {
-            Some(roles) => {
-                match write(&store, &roles) {
+        let edition = match edition_after_damage(&store)? {
+            Some(edition) => {
+                match write(&store, &edition) {
                     // The next start tries again.
                     Err(error) if error.is_bad_disk() => {}
                     written => written.map_err(siding_tables::from_store)?,
                 }
-                Arc::new(roles)
+                edition
             }
             None => {
-                let roles = read(&store)?;
-                keep_spare(&store, &roles);
-                roles
+                let edition = read(&store)?;
+                keep_spare(&store, &edition);
+                edition
             }
         };
         Ok(Self {
-            roles: RwLock::new(roles),
+            roles: RwLock::new(Arc::new(edition.roles)),
             store,
             writing: Mutex::new(()),
         })
@@ -253,11 +270,12 @@ impl Logins {
             change.after.iter_mut().for_each(|role| role.oid = oid);
             change.apply(&mut roles);
         }
-        let outcome = transaction.commit_with(KEY, encode(&roles));
+        let edition = Edition::next(&self.store, roles)?;
+        let outcome = transaction.commit_with(KEY, encode(&edition));
         // In strict mode, a commit can have happened in spite of an error.
-        if *read(&self.store)? == roles {
-            keep_spare(&self.store, &roles);
-            *self.roles.write() = Arc::new(roles);
+        if read(&self.store)? == edition {
+            keep_spare(&self.store, &edition);
+            *self.roles.write() = Arc::new(edition.roles);
         }
         outcome
     }
@@ -283,34 +301,35 @@ impl Logins {
             settings,
         };
         roles.insert(name.to_owned(), role);
-        match write(&self.store, &roles) {
+        let edition = Edition::next(&self.store, roles)?;
+        match write(&self.store, &edition) {
             // The node must start on a full disk. It is given the password again at its next start.
             Err(error) if error.is_bad_disk() && !self.roles().is_empty() => {}
             written => written.map_err(siding_tables::from_store)?,
         }
-        *self.roles.write() = Arc::new(roles);
+        *self.roles.write() = Arc::new(edition.roles);
         Ok(())
     }
 }
 
-fn encode(roles: &Roles) -> Vec<u8> {
-    postcard::to_stdvec(roles).expect("roles can be serialised")
+fn encode(edition: &Edition) -> Vec<u8> {
+    postcard::to_stdvec(edition).expect("roles can be serialised")
 }
 
-fn write(store: &Store, roles: &Roles) -> siding_store::Result<()> {
+fn write(store: &Store, edition: &Edition) -> siding_store::Result<()> {
     let mut draft = store.draft(&store.snapshot());
-    draft.put_local(KEY, &encode(roles));
+    draft.put_local(KEY, &encode(edition));
     draft.put_local(SOUND_UNDER, &store.snapshot().replacement()?.to_be_bytes());
     store.commit(draft)?;
-    keep_spare(store, roles);
+    keep_spare(store, edition);
     Ok(())
 }
 
-/// Brings the spares up to date with the stored `roles`. If it cannot, it removes them, since an old one would do harm.
-fn keep_spare(store: &Store, roles: &Roles) {
+/// Brings the spares up to date with the stored `edition`. If it cannot, it removes them, since an old one would do harm.
+fn keep_spare(store: &Store, edition: &Edition) {
     for name in SPARES {
         let kept = store.snapshot().replacement().and_then(|replacement| {
-            let content = [&replacement.to_be_bytes()[..], &encode(roles)].concat();
+            let content = [&replacement.to_be_bytes()[..], &encode(edition)].concat();
             let hash = blake3::hash(&content);
             store.keep_spare(name, &[hash.as_bytes(), &content[..]].concat())
         });
@@ -320,24 +339,25 @@ fn keep_spare(store: &Store, roles: &Roles) {
     }
 }
 
-/// The roles to take in the place of the stored ones, if the database has been replaced since those were written.
-fn roles_after_damage(store: &Store) -> Result<Option<Roles>> {
+/// The roles to take in the place of the stored ones, if those may have gone back.
+fn edition_after_damage(store: &Store) -> Result<Option<Edition>> {
     let snapshot = store.snapshot();
     let replacement = snapshot.replacement().map_err(siding_tables::from_store)?;
     let decode = |spare: Vec<u8>| {
         let (hash, content) = spare.split_first_chunk()?;
-        let (written_under, roles) = content.split_first_chunk()?;
+        let (written_under, edition) = content.split_first_chunk()?;
         if blake3::hash(content) != *hash {
             return None;
         }
         Some((
             u64::from_be_bytes(*written_under),
-            postcard::from_bytes(roles).ok()?,
+            postcard::from_bytes::<Edition>(edition).ok()?,
         ))
     };
     let mut spares = SPARES.into_iter().filter_map(|name| store.spare(name));
-    if let Some((written_under, roles)) = spares.find_map(decode) {
-        return Ok((written_under != replacement).then_some(roles));
+    if let Some((written_under, spare)) = spares.find_map(decode) {
+        let counts = written_under != replacement || spare.number > read(store)?.number;
+        return Ok(counts.then_some(spare));
     }
     let sound_under = snapshot
         .local(SOUND_UNDER)
@@ -349,10 +369,10 @@ fn roles_after_damage(store: &Store) -> Result<Option<Roles>> {
         hint = "log in as the first login, and create the others again",
         "the logins have been removed, since the database and both spare copies of them were damaged"
     );
-    Ok(Some(Roles::default()))
+    Ok(Some(Edition::default()))
 }
 
-fn read(store: &Store) -> Result<Arc<Roles>> {
+fn read(store: &Store) -> Result<Edition> {
     let stored = store
         .snapshot()
         .local(KEY)
