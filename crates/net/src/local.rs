@@ -4,7 +4,7 @@
 //! net/self                 what this node knows of its own state        catching_up::Saved
 //! net/joining              whether the first copy is still to come       bool
 //! net/dismissal            a peer's word that this node is shut out      Option<standing::Dismissal>
-//! net/dismissed-peers      the depots that say so of themselves          BTreeSet<NodeId>
+//! net/dismissed-peers      the depots that say so, and their seats       BTreeMap<NodeId, u64>
 //! net/scrubbed             when the store was last checked and mended    SystemTime
 //! net/mode                 how much this node syncs                      SyncMode
 //! net/run/ | node          the latest run of that node that we met      Run

@@ -1,6 +1,6 @@
 //! Answers sync's questions about rights from the membership.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -19,8 +19,9 @@ pub(crate) struct Authority {
     credentials: Mutex<HashMap<NodeId, Credential>>,
     /// The peers that were mending at their last hello, and have not said since that they are done.
     mending: Mutex<HashSet<NodeId>>,
-    /// The depots that last said of themselves that they are shut out. The roster may not have heard.
-    dismissed: Mutex<BTreeSet<NodeId>>,
+    /// The depots that last said of themselves that they are shut out, each with the [seat](Member::seat) that
+    /// it then had. The roster may not have heard.
+    dismissed: Mutex<BTreeMap<NodeId, u64>>,
     /// Who is known to answer at the configured addresses.
     dialled: Mutex<Vec<NodeId>>,
     /// The scopes that this node is to hold, according to a batch that is held back.
@@ -70,11 +71,11 @@ impl Authority {
 
     /// Tells whether that is news.
     pub fn set_dismissed(&self, peer: NodeId, is_dismissed: bool) -> crate::Result<bool> {
+        let seat = self.member(peer).map(|member| member.seat);
         let mut dismissed = self.dismissed.lock();
-        let is_news = if is_dismissed {
-            dismissed.insert(peer)
-        } else {
-            dismissed.remove(&peer)
+        let is_news = match seat.filter(|_| is_dismissed) {
+            Some(seat) => dismissed.insert(peer, seat) != Some(seat),
+            None => dismissed.remove(&peer).is_some(),
         };
         let all = dismissed.clone();
         drop(dismissed);
@@ -84,9 +85,13 @@ impl Authority {
         Ok(is_news)
     }
 
-    /// Whether `peer` last said of itself that it is shut out.
+    /// Whether `peer` last said of itself that it is shut out, and has not joined again since. This node may never
+    /// meet it again, and still need its receipts.
     pub fn is_dismissed(&self, peer: &NodeId) -> bool {
-        self.dismissed.lock().contains(peer)
+        let Some(seat) = self.dismissed.lock().get(peer).copied() else {
+            return false;
+        };
+        self.member(*peer).is_none_or(|member| member.seat == seat)
     }
 
     /// Tells whether that is news.
