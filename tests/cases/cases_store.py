@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psycopg
-from rig import Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, now, until
+from rig import LAN, Profile, Skip, answer, by_hand, case, connect, errors, expected_failure, listed, now, until
 
 READINGS = ["CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL, mm int, note text)",
             "SELECT siding.set_scope_column('readings', 'region')"]
@@ -392,6 +392,64 @@ def tablet_sees_no_holes_while_its_depots_mend_each_other(f):
     depot.rows(insert(1, 20000))
     f.require(until(lambda: other.one("SELECT count(*) FROM readings") == 20000, 60), "set-up: the other depot lacks the rows")
     mend_each_other(f, depot, other)
+
+
+def enrol_until(node, suits):
+    """Gives the node new keys until its id, in hexadecimal, suits. Tells that id."""
+    while not suits(found := node.one("SELECT key FROM siding.nodes WHERE is_local")):
+        node.stop()
+        node.enrol()
+    return found
+
+
+def spoil_rows_and_list(node, percent):
+    """The stopped node loses a block of rows, and cannot start."""
+    flip(tables(node)[-1], tables(node)[-1].stat().st_size * percent // 100)
+    flip(manifest(node), records(manifest(node))[1][0] + 9)
+
+
+@case("stuck", "STORE-130")
+def damaged_tablet_keeps_its_depot_from_salvaging(f):
+    """A depot has lost its list of files and no row, while a tablet with a higher id waits for its copy. Both must come back."""
+    depot = f.add("depot")
+    enrol_until(depot, lambda it: it < "8")
+    depot.run(READINGS + [insert(1, 20000)])
+    tablet = f.add("tablet", [depot], (1,))
+    enrol_until(tablet, lambda it: it >= "8")
+    f.settle()
+    for node in tablet, depot:
+        node.stop()
+    flip(manifest(depot), records(manifest(depot))[1][0] + 9)
+    spoil_rows_and_list(tablet, 10)
+    for node in tablet, depot:
+        node.start(wait=False)
+    is_back = lambda: all(answer(node, "SELECT count(*), sum(length(note)) FROM readings") == [("20000", "640000")] for node in f.nodes)  # noqa: E731
+    until(lambda: is_back() or "offers it" in log(depot), 300, 0.5)
+    f.require("offers it" not in log(depot), "recovers: the depot has shut its peers out, for an offer that no tablet can take")
+    f.expect(is_back(), f"recovers: {answer(depot, 'SELECT 1')} and {answer(tablet, 'SELECT 1')}")
+
+
+@case("stuck", "STORE-131")
+def offer_that_is_cut_short_is_never_taken_again(f):
+    """Two depots cannot start. The one that calls makes the offer, and is killed while the other takes it."""
+    depot = f.add("depot")
+    enrol_until(depot, lambda it: it >= "8")
+    depot.run(READINGS + [insert(1, 20000)])
+    other = f.add("other", [depot])
+    enrol_until(other, lambda it: it < "8")
+    f.settle()
+    for node in depot, other:
+        node.stop()
+    other.heal(Profile(0.1, 20, 0))
+    for node, percent in (depot, 10), (other, 30):
+        spoil_rows_and_list(node, percent)
+        node.start(wait=False)
+    f.require(until(lambda: "offers it" in log(other) and (depot.dir / "CONDEMNED").exists(), 300), "set-up: no offer was taken")
+    other.kill()
+    other.heal(LAN)
+    other.start(wait=False)
+    is_back = lambda: all(answer(node, "SELECT count(*), sum(length(note)) FROM readings") == [("20000", "640000")] for node in f.nodes)  # noqa: E731
+    f.expect(until(is_back, 240, 0.5), f"mended: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
 
 
 @contextmanager

@@ -150,9 +150,6 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
             return;
         }
         let is_mending = store.can_give_up_mending();
-        if network.should_offer_salvage() && store.begin_trial().unwrap_or(false) {
-            return offer_salvage(store, network);
-        }
         if is_mending {
             let progress = network.copy_progress();
             if copy.has_stalled(&progress)
@@ -166,13 +163,18 @@ fn wait_until_a_restart_helps(store: &Arc<Store>, network: &Network) {
         }
         // A database that cannot be opened has no way back, but it may have lost nothing.
         let may_be_whole = store.needs_salvage() && !is_mending && !has_tried_alone;
-        if may_be_whole && copy.has_stalled(&network.copy_progress()) {
+        let should_offer = network.should_offer_salvage();
+        if may_be_whole && (should_offer || copy.has_stalled(&network.copy_progress())) {
             has_tried_alone = true;
             match store.salvage_if_whole() {
                 Ok(true) => return,
                 Ok(false) => {}
                 Err(error) => tracing::error!(%error, "could not salvage the damaged database"),
             }
+        }
+        // Asked again, since reading the damaged database has taken time.
+        if should_offer && network.should_offer_salvage() && store.begin_trial().unwrap_or(false) {
+            return offer_salvage(store, network);
         }
         if store.has_outgrown_disk() {
             std::thread::sleep(ANSWER_TIME);

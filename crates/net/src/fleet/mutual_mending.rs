@@ -20,6 +20,7 @@ use siding_sync::Authority;
 use crate::error::Trouble;
 use crate::greeting::{Hello, Rejection};
 use crate::node::Node;
+use crate::peer::connection::Connection;
 use crate::transport::Line;
 use crate::{Network, Result};
 
@@ -65,9 +66,14 @@ impl Node {
 
     /// Why this node will not talk to the sender of `hello`, if that is for the lack of a whole copy.
     pub fn refusal_for_lack_of_copy(&self, line: &Line, hello: &Hello) -> Option<Rejection> {
-        let is_peer_mending = hello.joining && hello.may_go_back;
+        if !self.catch_up.is_joining() && !hello.may_go_back {
+            return None;
+        }
+        let is_depot = self.is_from_depot(line, hello);
+        let is_mending_depot = is_depot && hello.joining && hello.may_go_back;
         if hello.joining && self.has_no_copy_to_give() {
-            return Some(if is_peer_mending && self.store.may_go_back() {
+            let can_mend_too = self.store.may_go_back() && self.has_every_scope();
+            return Some(if is_mending_depot && can_mend_too {
                 Rejection::BothMending
             } else {
                 Rejection::BothJoining
@@ -79,11 +85,25 @@ impl Node {
         }
         let has_holes = self.mutual_mending.has_taken_offer.load(Ordering::Relaxed)
             && self.store.needs_salvage();
-        if has_holes && (hello.joining || !self.could_supply_copy(line)) {
+        if has_holes && (hello.joining || !is_depot) {
             return Some(Rejection::MendingAnother);
         }
-        let may_see_trial = is_peer_mending && self.could_supply_copy(line);
-        (self.mutual_mending.is_on_trial() && !may_see_trial).then_some(Rejection::MendingAnother)
+        let is_shut_out = self.mutual_mending.is_on_trial() && !is_mending_depot;
+        is_shut_out.then_some(Rejection::MendingAnother)
+    }
+
+    /// Whether the sender of `hello` has all of this node's scopes. Until a copy is in, the roster is empty, and only the
+    /// credential can tell. That is checked later, when its bearer is admitted.
+    fn is_from_depot(&self, line: &Line, hello: &Hello) -> bool {
+        let bearer = self.membership.roster().bearer(&hello.credential);
+        self.could_supply_copy(line) || bearer.is_ok_and(|it| it.holdings == ScopeSet::Everything)
+    }
+
+    /// The same for a peer that has been admitted.
+    fn leads_to_depot(&self, connection: &Connection) -> bool {
+        let member = self.authority.member(connection.peer);
+        self.could_supply_copy(&connection.line)
+            || member.is_some_and(|it| it.holdings == ScopeSet::Everything)
     }
 
     /// If the `hello` of a peer that is being let in makes an offer, sends away those who must not see its holes here either.
@@ -93,7 +113,7 @@ impl Node {
             let has_taken_offer = &self.mutual_mending.has_taken_offer;
             has_taken_offer.store(true, Ordering::Relaxed);
             for connection in self.connections() {
-                if !self.could_supply_copy(&connection.line) {
+                if !self.leads_to_depot(&connection) {
                     connection.end(Trouble::Rejecting(Rejection::MendingAnother));
                 }
             }
@@ -106,7 +126,7 @@ impl Node {
         self.connections().iter().any(|it| {
             it.peer_has_joined.load(Ordering::Relaxed)
                 && !self.authority.may_go_back(&it.peer)
-                && self.could_supply_copy(&it.line)
+                && self.leads_to_depot(it)
         })
     }
 
