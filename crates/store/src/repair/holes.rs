@@ -16,8 +16,8 @@ use std::collections::BTreeSet;
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::{
-    ColumnId, Document, DotSet, LiveSet, Location, Publication, Result, RowId, RowKey, ScopeId,
-    Seq, Snapshot, Store,
+    ColumnId, Document, Dot, DotSet, LiveSet, Location, Publication, Result, RowId, RowKey,
+    ScopeId, Seq, Snapshot, Store,
 };
 
 /// The columns before this are those of the list of losses, whose table the rows share.
@@ -46,6 +46,17 @@ fn remove_collected(holes: &mut DotSet, collected: &CollectedPlaces) {
     }
 }
 
+impl Publication {
+    /// The scopes in which this may fill places behind the heads.
+    pub(crate) fn repaired_scopes(&self) -> BTreeSet<ScopeId> {
+        let mut scopes = BTreeSet::new();
+        if self.mends.is_some() || self.heads.is_empty() {
+            scopes.extend(self.batches.iter().flat_map(|batch| &batch.scopes));
+        }
+        scopes
+    }
+}
+
 impl Snapshot {
     /// The holes in `scope`.
     pub(crate) fn holes(&self, scope: ScopeId) -> Result<DotSet> {
@@ -59,7 +70,7 @@ impl Snapshot {
     }
 
     /// The scopes in which merging `publication` will outdate the note of collected places: it removes or leaves out rows
-    /// that this node has not collected itself, or it fills places behind the heads.
+    /// that this node has not collected itself.
     pub(crate) fn scopes_to_survey(&self, publication: &Publication) -> Result<BTreeSet<ScopeId>> {
         let mut scopes = BTreeSet::from_iter(publication.live_sets.iter().map(LiveSet::scope));
         for (&(scope, writer), head) in &publication.heads {
@@ -67,9 +78,6 @@ impl Snapshot {
                 let covered = self.head(scope, writer)?.map_or(0, |it| it.position);
                 scopes.extend((covered < head.horizon.position).then_some(scope));
             }
-        }
-        if publication.mends.is_some() || publication.heads.is_empty() {
-            scopes.extend(publication.batches.iter().flat_map(|batch| &batch.scopes));
         }
         Ok(scopes)
     }
@@ -151,8 +159,22 @@ impl Store {
     }
 
     /// Notes which places are vacant in `scopes`, so that a later salvage does not take them for holes.
-    pub(crate) fn survey(&self, scopes: BTreeSet<ScopeId>) -> Result<()> {
+    ///
+    /// So it does in those of the `repaired` scopes whose items are not as they were `before`. Most repairs bring nothing, and
+    /// a tablet that hands a scope over sends many.
+    pub(crate) fn survey(
+        &self,
+        mut scopes: BTreeSet<ScopeId>,
+        repaired: BTreeSet<ScopeId>,
+        before: &Snapshot,
+    ) -> Result<()> {
         let (snapshot, mut places) = (self.snapshot(), CollectedPlaces::default());
+        for scope in repaired {
+            let items_of = |snapshot: &Snapshot| snapshot.summary(scope, Dot::MIN..=Dot::MAX);
+            if items_of(before)? != items_of(&snapshot)? {
+                scopes.insert(scope);
+            }
+        }
         for scope in scopes {
             places.survey(&snapshot, scope)?;
         }
