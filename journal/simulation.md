@@ -76,3 +76,6 @@ steps independently, and passed 300 seeds on the broken code. It fails only now 
   every scope, which a second reader pointed out.
 - When settling a copy revived collected rows, we first stopped settling in the runs where roll calls can be wrong. That hid a real case, which has
   since been mended, and settling is on in every run again.
+
+**Second reading.** cfef6ec8 excused any missing delete of a row that shows another, which was too wide. With 19cba5c5 some node must have collected that delete or a later one, which is
+the one way in which it can be gone. The row still has to show as deleted, and the transaction's other writes are still checked, so that is as strict as it can be.

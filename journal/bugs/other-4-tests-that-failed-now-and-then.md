@@ -15,3 +15,5 @@ quicker index met no error and no wrong sum. The test now adds 400 costly rows t
 **`nothing_is_listed_for_places_that_have_no_item_by_right`** looked for the largest table file of a node that had just started, and a compaction deleted one between the listing and the look at its size. Such a file is now passed over.
 
 **`drop_destroys_what_a_function_or_a_using_missed`** once broke down in its set-up. The tablet's update ran just as the depot's change of a column's type arrived, and got the documented `40001`. `listed_after` now lets the first statement arrive before that update. No check has changed.
+
+**Second reading.** The added sync (af501349) keeps the update between the copy and the drop, which is what the case is about. It still fails on 737ac3f, with nothing listed.

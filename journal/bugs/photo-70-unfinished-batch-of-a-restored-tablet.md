@@ -13,3 +13,6 @@ only if its sender has left the fleet.
 [wait a week](../../docs/attachments.md#in-sql) in case a mate brings the rows. The batch now refers to the very value that is then deleted. The case fails before the fix.
 
 **Cost.** If a mate has the rest of such a batch, it sends all of its rows.
+
+**Second reading.** The old case would fail without this bug too, by a limit that 737ac3f documents, so it was wrong. The new one (d0a5197a) also makes sure that the batch is still staged.
+It waits 30 s where the old waited 10, against a bug of 14 days, and it fails on af501349.

@@ -12,3 +12,6 @@ is held back as for half a transaction: `siding.peers` says so, and the other sc
 **Tests.** The case `scope_comes_back_without_the_tablets_own_write`, and `a_scope_comes_back_with_the_tablets_own_writes_or_by_a_release`.
 
 **Cost.** The tablet lacks the scope for as long as the depots are apart. It keeps one local key for each run that wrote in a scope which it has given up. A tablet that is put back to an older folder forgets those.
+
+**Second reading.** The case now stops waiting once the batch is held back (ab2c8399), so by itself it would miss an old value that showed a moment later. The Rust test waits 5 s for that.
+The case also demands that the scope comes back with the write, and it fails on af501349.

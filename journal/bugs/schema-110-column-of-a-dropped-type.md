@@ -7,6 +7,9 @@ of the whole table did not restore. A view that used a type or a function droppe
 
 **Fix.** It is also kept for the columns, domains, composite types, signatures, bound bodies and views that hold it by its OID (`held_by_oid` in `catalog/kept.rs`). So are a view's functions and sequences.
 
-**Test.** `column_of_a_dropped_type_does_not_restore`. SCHEMA-80's case had expected a type to go while a column still had it, and now changes that column first.
+**Test.** `column_of_a_dropped_type_does_not_restore`.
 
 **Cost.** Once something has been dropped, each change of the schema looks at those definitions too.
+
+**Second reading.** 3f9f5675 had SCHEMA-80's case change a column's type before it expected the domain `code` to go. That column is an `int` already, so the step could only hide a domain that
+stays after its default is dropped. The case passes without it, and is as it was again.

@@ -16,3 +16,5 @@ A node that has more to pass on than its allowance leaves out the end of the lon
 `an_enquiry_is_answered_although_a_thief_has_used_up_a_relays_allowance`.
 
 **Cost.** The protocol changes: statements and withdrawals name an enquiry by that hash.
+
+**Second reading.** The changed tests (cf4093b7) keep their assertions, and now read all statements that are due where they stopped at the first answer. They are stricter.

@@ -29,3 +29,6 @@ deletes are in no fingerprint.
 a regional depot without its region for good (`a_scope_that_was_given_up_through_a_mate_can_be_given_back_through_it`). To show the old copy again would need a
 merge that catches a hidden scope up and forwards all that it has missed, which was not built. The thief gains nothing that it could not do by deleting those rows, since it holds
 their scope. `the_last_writes_in_a_scope_that_is_given_back_outlive_such_a_mate` shows it, and is expected to fail.
+
+**Second reading.** The test of the relayed head (95ac6399) now waits for the scope to be hidden, where it waited for it to be dropped. Its assertion is the same, and it also demands
+that the copy goes in the end, so it is stricter. The open test looks at the dropped heads and not at a lost row, since its honest mate sends the row back.

@@ -21,3 +21,5 @@ Each change of a tablet's address costs one more round trip, and the protocol ha
 The enquiries of SEC-23 have been closed too. Two signed cells at one place are in the page of SEC-5.
 
 The case was at first wrong. It sent through an emulated link, which showed the depot one address for the tablet and the third party alike. It now sends straight to the depot, and fails without the fix.
+
+**Second reading.** The case's bound is the same (72899a77), and it fails on af501349, where 283 bytes brought 1,654. A slow depot could make it pass wrongly, but not fail.

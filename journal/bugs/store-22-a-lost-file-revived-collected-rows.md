@@ -25,3 +25,5 @@ The note was a single file, and nothing ever restored it, so its loss at any ear
 If the table file and both notes are lost in one run of the node, only a peer can remove the rows, and no fix is possible. Take two nodes with the same rows. One deletes row A and collects it, and the other does so with row B.
 Every file that says which row it was is lost, so the two folders have the same rows, items and heads. One salvage must keep B and drop A, and the other the reverse. More copies would only add to the files that must be lost.
 Both keep both rows, and list a loss. `a_lost_file_revives_no_collected_row_although_both_notes_are_lost_with_it` is expected to fail.
+
+**Second reading.** The test of the lost note (54b117ce) has its old steps and its old assertion, and adds the spare and the listing of a loss. It is stricter.

@@ -18,3 +18,5 @@ Of two heads the one counts that says it was written later. What a join cannot t
 
 The tests are `files_that_a_compaction_has_replaced_bring_no_old_values_back_without_any_list` and `whichever_inputs_of_a_compaction_are_left_a_salvage_with_no_list_finds_the_newest_rows`.
 Such a salvage can count a row twice, and can list an overwritten write as lost, if a replaced file still has its item.
+
+**Second reading.** cea7aa67 only moves the wait for a compaction into a function. Its test keeps its assertion, and adds collections and the store's own check. It is stricter.

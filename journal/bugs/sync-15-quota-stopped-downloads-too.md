@@ -24,3 +24,6 @@ The tests are the case `rows_beyond_the_staging_limit_never_arrive` and `a_peer_
 `a_member_that_overfills_its_staging_space_is_told_so_and_holds_up_nobody` now sets a quota too.
 
 **Cost.** A round's terms have a new field. Rows and values of a batch that is never applied are bounded by the quota, and no longer by the staging space alone. A depot's batches are bounded only by the disk.
+
+**Second reading.** The refusal that the old test asked for was the bug, so it had to go (466ab310). But the new test looked at the disk only on the first day, and no test was left that met
+`StagingFull`. It now bounds the staged bytes on every day, and `what_the_quota_does_not_count_cannot_outgrow_the_staging_space` tests the refusal.

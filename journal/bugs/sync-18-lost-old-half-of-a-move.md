@@ -23,3 +23,6 @@ Some bound is needed. The restored depot must decide whether it covers a version
 `a_node_that_cannot_redo_an_old_half_waits_for_it_or_for_another_depots`. `the_old_half_of_a_move_can_be_lost_after_many_lanes_have_moved` is expected to fail.
 
 **Cost.** Heads change on disk, in backups and on the wire, by 2 bytes or more. After moves, a head can name some 64 other writers at about 20 bytes each. A move reads the heads of its old scope.
+
+**Second reading.** `an_edit_to_a_dragged_child_is_whole_without_the_other_half_of_the_drag` had demanded the wait that is this bug, and now demands that the edit shows (4f1732ad).
+Its check that the edit is whole after every frame is unchanged, and the new tests demand the waits that must stay. It is as strict.

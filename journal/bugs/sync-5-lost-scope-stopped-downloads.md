@@ -12,3 +12,6 @@ over and fetched anew.
 **Tests.** The cases `scope_that_nobody_takes_stops_downloads` and `moved_crew_never_gets_its_new_region`, and `a_lost_scope_that_nobody_takes_is_hidden_and_delivered_later`. The simulation now checks the scopes that a node shows.
 
 **Cost.** Hiding rewrites the scope's rows once. The disk format has a new setting and a new local key, which backups carry.
+
+**Second reading.** The simulation's checks now pass over a hidden scope (e44a33fa). That is right, since no query sees one. But a node that hid a scope of its own for good would have
+escaped them and still have passed the check of its holdings, so each run now ends with no scope hidden.

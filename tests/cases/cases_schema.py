@@ -1240,7 +1240,7 @@ def dropped_type_blocks_inserts(f):
         f.expect(got == [("1", "high", "{low}", "(3)", "4", "other")], f"usable: an insert on {node.name} gives {got}")
     f.sync()
     f.expect((state := nodes[0].state("DROP TYPE size")) == "2BP01", f"in-use: a drop gets {state}")
-    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT, ALTER code TYPE int"])
+    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT"])
     f.sync()
     for node in nodes:
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])

@@ -278,6 +278,7 @@ fn a_peer_fills_the_disk_no_faster_than_its_quota_and_its_backlog_arrives() {
             // A row counts as more than 50 bytes, and a first copy has the space for nothing.
             let allowed = 2 * SPACE + (days + 2) * DAILY;
             assert!(fleet.status(link, 1).rows_received * 50 < allowed);
+            assert!(staged_bytes(&fleet, 0) < allowed);
             assert!(days < 200, "the backlog never arrives at {scopes}");
             days += 1;
             fleet.pass(Duration::from_secs(24 * 3600));
@@ -285,6 +286,20 @@ fn a_peer_fills_the_disk_no_faster_than_its_quota_and_its_backlog_arrives() {
         }
         assert!(fleet.rows(0) == 20_000 && fleet.staging_files(0).is_empty());
     }
+}
+
+/// A transfer counts as 64 kB however little it holds, and the quota is not charged for that.
+#[test]
+fn what_the_quota_does_not_count_cannot_outgrow_the_staging_space() {
+    let tuning = Tuning {
+        staging_bytes_per_peer: 10_000,
+        ..Tuning::SMALL
+    };
+    let mut fleet = Fleet::new(tuning, &["all", "a"]);
+    fleet.insert(1, "a", 1);
+    fleet.connect(1, 0);
+    assert!(matches!(fleet.try_settle(), Err(Error::StagingFull(_))));
+    assert!(fleet.rows(0) == 0 && fleet.staging_files(0).is_empty());
 }
 
 #[test]
