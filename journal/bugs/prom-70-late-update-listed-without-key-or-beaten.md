@@ -2,7 +2,7 @@
 
 **How it shows.** A tablet updates a row and is revoked or restored. The row is deleted and collected without it. When the tablet is back its update is listed as `update_delete`, even if a later
 update that the delete saw had beaten it. If it comes back without that scope, the entry has the new value but not the row's key. The documents have admitted both since before 737ac3f, and the
-fault run excuses them from such nodes (`may_lose_key` and `may_miss_collection` in `lab/src/faults/check/ending.rs`). Those excuses must stay while this is open.
+fault run excused both from such nodes (`may_lose_key` and `may_miss_collection` in `lab/src/faults/check/ending.rs`). It now excuses a missing key only after a lost folder. The beaten update's excuse must stay while this is open.
 
 **Cause.** Nothing is kept of a collected row, neither its key nor the versions of its cells. Only the late node has the key, and it announces that when it fetches the scope again.
 

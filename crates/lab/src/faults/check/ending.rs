@@ -240,7 +240,7 @@ fn listed_notes<'a>(
 }
 
 /// A write that comes after its row was collected is listed even if another had beaten it. Collection waits for every member,
-/// so that takes a twin who answers in its place, a revocation, or what can also lose the key.
+/// so that takes a twin who answers in its place, a revocation, a lost folder or a lost scope.
 fn may_miss_collection(history: &History<'_>, write: &Write) -> bool {
     let is_overlooked = history.events.iter().any(|event| match event {
         Event::Clone { node, original } => [*node, *original].contains(&write.node),
@@ -248,20 +248,16 @@ fn may_miss_collection(history: &History<'_>, write: &Write) -> bool {
         Event::Rewind { node, .. } => *node == write.node,
         _ => false,
     });
-    is_overlooked || may_lose_key(history, write)
+    let member = &history.members[write.node];
+    is_overlooked || write.marks.iter().any(|region| !member.holds(*region))
 }
 
-/// Only the writer still has the key of a collected row, and it may lose its folder or the scope before it is asked.
+/// Only the writer still has the key of a collected row, and it may lose its folder before it is asked.
 fn may_lose_key(history: &History<'_>, write: &Write) -> bool {
-    let is_rewound = history
+    history
         .rewinds
         .iter()
-        .any(|&(node, (_, at))| node == write.node && at > write.start);
-    is_rewound
-        || write
-            .marks
-            .iter()
-            .any(|region| !history.members[write.node].holds(*region))
+        .any(|&(node, (_, at))| node == write.node && at > write.start)
 }
 
 /// A deleted site is listed if its latest note is one that no deleter saw, and is not if all of them saw it.

@@ -176,25 +176,11 @@ impl<'a> Check<'a> {
     }
 
     /// An attachment is taken for lost only once its author is gone, or something with its key lacks it.
-    /// The author also lacks one whose row it has seen deleted or overwritten, before a depot has.
     fn listed_losses(&mut self, read: &Read) {
         let history = self.history;
         for entry in read.conflicts.iter().filter(|entry| entry.is_lost_photo()) {
             let mut changes = self.changes.get(&entry.made).into_iter().flatten();
             let may_seem_lost = |write: &&Write| {
-                let supersedes = matches!(
-                    write.action(),
-                    Some(
-                        Action::Delete
-                            | Action::Put {
-                                replaced: Some(_),
-                                ..
-                            }
-                    )
-                );
-                if supersedes && write.start < read.end {
-                    return true;
-                }
                 history.events.iter().any(|event| match *event {
                     Event::Clone { node, original } => [node, original].contains(&write.node),
                     Event::Rewind { node, at, .. } => node == write.node && at < read.end,
