@@ -8,9 +8,7 @@ where a tablet got them, and then its folder was put back. So the tablet had a p
 The fault run assumes that no half can be lost if that depot's clients keep to one scope. Only seeds that are multiples of 3 lose a depot's folder without a sync, and CI's seed is not one.
 
 Seed 3016 of `record.py` ended with heads of the same shape: a restored depot had forwarded the erasures of a moved row from a place that it then lost. The client's transaction was not identified there.
-In seed 2010 it was. A depot deleted a part in region 3, with a receipt there, and copied the delete to region 2, where the part had once been. A tablet got that copy, and the depot was emptied before
-region 3 had heard. `--without lost_deletes` steps round this. Fault seed 710001, with 20 nodes, was the same: a delete of tags in region 3, of which region 2 had got two rows' erasures.
-There the lost depot's merges in region 2 also needed a place of its own merges in region 3. That wait would be needless by itself. Its cause was not found: random moves, updates and deletes of one row without children did not bring it about.
+[PROM-101](prom-101-lost-delete-holds-the-old-scope.md) has three more such runs, in which it was.
 
 **What was done.** Nothing in the node, since to go on unasked would show half a transaction. The fault run is unchanged too: to release whatever is held would hide the needless waits of PROM-4 and SYNC-52.
 

@@ -83,6 +83,24 @@ def control_lost_delete_of_unmoved_row(f):
     depot_restored_after_delete(f, 1)
 
 
+@expected_failure
+@case("stuck", "PROM-101")
+def lost_delete_holds_a_tablet_of_the_rows_old_scope(f):
+    """B11, D20: a depot deletes one row of region 2 that once was in region 1, and is restored. No client wrote across scopes, so region 1's tablet must go on."""
+    depot, tablet = f.pair(*DEFECTS, "INSERT INTO defects VALUES (1, 1, 'to go'), (2, 1, 'open')")
+    depot.rows("UPDATE defects SET region = 2 WHERE id = 1")
+    f.sync()
+    siding(f, "backup", "--data", depot.dir, f.dir / "backup")
+    depot.run(["DELETE FROM defects WHERE id = 1", "UPDATE defects SET note = 'seen'"])
+    f.sync()
+    depot.kill(), shutil.rmtree(depot.dir)
+    siding(f, "restore", "--data", depot.dir, f.dir / "backup")
+    depot.start()
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    has_come = lambda: answer(depot, "SELECT note FROM defects WHERE id = 2") == [("mended",)]  # noqa: E731
+    f.expect(until(has_come, 20), f"delivered: the depot lacks the tablet's update, and says {errors(depot)}")
+
+
 @case("held")
 def control_lost_transaction_of_one_scope_is_split_by_a_move(f):
     """B10, D22, PROM-78: a depot's transaction stays in region 2, but a peer has moved one of its rows to region 1. The depot is restored, so only that row is left of it."""
