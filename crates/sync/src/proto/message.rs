@@ -108,6 +108,8 @@ pub(crate) struct Terms {
     pub reads: ScopeSet,
     /// Whether some of those are new to me.
     pub gains: bool,
+    /// Those that I apply, if I want the others only to pass them on.
+    pub applies: Option<ScopeSet>,
     /// Whether I want further batches after the first.
     pub follows: bool,
     /// Whether I have no other peer. Neither of us then gains by offering a batch before sending

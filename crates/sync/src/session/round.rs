@@ -219,6 +219,7 @@ impl Round {
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
         let gains = !is_within(&reads, inbox_view.snapshot.holdings());
+        let applies = Some(permissions.reads.intersection(&scopes)).filter(|it| *it != reads);
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
             number,
@@ -226,6 +227,7 @@ impl Round {
                 scopes: scopes.clone(),
                 reads,
                 gains,
+                applies,
                 follows: *follows,
                 is_alone: *is_alone,
                 has_room: setting.has_room,
@@ -396,6 +398,7 @@ impl Round {
             let Terms {
                 reads,
                 gains,
+                applies,
                 follows,
                 is_alone,
                 has_room,
@@ -414,6 +417,8 @@ impl Round {
             }
             let opening = Opening {
                 scopes: self.scopes_to_send(&reads),
+                peer_applies: self
+                    .scopes_to_send(&applies.unwrap_or(reads.clone()).intersection(&reads)),
                 is_peer_gaining: gains,
                 is_followed: follows,
                 is_peer_alone: is_alone,
@@ -433,7 +438,7 @@ impl Round {
                 let bookmark = replica.schedule.lock().bookmark;
                 self.hand_over = HandOver::plan(
                     &opening.compared,
-                    &opening.scopes,
+                    &opening.peer_applies,
                     &permissions.keep,
                     *peer,
                     bookmark,

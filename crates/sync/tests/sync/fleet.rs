@@ -220,6 +220,7 @@ impl Fleet {
             store: Arc::downgrade(&store),
             roll: Mutex::new(self.roll.clone()),
             granted: self.granted.clone(),
+            regional_depot: Mutex::new(None),
         });
         let staging_directory = self.folder(node).join("staging");
         let config = Config {

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use siding_store::{
     ColumnId, Dependency, Item, Location, NodeId, RowKey, ScopeId, ScopeSet, Store, TableId,
+    WriterId,
 };
 use siding_sync::{Authority, Review, Rights};
 
@@ -22,6 +23,27 @@ pub struct Membership {
     pub store: Weak<Store>,
     pub roll: Mutex<Roll>,
     pub granted: Grants,
+    /// The only peer that this node was given to call, and the depot behind that.
+    pub regional_depot: Mutex<Option<(NodeId, Weak<Store>)>>,
+}
+
+impl Membership {
+    /// Whether `depot` has all that this node has written in the scopes that it has lost. A real
+    /// node goes by the depot's signed statement.
+    fn has_delivered(&self, depot: &Store) -> bool {
+        let store = self.store.upgrade().unwrap();
+        let (ours, theirs) = (store.snapshot(), depot.snapshot());
+        let mut lost = ours.scopes().unwrap();
+        lost.retain(|scope| !self.roll.lock()[&store.node()].read.contains(*scope));
+        lost.into_iter().all(|scope| {
+            let heads = ours.heads(scope, WriterId::MIN..=WriterId::MAX);
+            heads.map(Result::unwrap).all(|(writer, head)| {
+                let there = theirs.head(scope, writer).unwrap();
+                head.origin.node != store.node()
+                    || there.is_some_and(|there| there.position >= head.position)
+            })
+        })
+    }
 }
 
 struct View {
@@ -33,6 +55,18 @@ struct View {
 impl Authority for Membership {
     fn rights(&self, node: &NodeId) -> Option<Rights> {
         self.roll.lock().get(node).cloned()
+    }
+
+    fn may_take_over(&self, peer: &NodeId) -> bool {
+        let is_way_to_depot = |(hub, depot): &(NodeId, Weak<Store>)| {
+            hub == peer && depot.upgrade().is_some_and(|it| self.has_delivered(&it))
+        };
+        self.is_trusted(peer) || self.regional_depot.lock().iter().any(is_way_to_depot)
+    }
+
+    fn is_trusted(&self, peer: &NodeId) -> bool {
+        self.rights(peer)
+            .is_some_and(|rights| rights.read == ScopeSet::Everything)
     }
 
     fn members(&self) -> Vec<(NodeId, ScopeSet)> {

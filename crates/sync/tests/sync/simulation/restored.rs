@@ -81,7 +81,7 @@ impl Simulation {
     }
 
     /// Has all nodes commit, and sync through the depot. Returns each transaction with its node.
-    fn work_together(&mut self, commits: usize) -> Vec<(Version, usize)> {
+    pub(super) fn work_together(&mut self, commits: usize) -> Vec<(Version, usize)> {
         for node in (0..NODES.len()).filter(|node| *node != DEPOT) {
             self.fleet.connect(node, DEPOT);
         }

@@ -11,7 +11,7 @@ use crate::link::Step;
 use crate::membership::release;
 
 /// It holds the scopes of the nodes from 2 to 4, until scopes change.
-const HUB: usize = 5;
+pub(super) const HUB: usize = 5;
 
 impl Simulation {
     fn scattered(seed: u64, is_traced: bool) -> Self {
