@@ -324,6 +324,7 @@ impl Replica {
                 let mut repaired = transfer.manifest.repairs.iter();
                 (transfer.scopes.contains(scope) && !is_carried)
                     || repaired.any(|scopes| scopes.contains(scope))
+                    || transfer.requirements.forwarded_from.contains(&scope)
             };
             unwanted.extend(view.transfers.select(reaches_it));
         }

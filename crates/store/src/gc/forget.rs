@@ -35,10 +35,7 @@ fn dropped_heads_prefix(writer: WriterId) -> Vec<u8> {
 const TO_HIDE: &[u8] = b"store/hidden";
 
 /// The scopes that rows may be forwarded to.
-pub(crate) fn without_hidden<'a>(
-    holdings: &'a ScopeSet,
-    hidden: &BTreeSet<ScopeId>,
-) -> Cow<'a, ScopeSet> {
+pub fn without_hidden<'a>(holdings: &'a ScopeSet, hidden: &BTreeSet<ScopeId>) -> Cow<'a, ScopeSet> {
     match holdings {
         ScopeSet::Only(held) if !hidden.is_empty() => {
             Cow::Owned(ScopeSet::only(held.difference(hidden).copied()))

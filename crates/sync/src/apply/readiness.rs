@@ -23,7 +23,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq};
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq, without_hidden};
 
 use crate::apply::merge::check_in_time;
 use crate::authority::{Authority, Review};
@@ -361,6 +361,7 @@ impl<'a> Judge<'a> {
                 unmet.push(write);
             }
         }
+        let shown = without_hidden(scopes, snapshot.hidden_scopes());
         for scope in snapshot.scopes()? {
             if snapshot.hidden_scopes().contains(&scope) {
                 continue;
@@ -369,7 +370,7 @@ impl<'a> Judge<'a> {
                 let (writer, head) = found?;
                 let mut dependencies = head.needs.clone();
                 dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
-                if !head.needs_only(scopes) {
+                if !head.needs_only(&shown) {
                     let mut copies = head.redoable.clone();
                     // The global scope's head only lists its fellow copies for others.
                     if scope != ScopeId::GLOBAL {
@@ -483,9 +484,9 @@ fn offers_that_cover(group: &[&Transfer], lane: Lane, position: Seq) -> ScopeSet
             peers.insert(transfer.peer);
         }
     }
-    let mut offers = group.to_vec();
-    offers.retain(|transfer| peers.contains(&transfer.peer));
-    scopes_with(&ScopeSet::only([]), &offers)
+    let offers = group.iter().filter(|it| peers.contains(&it.peer));
+    let shown = offers.filter_map(|transfer| transfer.manifest.shown_in());
+    shown.fold(ScopeSet::only([]), |all, scopes| all.union(&scopes))
 }
 
 fn scopes_with(held: &ScopeSet, transfers: &[&Transfer]) -> ScopeSet {

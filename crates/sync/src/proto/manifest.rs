@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use siding_store::{Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId};
+use siding_store::{
+    Dependency, DotSet, NodeId, Origin, ScopeId, ScopeSet, Seq, WriterId, without_hidden,
+};
 
 use crate::error::{Error, Result};
 use crate::proto::codec::{ByteReader, Put, short_hash};
@@ -72,6 +74,8 @@ pub(crate) struct Manifest {
     /// The scopes that the batch is whole in, if that is news: the receiver may start to hold them
     /// with it.
     pub whole_in: Option<ScopeSet>,
+    /// Those of them that the sender hides. It has forwarded nothing to those since, and waited for nothing there.
+    pub hidden: BTreeSet<ScopeId>,
     /// The scopes of a repair, which has no spans and brings items from behind the receiver's
     /// heads.
     pub repairs: Option<ScopeSet>,
@@ -93,7 +97,7 @@ pub(crate) struct Manifest {
     /// Not sent. For the receiver of a repair, the sequence of its snapshot that had the same heads
     /// as the sender's.
     pub compared: Option<u64>,
-    /// Not sent. For the receiver, the scopes that the sender's own batches are whole in, if it has said so in this round.
+    /// Not sent. For the receiver, the scopes that the sender's own batches are [shown in](Self::shown_in), if it has said so in this round.
     pub sender_holds: Option<ScopeSet>,
 }
 
@@ -146,6 +150,11 @@ const MAX_POSITION: Seq = 1 << 56;
 impl Manifest {
     pub(crate) fn is_repair(&self) -> bool {
         self.repairs.is_some()
+    }
+
+    /// The scopes in which the sender has seen to fellow copies and old halves, if that is news.
+    pub(crate) fn shown_in(&self) -> Option<ScopeSet> {
+        Some(without_hidden(self.whole_in.as_ref()?, &self.hidden).into_owned())
     }
 
     /// Whether it is one of the batches that follow each other, and that the receiver counts.
@@ -250,7 +259,7 @@ impl Manifest {
     }
 
     /// ```text
-    /// | flags | whole_in or repairs, if flagged | early, if flagged | passed_on, if flagged |
+    /// | flags | whole_in and hidden, or repairs, if flagged | early, if flagged | passed_on, if flagged |
     /// | snapshot id: 8, if flagged | count | returned writer: 8 ..., if flagged | count | span ... |
     /// span: | length << 1, +1 if a scope follows | scope: 8 | writer: 8 | from |
     /// ```
@@ -274,7 +283,12 @@ impl Manifest {
                 .rev()
                 .fold(0, |byte, flag| byte << 1 | u8::from(flag)),
         );
-        for scopes in self.whole_in.iter().chain(&self.repairs) {
+        if let Some(scopes) = &self.whole_in {
+            bytes.put_bytes(
+                &postcard::to_stdvec(&(scopes, &self.hidden)).expect("scopes serialise"),
+            );
+        }
+        if let Some(scopes) = &self.repairs {
             bytes.put_bytes(&postcard::to_stdvec(scopes).expect("scopes serialise"));
         }
         if let Some(early) = &self.early {
@@ -312,10 +326,18 @@ impl Manifest {
     pub(crate) fn decode(reader: &mut ByteReader) -> Result<Self> {
         const BAD: Error = Error::Malformed("its manifest makes no sense");
         let flags = reader.byte()?;
-        let mut scopes = |flag: u8| {
-            (flags & flag != 0).then(|| postcard::from_bytes(reader.bytes()?).or(Err(BAD)))
-        };
-        let (whole_in, repairs) = (scopes(1).transpose()?, scopes(2).transpose()?);
+        let mut offer = None;
+        if flags & 1 != 0 {
+            offer = Some(
+                postcard::from_bytes::<(ScopeSet, BTreeSet<ScopeId>)>(reader.bytes()?)
+                    .or(Err(BAD))?,
+            );
+        }
+        let (whole_in, hidden) = offer.unzip();
+        let mut repairs = None;
+        if flags & 2 != 0 {
+            repairs = Some(postcard::from_bytes::<ScopeSet>(reader.bytes()?).or(Err(BAD))?);
+        }
         let mut early = None;
         if flags & 32 != 0 {
             early = Some(postcard::from_bytes::<Early>(reader.bytes()?).or(Err(BAD))?);
@@ -362,6 +384,7 @@ impl Manifest {
             snapshot_id,
             spans,
             whole_in,
+            hidden: hidden.unwrap_or_default(),
             repairs,
             returned_writers,
             is_relayed: flags & 8 != 0,

@@ -452,9 +452,10 @@ impl Lag {
                 {
                     continue;
                 }
-                // This node may have the right to a scope and not hold it yet.
+                // This node may have the right to a scope and not hold it yet, or hide it.
                 let is_seen_to = scopes.contains(dependency.scope)
-                    && snapshot.holdings().contains(dependency.scope);
+                    && snapshot.holdings().contains(dependency.scope)
+                    && !snapshot.hidden_scopes().contains(&dependency.scope);
                 if is_fellow && is_seen_to {
                     ties.insert((scope, dependency.scope));
                 } else if !scopes.contains(dependency.scope)

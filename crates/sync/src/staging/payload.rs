@@ -405,9 +405,18 @@ impl Payload {
             addition.requirements.listed_copies.extend(&fellow_copies);
         }
         // A node that holds all that they were copied from makes the copies itself.
-        if head.awaits_forwarding() && !head.needs_only(&checker.store.snapshot().shown_scopes()) {
-            addition.fellow_copies.append(&mut fellow_copies);
-            addition.fellow_copies.extend(&head.redoable);
+        if head.awaits_forwarding() {
+            if head.needs_only(&checker.store.snapshot().shown_scopes()) {
+                let sources = head
+                    .needs
+                    .iter()
+                    .filter(|need| need.as_fellow_copy_of(writer).is_none());
+                let forwarded_from = &mut addition.requirements.forwarded_from;
+                forwarded_from.extend(sources.map(|need| need.scope));
+            } else {
+                addition.fellow_copies.append(&mut fellow_copies);
+                addition.fellow_copies.extend(&head.redoable);
+            }
         }
         addition
             .requirements

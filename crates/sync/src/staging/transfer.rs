@@ -114,6 +114,8 @@ pub(crate) struct Requirements {
     pub list_writers: BTreeSet<WriterId>,
     /// The scopes of the fellow copies among its dependencies.
     pub scopes_of_copies: BTreeSet<ScopeId>,
+    /// The scopes that this node is to make such copies from, instead of waiting for them.
+    pub forwarded_from: BTreeSet<ScopeId>,
     /// The fellow copies that its own heads of the global scope list.
     pub listed_copies: Vec<Dependency>,
     /// Its rows of the schema and the membership, whose signers must have the right.
@@ -523,6 +525,7 @@ impl Transfer {
         self.memory += size_of_val(&added.listed_copies[..]);
         known.list_writers.extend(added.list_writers);
         known.scopes_of_copies.extend(added.scopes_of_copies);
+        known.forwarded_from.extend(added.forwarded_from);
         known.listed_copies.extend(added.listed_copies);
         known.catalog.extend(added.catalog);
         known.late_moves.extend(added.late_moves);

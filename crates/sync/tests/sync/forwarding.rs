@@ -727,3 +727,102 @@ fn an_old_half_is_redone_although_a_losing_move_has_taken_the_row_away() {
         assert_eq!(row.scope(), Some(scope('b')), "with {other_rows} rows");
     }
 }
+
+/// The first depot's transaction moves a row from a to b and updates a global one. Only its mates in b and c have heard.
+struct HalfKnownMove {
+    fleet: Fleet,
+    moved: RowKey,
+    updated: RowKey,
+}
+
+impl HalfKnownMove {
+    const IN_C: usize = 1;
+    const HIDER: usize = 4;
+
+    fn new(hiders_scopes: &str) -> Self {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "a", "b", hiders_scopes]);
+        let moved = fleet.insert(FIRST, "a", 1)[0];
+        let updated = fleet.insert(FIRST, "*", 1)[0];
+        fleet.sync(IN_A, FIRST);
+        fleet.sync(Self::HIDER, FIRST);
+        let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
+        let mut draft = store.draft(&snapshot);
+        let seen = snapshot.document(moved).unwrap();
+        draft
+            .update::<&[u8]>(moved, &seen, Location::of(scope('b')), [])
+            .unwrap();
+        let seen = snapshot.document(updated).unwrap();
+        draft
+            .update(updated, &seen, Location::GLOBAL, [(VALUE, b"moved")])
+            .unwrap();
+        store.commit(draft).unwrap();
+        fleet.sync(IN_B, FIRST);
+        fleet.sync(Self::IN_C, FIRST);
+        Self {
+            fleet,
+            moved,
+            updated,
+        }
+    }
+
+    fn hide(&self, name: char) {
+        let store = self.fleet.store(Self::HIDER);
+        store.hide_scopes(&[scope(name)].into()).unwrap();
+    }
+
+    /// The node shows no half of the transaction now, and all of it once it has met the depot.
+    fn assert_whole_on(&mut self, node: usize) {
+        let state = |fleet: &Fleet| {
+            let row = fleet.store(node).snapshot().document(self.moved).unwrap();
+            let is_in_a = row.is_visible() && row.scope() == Some(scope('a'));
+            (is_in_a, shows(fleet, node, self.updated, b"moved"))
+        };
+        assert_ne!(state(&self.fleet), (true, true), "torn");
+        self.fleet.sync(node, FIRST);
+        assert_eq!(state(&self.fleet), (false, true));
+    }
+}
+
+#[test]
+fn a_peer_that_hides_the_old_scope_has_not_seen_to_the_old_half() {
+    let mut scene = HalfKnownMove::new("ab");
+    scene.hide('a');
+    scene.fleet.sync(HalfKnownMove::HIDER, IN_B);
+    scene.fleet.sync(IN_A, HalfKnownMove::HIDER);
+    scene.assert_whole_on(IN_A);
+}
+
+#[test]
+fn a_scope_is_not_gained_without_an_old_half_from_a_peer_that_hides_it() {
+    let mut scene = HalfKnownMove::new("ab");
+    scene.hide('a');
+    scene.fleet.sync(HalfKnownMove::HIDER, IN_B);
+    let gainer = HalfKnownMove::IN_C;
+    scene.fleet.set_scopes(gainer, "ac");
+    (FIRST..=HalfKnownMove::HIDER).for_each(|node| scene.fleet.inform(node));
+    scene.fleet.sync(gainer, HalfKnownMove::HIDER);
+    scene.assert_whole_on(gainer);
+}
+
+#[test]
+fn a_node_that_hides_the_new_scope_after_a_batch_has_come_waits_for_the_old_half() {
+    let mut scene = HalfKnownMove::new("ab");
+    scene
+        .fleet
+        .connect(HalfKnownMove::HIDER, HalfKnownMove::IN_C);
+    scene.fleet.settle();
+    scene.hide('b');
+    scene.fleet.settle();
+    scene.assert_whole_on(HalfKnownMove::HIDER);
+}
+
+#[test]
+fn a_node_that_hides_the_new_scope_gains_the_old_one_only_with_the_old_half() {
+    let mut scene = HalfKnownMove::new("b");
+    scene.hide('b');
+    scene.fleet.sync(HalfKnownMove::HIDER, HalfKnownMove::IN_C);
+    scene.fleet.set_scopes(HalfKnownMove::HIDER, "a");
+    (FIRST..=HalfKnownMove::HIDER).for_each(|node| scene.fleet.inform(node));
+    scene.fleet.sync(HalfKnownMove::HIDER, IN_A);
+    scene.assert_whole_on(HalfKnownMove::HIDER);
+}

@@ -117,3 +117,8 @@ fn a_tablet_hands_nothing_over_that_its_regional_depot_only_passes_on() {
         Simulation::hiding(seed, false).run_hiding();
     }
 }
+
+#[test]
+fn a_regional_depot_that_hides_a_scope_passes_no_torn_move_on() {
+    Simulation::hiding(31001501, false).run_hiding();
+}
