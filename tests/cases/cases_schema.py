@@ -2092,6 +2092,14 @@ def temporary_copy_hides_what_a_migration_missed(f):
     expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", temporary, "DROP TABLE {0}")], [])
 
 
+@case("loss", "SCHEMA-138")
+def emptied_copy_hides_what_a_migration_missed(f):
+    """A table is copied, later passes through a staging table with a key, and is dropped. That second copy keeps the update only while it has rows."""
+    first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
+    missed = [(first, staging, empty, "DROP TABLE {0}") for empty in ["TRUNCATE staged_{0}", "DELETE FROM staged_{0}"]]
+    expect_listed_unless_copied(f, missed, [(first, staging, "DROP TABLE {0}")])
+
+
 @case("loss", "SCHEMA-136")
 def top_up_hides_what_the_first_copy_missed(f):
     """A migration's second pass writes every row of the copy, but leaves the values that are there. Only one that copies them again makes up for the first."""

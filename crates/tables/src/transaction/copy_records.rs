@@ -50,6 +50,9 @@ pub(super) struct CopyRecord {
     /// The node that made it, unless this one did.
     #[serde(skip)]
     pub other_depot: Option<NodeId>,
+    /// Whether its target has no rows by the time of a DROP, like a staging table that has done its work.
+    #[serde(skip)]
+    pub is_emptied: bool,
 }
 
 /// The earlier transactions' copies that a removal goes by. A write is late if one of them lacks it.
@@ -169,6 +172,9 @@ impl CopyRecord {
         }
         if self.target == other.target {
             return self.is_fresh && (is_own || self.first_at > other.first_at);
+        }
+        if self.is_emptied {
+            return false;
         }
         let (standing, others) = (removal.standing(self), removal.standing(other));
         standing > others || is_own && standing == others && standing != Standing::Gone
