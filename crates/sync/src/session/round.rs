@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use siding_store::{NodeId, ScopeSet, Store};
+use siding_store::{NodeId, ScopeSet, Store, without_hidden};
 
 use crate::error::{Error, Result};
 use crate::fanout::sharing::Setbacks;
@@ -75,10 +75,13 @@ impl Permissions {
         let still_lost = hidden.iter().copied().filter(|it| !ours.read.contains(*it));
         let still_lost = ScopeSet::only(still_lost);
         if !hidden.is_empty() {
-            ours.read = match &ours.read {
-                ScopeSet::Only(scopes) => ScopeSet::only(scopes.difference(hidden).copied()),
-                ScopeSet::Everything => snapshot.shown_scopes(),
+            // No set says "all but these". A depot can take them over at once, and any other peer has few scopes.
+            let wanted = match (&ours.read, &theirs.read) {
+                (ScopeSet::Everything, ScopeSet::Everything) => snapshot.holdings().clone(),
+                (ScopeSet::Everything, theirs) => snapshot.holdings().union(theirs),
+                (ours, _) => ours.clone(),
             };
+            ours.read = without_hidden(&wanted, hidden).into_owned();
         }
         let scopes = involved
             .intersection(&ours.write)

@@ -489,3 +489,22 @@ fn a_scope_comes_back_without_the_row_that_the_tablet_moved_away() {
     assert_eq!(*fleet.store(tablet).snapshot().holdings(), holdings("ac"));
     assert_eq!(fleet.rows(tablet), 0);
 }
+
+/// The hub cannot take the hidden scope over, and has another that the tablet lacks.
+#[test]
+fn a_node_that_is_to_hold_everything_gains_scopes_while_it_hides_one() {
+    let (depot, hub, tablet) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "bc", "ab"]);
+    fleet.insert(tablet, "a", 1);
+    fleet.insert(depot, "abc", 1);
+    fleet.sync(hub, depot);
+    for (scopes, rows) in [("b", 1), ("all", 2)] {
+        fleet.set_scopes(tablet, scopes);
+        (0..3).for_each(|node| fleet.inform(node));
+        fleet.sync(tablet, hub);
+        assert_eq!(fleet.store(tablet).snapshot().hidden_scopes().len(), 1);
+        assert_eq!(fleet.rows(tablet), rows, "with {scopes}");
+    }
+    fleet.sync(tablet, depot);
+    assert_eq!([depot, tablet].map(|node| fleet.rows(node)), [4, 4]);
+}
