@@ -1240,7 +1240,7 @@ def dropped_type_blocks_inserts(f):
         f.expect(got == [("1", "high", "{low}", "(3)", "4", "other")], f"usable: an insert on {node.name} gives {got}")
     f.sync()
     f.expect((state := nodes[0].state("DROP TYPE size")) == "2BP01", f"in-use: a drop gets {state}")
-    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT, ALTER code TYPE int"])
+    nodes[0].run(["DROP TYPE size CASCADE", "ALTER TABLE jobs ALTER code DROP DEFAULT"])
     f.sync()
     for node in nodes:
         arrives(f, node, "SELECT typname FROM pg_type WHERE typname IN ('size', 'code')", [])
@@ -1475,12 +1475,13 @@ def default_by_a_quoted_function_repeats_keys(f):
     default_by_a_function_repeats_keys(f, '"NextJob"')
 
 
-def expect_new_keys_after(f, *change, insert="INSERT INTO jobs SELECT FROM generate_series(1, 20)"):
+def expect_new_keys_after(f, *change, insert="INSERT INTO jobs SELECT FROM generate_series(1, 20)", is_small=False):
     """A tablet takes keys offline, while `change` has them come from the sequence `numbers`."""
-    depot, tablet = f.pair("CREATE TABLE jobs (id serial PRIMARY KEY)")
+    serial, integer, taken = ("smallserial", "smallint", 100) if is_small else ("serial", "int", 500)
+    depot, tablet = f.pair(f"CREATE TABLE jobs (id {serial} PRIMARY KEY)")
     tablet.cut()
-    tablet.rows("INSERT INTO jobs SELECT FROM generate_series(1, 500)")
-    depot.run(["CREATE SEQUENCE numbers AS int", *change])
+    tablet.rows(f"INSERT INTO jobs SELECT FROM generate_series(1, {taken})")
+    depot.run([f"CREATE SEQUENCE numbers AS {integer}", *change])
     tablet.heal()
     f.settle()
     f.expect(not (state := tablet.state(insert)), f"unique-keys: an insert gets {state}")
@@ -1518,6 +1519,38 @@ def function_that_inserts_from_a_new_sequence_repeats_keys(f):
 def domain_with_a_new_sequence_repeats_keys(f):
     """The same where the default is that of the key's domain."""
     expect_new_keys_after(f, "CREATE DOMAIN number AS int DEFAULT nextval('numbers')", "ALTER TABLE jobs ALTER id DROP DEFAULT, ALTER id TYPE number")
+
+
+@case("stuck", "STRICT-130")
+def keys_of_another_table_use_up_a_small_sequence(f):
+    """Each function counts in a sequence of its own, and writes a table whose keys have nothing to do with that."""
+    bodies = ["UPDATE assets SET ticket = nextval('{}') WHERE id = asset",
+              "INSERT INTO assets VALUES (asset, nextval('{}')) ON CONFLICT (id) DO UPDATE SET ticket = excluded.ticket",
+              "n := nextval('{}'); INSERT INTO assets (ticket, id) SELECT n, asset ON CONFLICT DO NOTHING"]
+    schema = ["CREATE TABLE assets (id int PRIMARY KEY, ticket int)", "INSERT INTO assets SELECT generate_series(1, 9999)"]
+    for i, body in enumerate(bodies):
+        schema += [f"CREATE SEQUENCE tickets_{i} MAXVALUE 9999",
+                   f"CREATE FUNCTION report_{i}(asset int) RETURNS void LANGUAGE plpgsql AS $$DECLARE n int; BEGIN {body.format(f'tickets_{i}')}; END$$"]
+    _, tablet = f.pair(*schema)
+    for i, body in enumerate(bodies):
+        f.expect(not (state := tablet.state(f"SELECT report_{i}(5)")), f"serial-keys: {body} gets {state}")
+
+
+def expect_new_small_keys_from(f, body):
+    expect_new_keys_after(f, f"CREATE FUNCTION add_job() RETURNS void LANGUAGE plpgsql AS $$DECLARE n int; BEGIN {body}; END$$",
+                          "ALTER TABLE jobs ALTER id DROP DEFAULT", insert="SELECT add_job() FROM generate_series(1, 20)", is_small=True)
+
+
+@case("held", "STRICT-130")
+def function_that_inserts_from_a_small_sequence_passes_over_keys(f):
+    """The keys of the column that it does fill still count."""
+    expect_new_small_keys_from(f, "INSERT INTO jobs VALUES (nextval('numbers'))")
+
+
+@case("held", "STRICT-130")
+def function_that_inserts_a_counted_variable_passes_over_keys(f):
+    """The same by way of a variable."""
+    expect_new_small_keys_from(f, "n := nextval('numbers'); INSERT INTO jobs (id) SELECT n")
 
 
 @case("held", "SCHEMA-93")
@@ -2069,6 +2102,43 @@ def expect_late_update_kept(f, depot, tablet, admin):
 UNCOPIED = ["CREATE TABLE readings AS SELECT i AS id, 10 AS mm FROM generate_series(1, 9) i", "CREATE TABLE rebuilt (id int, mm int)"]
 
 
+def expect_listed_unless_copied(f, missed, copied):
+    """Each migration has a first copy, after which a tablet's update arrives, and later steps that end in a DROP."""
+    migrations = {f"readings{n}": it for n, it in enumerate(missed + copied)}
+    depot, tablet = f.pair(*[f"CREATE TABLE {table} (id int PRIMARY KEY, mm int, note text); INSERT INTO {table} SELECT generate_series(1, 9), 10" for table in migrations])
+    for table, (first, *later) in migrations.items():
+        with connect(depot.port) as admin:
+            admin.execute(first.format(table))
+            f.sync()
+            tablet.rows(f"UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            for sql in later:
+                admin.execute(sql.format(table))
+    got = answer(depot, "SELECT table_name, row_data->>'mm' FROM siding.conflicts ORDER BY 1")
+    f.expect(got == [(table, "7002") for table in [*migrations][:len(missed)]], f"listed-unless-copied: {got}")
+
+
+@case("loss", "SCHEMA-135")
+def temporary_copy_hides_what_a_migration_missed(f):
+    """A session copies a table, later compares that with a second copy in a temporary table with a key, and drops the original."""
+    temporary = "CREATE TEMP TABLE scratch (LIKE {0} INCLUDING ALL); INSERT INTO scratch TABLE {0}"
+    expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", temporary, "DROP TABLE {0}")], [])
+
+
+@case("loss", "SCHEMA-136")
+def top_up_hides_what_the_first_copy_missed(f):
+    """A migration's second pass writes every row of the copy, but leaves the values that are there. Only one that copies them again makes up for the first."""
+    table, column = "CREATE TABLE new_{0} (LIKE {0} INCLUDING ALL); INSERT INTO new_{0} TABLE {0}", "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm"
+    upsert, drop_table, drop_column = "INSERT INTO new_{0} TABLE {0} ON CONFLICT (id) DO ", "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
+    missed = [(table, upsert + "NOTHING; UPDATE new_{0} SET note = 'migrated'", drop_table), (table, upsert + "UPDATE SET note = excluded.note", drop_table),
+              (column, "UPDATE {0} SET depth = coalesce(depth, mm)", drop_column),
+              (column, "UPDATE {0} SET depth = mm WHERE depth IS NULL; UPDATE {0} SET note = 'migrated'", drop_column),
+              (column, "UPDATE {0} SET depth = coalesce(depth, mm); " + drop_column)]
+    copied = [(table, upsert + "UPDATE SET mm = excluded.mm, note = excluded.note", drop_table), (column, "UPDATE {0} SET depth = mm", drop_column),
+              (table, "TRUNCATE new_{0}; INSERT INTO new_{0} TABLE {0}; UPDATE new_{0} SET note = 'migrated'", drop_table)]
+    expect_listed_unless_copied(f, missed, copied)
+
+
 @expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_an_unknown_copy_missed(f):
@@ -2158,6 +2228,54 @@ def delete_destroys_what_any_kind_of_export_missed(f):
             conn.execute(f"DELETE FROM {table}; COMMIT")
     counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
     f.expect(counts == dict.fromkeys(tables[:len(exports)], 2), f"listed-unless-seen: {counts}")
+
+
+def expect_listed_unless_seen(f, unseen, seen):
+    """Each transaction has two halves, between which a tablet's insert and update arrive. The second half deletes both rows."""
+    halves = {f"readings{n}": it for n, it in enumerate(unseen + seen)}
+    depot, tablet = f.pair("CREATE TABLE archive (id int PRIMARY KEY, body text)", "INSERT INTO archive VALUES (0, '')",
+                           *[f"CREATE TABLE {table} (id int PRIMARY KEY, mm int, note text); INSERT INTO {table} VALUES (1, 10)" for table in halves])
+    for table, (before, after) in halves.items():
+        with connect(depot.port) as conn:
+            conn.execute(before.format(table))
+            f.sync()
+            tablet.rows(f"INSERT INTO {table} VALUES (2, 7001); UPDATE {table} SET mm = 7002 WHERE id = 1")
+            f.sync()
+            conn.execute(f"{after.format(table)}; COMMIT")
+    counts = dict(depot.rows("SELECT table_name::text, count(*) FROM siding.conflicts GROUP BY 1"))
+    f.expect(counts == dict.fromkeys([*halves][:len(unseen)], 2), f"listed-unless-seen: {counts}")
+
+
+@case("loss", "SCHEMA-130")
+def lock_by_key_hides_what_an_export_missed(f):
+    """A transaction exports a table, and then locks its rows by their keys to delete them. Only a lock that shows the values makes up for the export."""
+    export, by_key = "BEGIN; TABLE {0}", "SELECT id FROM {0} FOR UPDATE; DELETE FROM {0}"
+    unseen = [(export, by_key), (export, "DELETE FROM {0} WHERE id IN (SELECT id FROM {0} FOR UPDATE SKIP LOCKED)"),
+              ("BEGIN; LOCK {0} IN SHARE MODE; TABLE {0}", f"SELECT siding.wait_for_sync(); {by_key}")]
+    seen = [(export, "SELECT * FROM {0} FOR UPDATE; DELETE FROM {0}"), (export, f"TABLE {{0}}; {by_key}"), ("BEGIN; SELECT count(*) FROM {0}", by_key)]
+    expect_listed_unless_seen(f, unseen, seen)
+
+
+@case("loss", "SCHEMA-131")
+def returning_hides_what_a_copy_missed_of_other_rows(f):
+    """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""
+    export, copy = "BEGIN; SELECT id, mm FROM {0}", "CREATE TABLE old_{0} AS TABLE {0}"
+    deletes = ["BEGIN; DELETE FROM {0} WHERE id = 9 RETURNING *; DELETE FROM {0}", "BEGIN; DELETE FROM {0} WHERE mm > 0 RETURNING note"]
+    seen = [(export, "DELETE FROM {0} RETURNING mm"), (copy, "DELETE FROM {0} RETURNING *")]
+    expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
+
+
+@case("loss", "SCHEMA-132")
+def trigger_that_keeps_nothing_hides_what_an_export_missed(f):
+    """A delete's trigger mentions the old row, but its values go nowhere: a message that is not sent, a hash, a fallback, or an upsert's unused half."""
+    def halves(body):
+        return (f"CREATE FUNCTION {{0}}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN OLD; END $$;"
+                "CREATE TRIGGER t AFTER DELETE ON {0} FOR EACH ROW EXECUTE FUNCTION {0}(); COMMIT; BEGIN; TABLE {0}", "DELETE FROM {0}")
+    store = "INSERT INTO archive VALUES ((SELECT max(id) + 1 FROM archive), {})".format
+    unseen = ["RAISE DEBUG '%', OLD", store("md5(OLD::text)"), store("coalesce(OLD.id::text, OLD::text)"),
+              "INSERT INTO archive VALUES (0, OLD::text) ON CONFLICT (id) DO UPDATE SET body = 'again'"]
+    seen = ["RAISE WARNING '%', OLD", store("jsonb_build_object('id', OLD.id, 'mm', coalesce(OLD.mm, 0), 'note', OLD.note)")]
+    expect_listed_unless_seen(f, [*map(halves, unseen)], [*map(halves, seen)])
 
 
 @expected_failure
@@ -2552,6 +2670,43 @@ def expect_replacement_stays(f, definition, query):
 def second_create_function_undoes_a_replacement(f):
     """One depot creates a function and replaces it. Another runs only the first step, later. The replacement must stand."""
     expect_replacement_stays(f, "FUNCTION speed_limit() RETURNS int LANGUAGE sql AS 'SELECT {}'", "SELECT speed_limit()")
+
+
+@case("wrong", "SCHEMA-133")
+def dropped_function_takes_its_successors_calls(f):
+    """One depot gives a function a new signature, by DROP and CREATE, while another uses it in a view. Only the view may go on calling the old one."""
+    def create(name, parameter, mph):
+        return f"CREATE FUNCTION {name}({parameter}) RETURNS int LANGUAGE sql AS 'SELECT {mph}'"
+    nodes = apart(f, [create("speed_limit", "int", 60), create("load_limit", "int", 60)], ["CREATE VIEW limits AS SELECT speed_limit(1), load_limit(1)"],
+                  ["DROP FUNCTION speed_limit, load_limit", create("speed_limit", "bigint", 20), create("load_limit", "int, int DEFAULT 0", 20)])
+    f.settle()
+    for node in nodes:
+        got = [answer(node, "SELECT speed_limit(1), load_limit(1)"), answer(node, "TABLE limits")]
+        f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
+
+
+@case("wrong", "SCHEMA-134")
+def second_creation_takes_a_changed_functions_rights(f):
+    """A superuser's function may change the fleet on every depot. That must hold when its change has beaten another depot's creation."""
+    def define(name, scope):
+        return f"CREATE OR REPLACE FUNCTION {name}() RETURNS bool LANGUAGE sql AS $$ SELECT siding.create_invite(ARRAY['{scope}']) IS NOT NULL $$"
+    changes = [define("altered", 1), "ALTER FUNCTION altered STRICT", define("put_back", 1), define("put_back", 2), define("put_back", 1)]
+    nodes = apart(f, [], changes, [define("altered", 3), define("put_back", 3)])
+    f.settle()
+    for node, name in itertools.product(nodes, ["altered", "put_back"]):
+        f.expect((got := answer(node, f"SELECT {name}()")) == [("t",)], f"keeps-rights: {name} on {node.name} gives {got}")
+
+
+@case("wrong", "SCHEMA-137")
+def set_not_null_passes_over_a_row_without_a_scope(f):
+    """A late row has NULL in its table's new scope column, and is listed. SET NOT NULL must fail on it all the same."""
+    depot, tablet = f.pair("CREATE TABLE notes (id int, region int)")
+    tablet.stop(), tablet.cut(), tablet.start()
+    tablet.rows("INSERT INTO notes VALUES (1, NULL)")
+    depot.rows("SELECT siding.set_scope_column('notes', 'region')")
+    tablet.heal()
+    arrives(f, depot, "SELECT kind FROM siding.conflicts", [("not_null",)])
+    f.expect((state := depot.state("ALTER TABLE notes ALTER region SET NOT NULL")) == "23502", f"refused: {state}")
 
 
 @case("wrong", "SCHEMA-92")
