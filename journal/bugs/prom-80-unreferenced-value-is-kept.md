@@ -7,7 +7,7 @@ old cell, and cannot know. It kept the file before PHOTO-22's fix too, but so di
 
 **Fix.** After each start, and then every hour, a node that is no keeper offers the attachments whose rows have left it once more. It frees one only if a keeper signs that it has seen that very write
 overwritten or deleted, and no open snapshot shows the row. Any other answer leaves the file where it is. Freeing them as soon as the row leaves would be simpler, but a reader's copy can be the last.
-No message has changed, and nor has the check.
+Its author needs a second keeper's word ([PHOTO-131](photo-131-freed-on-one-keepers-word.md)).
 
 **Tests.** `a_value_that_no_row_refers_to_is_freed_on_every_node` has the five seeds. The case `tablet_keeps_what_was_replaced_in_another_scope` has real nodes.
 

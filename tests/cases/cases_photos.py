@@ -404,10 +404,34 @@ def late_attachments_of_a_moved_row_are_delivered_unless_overwritten(f):
     f.expect([read(depot, 1), read(depot, 2)] == [digest(5), digest(4)] and not listed(depot), f"kept: the depot lists {listed(depot)}")
 
 
+@case("loss", "PHOTO-131")
+def author_frees_a_photograph_whose_overwrite_is_then_lost(f):
+    """The only depot moves two rows away and replaces their photographs. It is then restored to a time before the tablet's own."""
+    depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    take(depot, [1])
+    f.require(siding(f, "backup", "--data", depot.dir, f.dir / "backup").returncode == 0, "set-up: no backup")
+    take(tablet, [0])
+    f.sync()
+    f.require(until(lambda: delivered(tablet), 60) and read(tablet, 1) == digest(1), "set-up: the photographs were not exchanged")
+    depot.run(["UPDATE photos SET region = 2", "UPDATE photos SET jpeg = NULL"])
+    f.sync()
+    tablet.stop()
+    tablet.start()
+    f.require(until(lambda: len(files(tablet)) < 2, 60), "set-up: the tablet has not freed the one that it had only read")
+    depot.kill()
+    shutil.rmtree(depot.dir)
+    f.require(siding(f, "restore", "--data", depot.dir, f.dir / "backup").returncode == 0, "set-up: no restore")
+    depot.start()
+    # The tablet has the old half of a move whose new half is lost.
+    until(lambda: depot.state("SELECT siding.release('tablet')") is None and count(depot, "id = 0"), 60, 0.5)
+    f.expect(until(lambda: read(depot, 0) == digest(0), 30), f"kept: {read(depot, 0)}")
+
+
 @case("promise", "PROM-80")
 def tablet_keeps_what_was_replaced_in_another_scope(f):
     """A tablet with room to spare has written some photographs, and read others. Their rows leave it, and two are removed. Just those must go."""
     depot, tablet = f.pair(TABLE, SCOPE, ATTACH, flags=PROMPT)
+    f.add("second", [depot])
     take(tablet, [0, 1])
     take(depot, [2, 3])
     f.sync()

@@ -128,8 +128,22 @@ pub(super) struct Offer {
     pub is_orphan: bool,
     /// The keeper that has given a receipt, if it is a second one that is wanted.
     pub first_keeper: Option<NodeId>,
+    /// Whether it is not enough that the first keeper has seen it overwritten. That write may be on no
+    /// other disk, and if it is lost then the row needs this value again.
+    pub needs_second_witness: bool,
     pub hops_left: u8,
     pub has_passed_keeper: bool,
+}
+
+impl Offer {
+    /// Whether this finding counts only if it is not the first keeper's.
+    pub(super) fn needs_other_keeper(&self, finding: Finding) -> bool {
+        match finding {
+            Finding::Stored => true,
+            Finding::BackedUp => false,
+            Finding::Obsolete(_) => self.needs_second_witness,
+        }
+    }
 }
 
 /// What a keeper says of an [`Offer`].

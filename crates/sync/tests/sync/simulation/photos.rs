@@ -325,12 +325,20 @@ impl Simulation {
         self.fleet.pass(Duration::from_secs(8 * 24 * 3600));
         self.settle();
         let depot = self.fleet.store(0).snapshot();
+        let has_one_keeper = !(1..NODES.len()).any(|node| self.is_keeper(node));
         for node in 0..NODES.len() {
             self.fleet.store(node).collect_blobs().unwrap();
+            let own = self.fleet.store(node).snapshot();
             for (id, photo) in &self.photographer.as_ref().unwrap().photos {
                 // Nobody can tell an author that a write is obsolete if the write itself was lost.
                 let may_stay = depot.refers_to(id).unwrap() || self.troubles.losses;
-                let is_freed = may_stay || !self.fleet.has(node, *id);
+                // An overwrite that the author cannot see may be lost with the only keeper.
+                // A former keeper answers for all that it has, as an author does.
+                let is_last_resort = has_one_keeper
+                    && (node == photo.author || photo.keepers.contains(&node))
+                    && own.refers_to(id).unwrap()
+                    && !own.document(id.row).unwrap().is_here();
+                let is_freed = may_stay || is_last_resort || !self.fleet.has(node, *id);
                 assert!(is_freed, "node {node} keeps {id} of node {}", photo.author);
             }
         }
