@@ -400,6 +400,9 @@ impl<'a> Binder<'a> {
     /// Gives every column of a query a slot of its own that the query writes, so that an outer join or a grouping set
     /// can fill it with NULL.
     fn put_in_slots(&mut self, output: Output, relation: &str) -> Result<Output> {
+        let mut outputs = output.columns.iter().map(|column| &column.expr);
+        let stands_apart = lock::needs_own_plan(&output.node)
+            || outputs.any(|it| is_volatile(it, &self.subqueries));
         let mut unclaimed = output.node.writes();
         let (mut assignments, mut columns) = (Vec::new(), output.columns);
         for column in &mut columns {
@@ -410,10 +413,9 @@ impl<'a> Binder<'a> {
                 assignments.push((slot, expr));
             }
         }
-        Ok(Output {
-            node: output.node.project(assignments),
-            columns,
-        })
+        let mut node = output.node.project(assignments);
+        node.stands_apart |= stands_apart;
+        Ok(Output { node, columns })
     }
 
     fn parameter(&self, number: u32) -> Result<Expr> {

@@ -81,6 +81,9 @@ pub struct Node {
     pub estimate: Estimate,
     /// The length of the longest path down from here, which the binder limits.
     pub height: usize,
+    /// Whether this is a subquery that PostgreSQL would not merge into the query around it. Its rows
+    /// are not [rechecked](Recheck), unless they are locked themselves.
+    pub stands_apart: bool,
 }
 
 /// What the planner expects of one run of a node. Costs are roughly microseconds.
@@ -367,6 +370,7 @@ impl Node {
             inputs,
             estimate: Estimate::default(),
             height,
+            stands_apart: false,
         }
     }
 

@@ -55,7 +55,8 @@ impl Binder<'_> {
                     binder.placed(place, |binder| binder.query(query))
                 })?;
                 let name = alias_name(alias).unwrap_or_default();
-                let Output { node, columns } = self.put_in_slots(output, name)?;
+                let Output { mut node, columns } = self.put_in_slots(output, name)?;
+                node.stands_apart |= query.with.is_some();
                 (node, Item::new(name, columns), alias)
             }
             FromItem::Functions {

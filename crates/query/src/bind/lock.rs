@@ -2,10 +2,10 @@
 
 use siding_syntax::ast::{self, LockWait};
 use siding_tables::{Oid, RowLock, TableLock, Wait};
-use siding_values::{Expr, ExprKind, Result, Test, Type, bail, error};
+use siding_values::{Expr, ExprKind, Result, Test, Text, Type, bail, error};
 
 use super::{Binder, at};
-use crate::plan::{JoinKind, Lock, Node, Plan, Recheck, Step, TableSlots};
+use crate::plan::{JoinKind, Lock, Node, Plan, Recheck, Slot, Step, TableSlots, reads_any};
 
 type TablesToLock = Vec<(TableSlots, RowLock, Wait)>;
 
@@ -44,7 +44,27 @@ impl Binder<'_> {
                 }
             }
         }
+        if !tables.is_empty() {
+            self.compute_apart(&node);
+        }
         Ok(with_locks(node, tables))
+    }
+
+    /// Has the subqueries that stand apart compute what they take from a row before that row is locked, and may change.
+    fn compute_apart(&mut self, node: &Node) {
+        if !node.stands_apart {
+            return node.inputs.iter().for_each(|it| self.compute_apart(it));
+        }
+        let Step::Project(columns) = &node.step else {
+            return;
+        };
+        let own = node.writes();
+        for (slot, expr) in columns {
+            if reads_any(expr, |read| !own.contains(&read)) {
+                // The planner defers only slots that have names.
+                self.slots[*slot].name = Text::default();
+            }
+        }
     }
 
     fn tables_to_lock(
@@ -97,7 +117,8 @@ fn with_locks(mut node: Node, mut tables: TablesToLock) -> Node {
     if tables.is_empty() {
         return node;
     }
-    let recheck = recheck(&node);
+    let locked = Vec::from_iter(tables.iter().map(|(table, ..)| table.first));
+    let recheck = recheck(&node, &locked);
     node.then(Step::Lock(Lock {
         tables,
         recheck,
@@ -187,8 +208,27 @@ fn find_tables<'a>(
     }
 }
 
-/// The conditions and computations that led to a node's rows, in order.
-pub fn recheck(node: &Node) -> Vec<Recheck> {
+/// Whether a query does more than join, filter and compute, so that it [stands apart](Node::stands_apart).
+pub(super) fn needs_own_plan(query: &Node) -> bool {
+    match &query.step {
+        // That is a subquery in its FROM.
+        _ if query.stands_apart => false,
+        Step::Filter(_) | Step::Project(_) => needs_own_plan(&query.inputs[0]),
+        Step::Aggregate(_)
+        | Step::Distinct { .. }
+        | Step::Limit(_)
+        | Step::Lock(_)
+        | Step::Sort(_)
+        | Step::Window(_) => true,
+        _ => false,
+    }
+}
+
+/// The conditions and computations that led to a node's rows, in order. `locked` has the first slot of each locked table.
+pub fn recheck(node: &Node, locked: &[Slot]) -> Vec<Recheck> {
+    if node.stands_apart && !node.writes().iter().any(|slot| locked.contains(slot)) {
+        return Vec::new();
+    }
     let tests = |conditions: &[Expr]| conditions.iter().cloned().map(Recheck::Test).collect();
     let (inputs, own): (&[Node], Vec<Recheck>) = match &node.step {
         Step::Filter(conditions) => (&node.inputs, tests(conditions)),
@@ -208,7 +248,8 @@ pub fn recheck(node: &Node) -> Vec<Recheck> {
         }
         _ => (&[], Vec::new()),
     };
-    inputs.iter().flat_map(recheck).chain(own).collect()
+    let below = inputs.iter().flat_map(|input| recheck(input, locked));
+    below.chain(own).collect()
 }
 
 /// Whether the right row of a left join still matches. As in PostgreSQL, no other partner is looked for.
@@ -217,7 +258,7 @@ fn recheck_partner(right: &Node, conditions: &[Expr]) -> Recheck {
     // The right side cannot be locked, so its own conditions can only have changed if it is lateral.
     if !right.outer_reads([]).is_empty() {
         add_presence_tests(right, &mut steps);
-        steps.extend(recheck(right));
+        steps.extend(recheck(right, &[]));
     }
     steps.extend(conditions.iter().cloned().map(Recheck::Test));
     Recheck::Optional {

@@ -26,7 +26,11 @@ struct Parts {
 impl Parts {
     fn new(command: Command, input: Node, action: Action) -> Self {
         let matched = command != Command::Insert;
-        let recheck = if matched { recheck(&input) } else { Vec::new() };
+        let recheck = if matched {
+            recheck(&input, &[])
+        } else {
+            Vec::new()
+        };
         Self {
             command,
             input,
