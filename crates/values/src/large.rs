@@ -208,7 +208,7 @@ impl Value {
     pub(crate) fn equals(&self, other: &Self, context: &dyn Context) -> Result<bool> {
         match (self, other) {
             (Self::Large(large), other) | (other, Self::Large(large)) => {
-                if large.is_identical(other) {
+                if large.tag != FAILED_TAG && large.is_identical(other) {
                     return Ok(true);
                 }
                 // Values of other types can be equal and be written differently, as 1.0 and 1.00 are.

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use siding_syntax::ast::{FrameExclusion, FrameUnits};
-use siding_values::{Expr, Interval, Numeric, Result, Value, bail};
+use siding_values::{Expr, Interval, Numeric, Result, Value, bail, require_computed};
 
 use crate::execute::Run;
 use crate::execute::buffer::{Buffer, Reservation, restore};
@@ -28,7 +28,9 @@ impl Partition<'_> {
     /// The value of an expression for one row. It may be [lazy](Value::is_lazy).
     pub fn value(&self, expr: &Expr, row: usize, run: &Run, frame: &mut [Value]) -> Result<Value> {
         restore(frame, &self.window.carried, self.rows.row(row));
-        expr.eval_lazily(frame, run)
+        let value = expr.eval_lazily(frame, run)?;
+        require_computed(std::slice::from_ref(&value))?;
+        Ok(value)
     }
 
     /// The value of an expression for each row, counted in `reservation`.
