@@ -423,9 +423,11 @@ impl<'a> Binder<'a> {
         if self.parameters.extensible && (types.len()..=PARAMETER_LIMIT).contains(&number) {
             types.resize(number, Type::UNKNOWN);
         }
+        let (variables, name) = (&self.parameters.variables, format!("${number}"));
+        let has_number = variables.is_empty() || variables.iter().any(|it| it.name == name);
         match number.checked_sub(1).and_then(|index| types.get(index)) {
-            Some(ty) => Ok(Expr::parameter(number - 1, ty.clone())),
-            None => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
+            Some(ty) if has_number => Ok(Expr::parameter(number - 1, ty.clone())),
+            _ => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
         }
     }
 

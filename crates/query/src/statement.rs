@@ -29,6 +29,7 @@ pub struct Parameters {
     /// Whether the statement may use more parameters than are listed, as in a Parse message or PREPARE.
     pub extensible: bool,
     /// Names for parameters. Of two with one name, the later hides the earlier.
+    /// If there are any, `$1` can be used only if it is one of those names.
     pub variables: Vec<Variable>,
     pub on_ambiguity: OnAmbiguity,
     /// For a statement that is kept in the schema: what it depended on when it was stored. Its names mean those.

@@ -450,6 +450,7 @@ impl Frame<'_> {
             let variable =
                 match named.or(position.and_then(|position| call.arguments.get(position))) {
                     Some(ast::Expr::Column(path, _)) => super::program::find(&sql.names, path),
+                    Some(ast::Expr::Parameter(number, _)) => Some((*number as usize - 1, &[][..])),
                     _ => None,
                 };
             let Some((slot, fields)) = variable else {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use siding_query::{OutputColumn, Parameters, Variable};
 use siding_syntax::ast;
 use siding_tables::Oid;
-use siding_tables::catalog::{Function, Parameter, Routine};
+use siding_tables::catalog::{Function, Routine};
 use siding_values::{Coercion, Result, Settings, Type, Value, can_coerce, error};
 
 use super::{Wanted, is_input, row_as};
@@ -41,14 +41,18 @@ fn variables(name: &str, routine: &Routine) -> Vec<Variable> {
         .iter()
         .filter(|parameter| is_input(parameter))
         .enumerate();
-    let variable = |(index, input): (usize, &Parameter)| {
-        Some(Variable {
-            label: Some(name.to_owned()),
-            name: input.name.clone()?,
-            index,
-        })
-    };
-    inputs.filter_map(variable).collect()
+    let mut variables = Vec::new();
+    for (index, input) in inputs {
+        let number = format!("${}", index + 1);
+        for known_as in input.name.iter().chain([&number]) {
+            variables.push(Variable {
+                label: Some(name.to_owned()),
+                name: known_as.clone(),
+                index,
+            });
+        }
+    }
+    variables
 }
 
 fn used(routine: &Routine) -> Option<Vec<Oid>> {
