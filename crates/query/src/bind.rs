@@ -36,6 +36,7 @@ use siding_values::{
 };
 
 pub use collation::check_collation;
+pub use from::record_offset;
 pub use lock::watching;
 pub use naming::column_name;
 pub use relation::row_type;
@@ -90,7 +91,7 @@ pub struct Uses {
     pub reads_catalogs: bool,
     /// Whether the node held every scope, if the plan depends on that.
     pub held_everything: Option<bool>,
-    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub row_functions: Vec<(u32, Oid)>,
 }
 

@@ -209,7 +209,7 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
-    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub fn row_functions(&self) -> &[(u32, Oid)] {
         &self.bound.uses.row_functions
     }

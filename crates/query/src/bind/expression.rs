@@ -51,7 +51,20 @@ impl Binder<'_> {
     pub(super) fn columns(&mut self, expr: &ast::Expr) -> Result<Vec<Column>> {
         match expr {
             ast::Expr::Star(qualifiers, position) => self.star(qualifiers).map_err(at(*position)),
-            ast::Expr::AllFields(record) => fields_of(copyable(self.expression(record)?)?),
+            ast::Expr::AllFields(record) => {
+                let bound = copyable(self.expression(record)?)?;
+                // `(t).*` is `t.*`, unless `t` is a column.
+                if let ast::Expr::Column(names, _) = &**record
+                    && bound.ty.is(&Type::RECORD)
+                    && self.star_as_row(names).is_ok_and(|row| row == bound)
+                {
+                    return self.star(names);
+                }
+                let ty = bound.ty.clone();
+                let mut columns = fields_of(bound)?;
+                self.keep_to_stored_columns(record, &ty, &mut columns);
+                Ok(columns)
+            }
             ast::Expr::Column(names, position) => {
                 Ok(vec![self.column(names).map_err(at(*position))?])
             }

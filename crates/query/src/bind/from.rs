@@ -1,6 +1,7 @@
 //! Binding FROM: its list, its subqueries and its functions.
 
 use siding_syntax::ast::{self, FromItem};
+use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::{Column as TableColumn, row_type_oid};
 use siding_values::{Expr, ExprKind, Field, Result, Text, Type, bail};
 
@@ -175,8 +176,14 @@ impl Binder<'_> {
         ))
     }
 
-    /// Where a function gives the rows of a table, a view depends on the columns that it had, and does not see later ones.
-    fn keep_to_stored_columns(&mut self, call: &ast::Expr, ty: &Type, columns: &mut Vec<Column>) {
+    /// Where a function in FROM or `(record).*` gives the rows of a table, a view depends on the columns that it had, and
+    /// does not see later ones.
+    pub(super) fn keep_to_stored_columns(
+        &mut self,
+        record: &ast::Expr,
+        ty: &Type,
+        columns: &mut Vec<Column>,
+    ) {
         let catalog = self.catalog.clone();
         let Some(table) = ty
             .oid()
@@ -195,8 +202,7 @@ impl Binder<'_> {
             .is_some_and(|fields| fields.len() == table.columns.len())
         {
             columns.drain(seen..table.columns.len());
-            if let ast::Expr::Call(call) = call
-                && let Some(offset) = call.name.position.0
+            if let Some(offset) = record_offset(record)
                 && self.views.is_empty()
             {
                 self.uses.row_functions.push((offset, table.oid));
@@ -257,6 +263,28 @@ impl Binder<'_> {
         }
         Ok(())
     }
+}
+
+/// Where an expression's first function, column or literal is in the statement's text.
+pub fn record_offset(record: &ast::Expr) -> Option<u32> {
+    struct First(Option<u32>);
+
+    impl Visitor for First {
+        fn expression(&mut self, expr: &mut ast::Expr) {
+            match expr {
+                _ if self.0.is_some() => {}
+                ast::Expr::Call(call) => self.0 = call.name.position.0,
+                ast::Expr::Column(_, position) | ast::Expr::Literal(_, position) => {
+                    self.0 = position.0
+                }
+                _ => walk_expression(self, expr),
+            }
+        }
+    }
+
+    let mut first = First(None);
+    first.expression(&mut record.clone());
+    first.0
 }
 
 fn alias_name(alias: &Option<ast::Alias>) -> Option<&str> {

@@ -22,7 +22,9 @@ use crate::runner::Runner;
 /// against what the view [has used](Parameters::used).
 pub(crate) fn view_query(runner: &Runner, oid: Oid) -> Option<Box<Query>> {
     rewritten_query(runner, oid, |reader, depends_on, statement| {
-        Qualifier::new(reader, depends_on).statement(statement)
+        let mut qualifier = Qualifier::new(reader, depends_on);
+        qualifier.sees_later_columns = false;
+        qualifier.statement(statement)
     })
 }
 
@@ -51,7 +53,7 @@ fn qualify(reader: &Reader, depends_on: &[Oid], statement: &mut DataStatement) {
     trial.statement(&mut statement.clone());
     let mut qualifier = Qualifier::new(reader, depends_on);
     qualifier.foreseen = trial.found;
-    if qualifier.foreseen.iter().any(|it| it.has_function) {
+    if qualifier.foreseen.iter().any(|it| it.may_give_rows) {
         let parameters = Parameters {
             used: Some(depends_on.to_vec()),
             ..Parameters::default()
@@ -133,7 +135,11 @@ struct Qualifier<'a> {
     common_tables: Vec<String>,
     /// That of the SELECT being visited. `None` unless it reads only tables and views, and merges no columns.
     scope: Option<Scope>,
-    /// Whether that SELECT has a star that could not be expanded.
+    /// The tables in that SELECT's FROM, even if its `scope` is not known.
+    tables: Scope,
+    /// Whether the text is for a reader that does not know which columns the view has used.
+    sees_later_columns: bool,
+    /// Whether the SELECT has a star that could not be expanded.
     has_star: bool,
     /// Those of each query that has been visited, in the order in which they began.
     found: Vec<LooseNames>,
@@ -156,7 +162,8 @@ struct LooseNames {
     qualified: BTreeSet<(String, String)>,
     join_aliases: Vec<String>,
     has_natural_join: bool,
-    has_function: bool,
+    /// Whether it has a function in FROM or a `(record).*`, which may give the rows of a table.
+    may_give_rows: bool,
 }
 
 impl LooseNames {
@@ -190,7 +197,7 @@ impl Visitor for LooseNames {
     }
 
     fn source(&mut self, source: &mut FromItem) {
-        self.has_function |= matches!(source, FromItem::Functions { .. });
+        self.may_give_rows |= matches!(source, FromItem::Functions { .. });
         if let FromItem::Join(join) = source {
             self.join_aliases
                 .extend(join.alias.iter().map(|alias| alias.name.clone()));
@@ -204,6 +211,7 @@ impl Visitor for LooseNames {
     }
 
     fn expression(&mut self, expr: &mut Expr) {
+        self.may_give_rows |= matches!(expr, Expr::AllFields(_));
         if let Expr::Column(parts, _) = expr {
             match &parts[..] {
                 [.., qualifier, name] => {
@@ -223,6 +231,8 @@ impl<'a> Qualifier<'a> {
             depends_on,
             common_tables: Vec::new(),
             scope: None,
+            tables: Scope::new(),
+            sees_later_columns: true,
             has_star: false,
             found: Vec::new(),
             foreseen: Vec::new(),
@@ -337,7 +347,7 @@ impl<'a> Qualifier<'a> {
                 column.clone_from(own_name);
             }
         }
-        let is_wrapped = self.has_star && !later.is_empty();
+        let is_wrapped = self.sees_later_columns && self.has_star && !later.is_empty();
         if !is_any_hidden && !is_wrapped {
             return;
         }
@@ -380,12 +390,16 @@ impl<'a> Qualifier<'a> {
         let FromItem::Functions { functions, .. } = source else {
             return None;
         };
-        let Expr::Call(call) = &functions.first()?.call else {
+        let record @ Expr::Call(call) = &functions.first()?.call else {
             return None;
         };
-        let is_this = |(offset, _): &&(u32, Oid)| Some(*offset) == call.name.position.0;
-        let (_, table) = self.row_functions.iter().find(is_this)?;
-        Some((call.name.name.clone(), self.reader.relation(*table)?))
+        Some((call.name.name.clone(), self.table_of_record(record)?))
+    }
+
+    fn table_of_record(&self, record: &Expr) -> Option<Listed<'a>> {
+        let offset = siding_query::record_offset(record)?;
+        let (_, table) = self.row_functions.iter().find(|(it, _)| *it == offset)?;
+        self.reader.relation(*table)
     }
 
     /// A relation that is named in a string is stored as its OID, which means nothing in another database.
@@ -400,22 +414,22 @@ impl<'a> Qualifier<'a> {
         }
     }
 
-    fn add_to_scope(&self, source: &FromItem, scope: &mut Scope) -> Option<()> {
+    /// Adds the tables of a source, and says whether their columns are just what it has.
+    fn add_to_scope(&self, source: &FromItem, scope: &mut Scope) -> bool {
         match source {
-            FromItem::Table { name, alias }
-                if alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) =>
-            {
+            FromItem::Table { name, alias } if let Some(columns) = self.names_in(source) => {
                 let label = alias.as_ref().map_or(&name.name, |Alias { name, .. }| name);
-                scope.push((label.clone(), self.columns(&self.relation(name)?)));
-                Some(())
+                scope.push((label.clone(), columns));
+                true
             }
             FromItem::Join(join) if join.alias.is_none() => {
-                matches!(join.condition, JoinCondition::On(_) | JoinCondition::Cross)
-                    .then_some(())?;
-                self.add_to_scope(&join.left, scope)?;
-                self.add_to_scope(&join.right, scope)
+                let knows_left = self.add_to_scope(&join.left, scope);
+                let knows_right = self.add_to_scope(&join.right, scope);
+                let is_plain =
+                    matches!(join.condition, JoinCondition::On(_) | JoinCondition::Cross);
+                knows_left && knows_right && is_plain
             }
-            _ => None,
+            _ => false,
         }
     }
 
@@ -466,10 +480,24 @@ impl<'a> Qualifier<'a> {
     }
 
     fn expand(&self, target: Target) -> Vec<Target> {
-        let (Expr::Star(qualifiers, _), Some(scope)) = (&target.expr, &self.scope) else {
-            return vec![target];
+        let qualifiers = match &target.expr {
+            Expr::Star(qualifiers, _) if !qualifiers.is_empty() || self.scope.is_some() => {
+                qualifiers
+            }
+            Expr::AllFields(record) if let Some(table) = self.table_of_record(record) => {
+                let field = |field| Target {
+                    expr: Expr::Field {
+                        operand: record.clone(),
+                        field,
+                    },
+                    alias: None,
+                };
+                return self.columns(&table).into_iter().map(field).collect();
+            }
+            _ => return vec![target],
         };
-        let sources = scope
+        let sources = self
+            .tables
             .iter()
             .filter(|(label, _)| qualifiers.last().is_none_or(|wanted| wanted == label));
         let columns = sources.flat_map(|(label, columns)| {
@@ -521,19 +549,24 @@ impl Visitor for Qualifier<'_> {
 
     fn select(&mut self, select: &mut Select) {
         let mut scope = Scope::new();
-        let is_known = select
-            .from
-            .iter()
-            .all(|source| self.add_to_scope(source, &mut scope).is_some());
+        let mut is_known = true;
+        for source in &select.from {
+            is_known &= self.add_to_scope(source, &mut scope);
+        }
+        self.tables.clone_from(&scope);
         self.scope = is_known.then_some(scope);
         select.targets = std::mem::take(&mut select.targets)
             .into_iter()
             .flat_map(|target| self.expand(target))
             .collect();
-        let has_star = select
-            .targets
-            .iter()
-            .any(|target| matches!(target.expr, Expr::Star(..)));
+        let is_star = |target: &Target| match &target.expr {
+            // Only a function's whole row is left with later columns in it.
+            Expr::AllFields(record) => {
+                matches!(**record, Expr::Column(..)) && !is_known && !self.row_functions.is_empty()
+            }
+            other => matches!(other, Expr::Star(..)),
+        };
+        let has_star = select.targets.iter().any(is_star);
         visit::walk_select(&mut ExpandRows(self), select);
         let has_star = has_star || RowStars::are_in(select);
         let outer_has_star = std::mem::replace(&mut self.has_star, has_star);
