@@ -4,8 +4,11 @@
 
 **Cause.** Such a view reads the table through a subquery that gives the columns their old names, and a subquery has no primary key.
 
-**Fix.** A SELECT that groups by the key then groups by the other columns that the view uses as well (`group_by_all_columns` in `tables/src/catalog/spelling/views.rs`).
+**Fix.** Such a view gives the table's columns their old names by aliases instead, as in `crews c(crew, name)` (`give_aliases` in `tables/src/catalog/spelling/views.rs`).
+Aliases go by position, so they now follow their columns when an earlier one is dropped.
 
-**Test.** The script `ddl/rename_under_a_view_that_groups_by_key`.
+At first the view was made to group by the other columns too. That failed for a type that cannot be grouped, such as `json`.
 
-**What is left.** The view still fails if one of those columns is of a type that cannot be grouped, such as `json`. Replacing the view mends it.
+**Tests.** The scripts `ddl/rename_under_a_view_that_groups_by_key` and `ddl/rename_under_a_view_that_groups_json_by_key`.
+
+**Cost.** A view that is restored from a dump of this depends on the columns that have aliases.

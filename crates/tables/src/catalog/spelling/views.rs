@@ -1,5 +1,7 @@
 //! Rewriting a view's query so that it means what it meant, after the relations that it reads have changed.
 
+use std::collections::BTreeMap;
+
 use siding_syntax::ast::{self, FromItem, Name};
 use siding_syntax::visit::Visitor;
 
@@ -11,6 +13,9 @@ use crate::catalog::{ObjectKind, Oid, row_type_oid};
 pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on: &[Oid]) {
     let (relation, is_view) = (&change.then.qualified(), change.kind == ObjectKind::View);
     let uses_whole_rows = depends_on.contains(&row_type_oid(change.then.oid));
+    if change.has_shifted() {
+        follow_positions(query, change);
+    }
     // For each column that is still there: whether it is used, its name in the query so far, and its name now.
     let mut columns = Vec::from_iter(
         change
@@ -25,13 +30,9 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
                 .map(|(_, name, _)| name.clone()),
         )
     };
-    // The places of the primary key's columns, if the view groups by that.
-    let key = change
+    let groups_by_key = change
         .primary_key
-        .iter()
-        .filter(|(constraint, _)| depends_on.contains(constraint));
-    let place_of = |column: &Oid| change.members().position(|(oid, ..)| oid == *column);
-    let key = Vec::from_iter(key.flat_map(|(_, columns)| columns).filter_map(place_of));
+        .is_some_and(|it| depends_on.contains(&it));
     while let Some(first) = columns.iter().position(|(_, old, new)| old != new) {
         let is_free = |name: &str| columns.iter().all(|(_, other, _)| other != name);
         // Columns that have swapped names go by way of a third, which is longer than any real one.
@@ -39,15 +40,24 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
             Some(place) => (place, columns[place].2.to_owned()),
             None => (first, format!("{first:_<64}")),
         };
-        ColumnRenaming {
+        let renaming = ColumnRenaming {
             relation,
             uses_whole_rows,
             used: used(&columns),
-            key: key.iter().map(|place| &*columns[*place].1).collect(),
             old: &columns[place].1,
             new: &new,
+        };
+        // The view is bound without the columns that it does not use.
+        if renaming.used.contains(&columns[place].1) {
+            match renaming.alias_if_plain(query) {
+                Some(alias) => renaming.rename_references(query, &alias),
+                // A subquery would have no primary key.
+                None if groups_by_key => {
+                    renaming.give_aliases(query, &names_by_position(change, &columns, place))
+                }
+                None => renaming.restore_names(query),
+            }
         }
-        .apply(query);
         columns[place].1 = new;
     }
     // A `*` must go on meaning the columns that a view had, and no name may come to mean a later one.
@@ -60,12 +70,66 @@ pub(super) fn follow_columns(query: &mut ast::Query, change: &Change, depends_on
             relation,
             uses_whole_rows,
             used: used(&columns),
-            key: Vec::new(),
             old: "",
             new: "",
         }
         .restore_names(query);
     }
+}
+
+/// What the query calls each column that a table has now, up to `columns[last]`. `columns` is as in [`follow_columns`].
+fn names_by_position(
+    change: &Change,
+    columns: &[(bool, String, &str)],
+    last: usize,
+) -> Vec<String> {
+    let mut names = Vec::new();
+    for (oid, _) in &change.now.members {
+        let place = change.members().position(|(member, ..)| member == *oid);
+        names.push(match place.map(|place| &columns[place]) {
+            Some((true, name, _)) => name.clone(),
+            _ => unused_name(*oid),
+        });
+        if place == Some(last) {
+            break;
+        }
+    }
+    names
+}
+
+/// An alias that the view cannot mean, for a column that it does not use.
+fn unused_name(column: Oid) -> String {
+    format!("unused_{column}")
+}
+
+/// Keeps each alias with its column, after an earlier one has been dropped, or one has been merged in before it.
+fn follow_positions(query: &mut ast::Query, change: &Change) {
+    let (relation, shadows) = (change.then.qualified(), common_table_names(query));
+    Each(|node: Node| {
+        let Node::Source(FromItem::Table {
+            name,
+            alias: Some(alias),
+        }) = node
+        else {
+            return;
+        };
+        if !means(name, &relation, &shadows) {
+            return;
+        }
+        let oids = change.then.members.iter().map(|(oid, _)| *oid);
+        let mut given = BTreeMap::from_iter(oids.zip(std::mem::take(&mut alias.columns)));
+        given.retain(|oid, _| change.now.members.iter().any(|(it, _)| it == oid));
+        for (oid, _) in &change.now.members {
+            if given.is_empty() {
+                break;
+            }
+            let name = given.remove(oid);
+            alias
+                .columns
+                .push(name.unwrap_or_else(|| unused_name(*oid)));
+        }
+    })
+    .query(query);
 }
 
 /// After relations have moved. Where the query qualifies columns by an old name, that becomes an alias.
@@ -171,22 +235,11 @@ struct ColumnRenaming<'a> {
     uses_whole_rows: bool,
     /// The relation's columns that the view uses, by their old names.
     used: Vec<String>,
-    /// Those of its primary key, if the view groups by that and reads others.
-    key: Vec<&'a str>,
     old: &'a str,
     new: &'a str,
 }
 
 impl ColumnRenaming<'_> {
-    fn apply(&self, query: &mut ast::Query) {
-        match self.alias_if_plain(query) {
-            // The view is bound without the columns that it does not use.
-            _ if !self.used.iter().any(|name| name == self.old) => {}
-            Some(alias) => self.rename_references(query, &alias),
-            None => self.restore_names(query),
-        }
-    }
-
     /// What the relation is called in a query where it is plain to see which references are to the column: it is read
     /// once, by the outermost SELECT, and a name that has no qualifier can mean nothing else.
     fn alias_if_plain(&self, query: &mut ast::Query) -> Option<String> {
@@ -274,40 +327,25 @@ impl ColumnRenaming<'_> {
         .query(query);
     }
 
-    /// A subquery has no primary key. So where a SELECT groups by the relation's, it must list the other columns too.
-    fn group_by_all_columns(&self, select: &mut ast::Select, shadows: &[String]) {
-        let (mut sources, mut labels) = (Vec::from_iter(&select.from), Vec::new());
-        while let Some(source) = sources.pop() {
-            match source {
-                FromItem::Join(join) if join.alias.is_none() => {
-                    sources.extend([&join.left, &join.right])
-                }
-                FromItem::Table { name, alias }
-                    if means(name, self.relation, shadows)
-                        && alias.as_ref().is_none_or(|it| it.columns.is_empty()) =>
-                {
-                    labels.extend(name_in_query(source).cloned())
-                }
-                _ => {}
-            }
+    /// Gives the relation's first columns these names, as far as the query does not name them already.
+    fn give_aliases(&self, query: &mut ast::Query, names: &[String]) {
+        if self.uses_whole_rows {
+            return;
         }
-        for label in labels {
-            if self.key.is_empty()
-                || !self
-                    .key
-                    .iter()
-                    .all(|column| groups_by(select, &label, column))
+        let shadows = common_table_names(query);
+        Each(|node: Node| {
+            if let Node::Source(FromItem::Table { name, alias }) = node
+                && means(name, self.relation, &shadows)
             {
-                continue;
+                let alias = alias.get_or_insert_with(|| ast::Alias {
+                    name: name.name.clone(),
+                    columns: Vec::new(),
+                });
+                let given = alias.columns.len();
+                alias.columns.extend(names.iter().skip(given).cloned());
             }
-            for column in &self.used {
-                let path = vec![label.clone(), column.clone()];
-                let key = ast::GroupBy::Expr(ast::Expr::Column(path, ast::Position::default()));
-                if !select.group_by.contains(&key) {
-                    select.group_by.push(key);
-                }
-            }
-        }
+        })
+        .query(query);
     }
 
     /// Reads the relation through a subquery that gives the columns their old names. That is right for any query but
@@ -317,14 +355,6 @@ impl ColumnRenaming<'_> {
             return;
         }
         let shadows = common_table_names(query);
-        Each(|node: Node| {
-            if let Node::Query(query) = node
-                && let ast::QueryBody::Select(select) = &mut query.body
-            {
-                self.group_by_all_columns(select, &shadows);
-            }
-        })
-        .query(query);
         let target = |name: &String| match name == self.old {
             true => ast::Target {
                 expr: ast::Expr::column(self.new),
@@ -382,27 +412,4 @@ fn could_take_up(query: &mut ast::Query, name: &str) -> bool {
     })
     .query(query);
     is_loose || (is_qualified && has_join_alias)
-}
-
-/// Whether each of a SELECT's grouping sets has this column of the source called `label`.
-fn groups_by(select: &ast::Select, label: &str, column: &str) -> bool {
-    let is_column = |expr: &ast::Expr| match expr {
-        ast::Expr::Column(path, _) => {
-            *path == [column] || path.ends_with(&[label.to_owned(), column.to_owned()])
-        }
-        _ => false,
-    };
-    select.group_by.iter().any(|key| {
-        let ast::GroupBy::Expr(key) = key else {
-            return false;
-        };
-        // It may stand for a result, by that one's number or name.
-        let is_meant = |(number, target): &(i32, &ast::Target)| match key {
-            ast::Expr::Literal(ast::Literal::Integer(given), _) => given == number,
-            ast::Expr::Column(path, _) => *path == target.alias.as_slice(),
-            _ => false,
-        };
-        let result = (1..).zip(&select.targets).find(is_meant);
-        is_column(key) || result.is_some_and(|(_, target)| is_column(&target.expr))
-    })
 }
