@@ -1,7 +1,7 @@
 //! What lasts as long as a client's session: temporary objects and their rows, advisory locks, and `currval`.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -239,7 +239,7 @@ impl Shared {
 
     /// Keeps a committed transaction's changes to temporary objects. `catalog` is the schema that it left.
     pub fn keep_temporary<'a>(
-        &self,
+        self: &Arc<Self>,
         catalog: &Catalog,
         changes: impl Iterator<Item = (Oid, &'a Cells)>,
     ) {
@@ -260,6 +260,21 @@ impl Shared {
             .retain(|oid, _| catalog.sequence(*oid).is_some());
         let objects = state.temporary_objects.values();
         state.temporary_object_bytes = objects.map(|it| CHANGE_BYTES + definition_bytes(it)).sum();
+        if !state.temporary_objects.is_empty() {
+            let mut connections = self.database.with_temporary_objects.lock();
+            connections.insert(self.id, Arc::downgrade(self));
+        }
+    }
+
+    /// The temporary objects that the node's other connections have committed.
+    pub fn temporary_objects_of_others(&self) -> BTreeMap<Oid, Cells> {
+        let mut connections = self.database.with_temporary_objects.lock().clone();
+        connections.remove(&self.id);
+        let mut objects = BTreeMap::new();
+        for connection in connections.values().filter_map(Weak::upgrade) {
+            objects.extend(connection.state.lock().temporary_objects.clone());
+        }
+        objects
     }
 
     /// Forgets the writes of a transaction that has ended, except those in temporary tables.
@@ -302,6 +317,7 @@ impl Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         self.unlock_all_advisory();
+        self.database.with_temporary_objects.lock().remove(&self.id);
         self.database
             .resize_pending_writes(self.state.get_mut().reported_bytes, 0)
             .ok();

@@ -1,19 +1,21 @@
 //! What all connections of a node share.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use siding_members::Roster;
 use siding_store::Store;
 use siding_values::{Result, bail, error};
 
 use crate::catalog::{Catalog, Oid, identity};
 use crate::conflicts::checker::Checker;
-use crate::connection::Connection;
+use crate::connection::{Connection, Shared};
 use crate::derive::StoredSchema;
 use crate::errors::from_members;
 use crate::interpreter::Interpreter;
-use crate::locks::Locks;
+use crate::locks::{Locks, Owner};
 use crate::sample::Samples;
 use crate::sequences::Sequences;
 use crate::serializable::History;
@@ -35,6 +37,8 @@ pub struct Database {
     pending_bytes: AtomicUsize,
     pending_bytes_max: AtomicUsize,
     connections: AtomicU32,
+    /// Those that have had temporary objects, by their ids.
+    pub(crate) with_temporary_objects: Mutex<BTreeMap<Owner, Weak<Shared>>>,
     temporary_objects: AtomicU32,
 }
 
@@ -64,6 +68,7 @@ impl Database {
             pending_bytes: AtomicUsize::new(0),
             pending_bytes_max: AtomicUsize::new(usize::MAX),
             connections: AtomicU32::new(0),
+            with_temporary_objects: Mutex::default(),
             temporary_objects: AtomicU32::new(0),
             store,
         }))

@@ -189,6 +189,22 @@ impl Transaction {
         &self.connection
     }
 
+    /// [`Self::catalog`], with the temporary objects of the other connections if those could use one of `objects`.
+    pub fn catalog_with_all_users_of(&self, objects: &[Oid]) -> Arc<Catalog> {
+        let catalog = self.catalog();
+        if objects
+            .iter()
+            .all(|oid| crate::catalog::identity::is_temporary(*oid))
+        {
+            return catalog;
+        }
+        let theirs = self.connection.0.temporary_objects_of_others();
+        if theirs.is_empty() {
+            return catalog;
+        }
+        Arc::new(catalog.with(theirs.iter().map(|(oid, cells)| (*oid, cells))))
+    }
+
     fn database(&self) -> &Database {
         &self.connection.0.database
     }

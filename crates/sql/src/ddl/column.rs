@@ -473,7 +473,8 @@ impl Runner {
     }
 
     fn check_type_may_change(&self, table: &Table, position: usize, new: &Type) -> Result<()> {
-        let (catalog, column) = (self.catalog(), &table.columns[position]);
+        let column = &table.columns[position];
+        let catalog = self.transaction.catalog_with_all_users_of(&[table.oid]);
         let mut generated = table
             .columns
             .iter()

@@ -407,7 +407,10 @@ impl Runner {
 
     /// DROP, with or without CASCADE.
     pub(super) fn drop_with_dependents(&self, objects: Vec<Oid>, cascade: bool) -> Result<()> {
-        let catalog = self.catalog();
+        let catalog = match cascade {
+            true => self.catalog(),
+            false => self.transaction.catalog_with_all_users_of(&objects),
+        };
         objects
             .iter()
             .try_for_each(|&oid| check_not_required(&catalog, oid))?;
