@@ -7,6 +7,7 @@ A `regclass` column with `DEFAULT 'jobs'` stored whichever table had that name a
 
 **Fix.** A call depends on the sequences among its constant arguments, and such a default is given its cast. `DROP IDENTITY` fails with 2BP01 if anything else uses the sequence.
 
-**Test.** The case `relation_in_a_string_is_not_kept_track_of`.
+**Later.** A default of type `regtype`, `regproc`, `regprocedure` or `regnamespace`, and that of a function's parameter, was still looked up by name at each use. Now all are kept by OID,
+and what they name cannot be dropped without CASCADE.
 
-**Cost, and what is left.** It cost nothing. A default of type `regtype` or `regproc` is still looked up by name at each insert.
+**Tests.** The case `relation_in_a_string_is_not_kept_track_of`, and the script `ddl/defaults_that_name_objects`. It cost nothing.

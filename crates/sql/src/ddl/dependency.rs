@@ -326,7 +326,19 @@ impl Runner {
             let checks = domain.checks.iter().map(|it| Target::Check(oid, it.oid));
             found.parts.extend(checks);
         }
-        match catalog.definition(oid) {
+        let definition = catalog.definition(oid);
+        // A constant of `regclass` or one of its kin is kept as the OID.
+        if let Some(
+            Definition::Function(_)
+            | Definition::Schema(_)
+            | Definition::Sequence(_)
+            | Definition::Table(_)
+            | Definition::View(_),
+        ) = definition
+        {
+            found.add_users_in_expressions(self, catalog, oid, &oid.to_string());
+        }
+        match definition {
             Some(Definition::Schema(_)) => found.add_others(contents_of_schema(catalog, oid)),
             Some(Definition::Table(_) | Definition::View(_)) => {
                 found.add_users_of_type(catalog, row_type_oid(oid))
@@ -342,9 +354,6 @@ impl Runner {
                 constraint
                     .index()
                     .inspect(|&index| found.add_users_of_index(catalog, constraint.table, index));
-            }
-            Some(Definition::Sequence(_)) => {
-                found.add_users_in_expressions(self, catalog, oid, &oid.to_string())
             }
             Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
                 found.add_users_of_type(catalog, oid);

@@ -7,7 +7,7 @@ use siding_syntax::ast::{self, Literal, Name, TypeName};
 use siding_syntax::visit::{Visitor, walk_expression, walk_query, walk_source, walk_statement};
 use siding_tables::catalog::{Column, Expression, TEMPORARY_SCHEMA};
 use siding_tables::{Oid, Table};
-use siding_values::{Error, Expr, ExprKind, Field, Result, Type, Value, Volatility, bail};
+use siding_values::{Error, Expr, ExprKind, Field, Result, Type, Value, Volatility, bail, oid};
 
 use super::literals::Tree;
 use crate::extensions::is_extension_type;
@@ -211,9 +211,7 @@ pub fn is_of_type(ty: &Type, oid: Oid) -> bool {
 pub fn uses(expr: &Expr, oid: Oid) -> bool {
     expr.any(&mut |part| match &part.kind {
         ExprKind::Call { function, .. } if function.oid == oid => true,
-        ExprKind::Constant(constant) if part.ty.is(&Type::REGCLASS) => {
-            constant.0 == Value::from(oid)
-        }
+        ExprKind::Constant(constant) if part.ty.is_object_name() => constant.0 == Value::from(oid),
         _ => is_of_type(&part.ty, oid),
     })
 }
@@ -333,6 +331,25 @@ impl Runner {
         bound.assign_to(column, ty, self)
     }
 
+    /// A constant of `regclass` or one of its kin, written so that it means the same object after a rename.
+    pub(super) fn object_by_oid(&self, mut expr: &Expr) -> Option<ast::Expr> {
+        // The constant may have been converted to a domain, or to `oid`.
+        while let ExprKind::Cast { operand, .. } | ExprKind::Relabel(operand) = &expr.kind
+            && (expr.ty.as_domain().is_some() || expr.ty.is(&Type::OID))
+        {
+            expr = operand;
+        }
+        let number = Oid::try_from(expr.as_constant()?.as_int()?).ok()?;
+        let is_lasting = match expr.ty.oid() {
+            oid::REGCLASS | oid::REGNAMESPACE | oid::REGTYPE => true,
+            // A built-in function may have another OID in the next release.
+            oid::REGPROC | oid::REGPROCEDURE => self.catalog().function(number).is_some(),
+            _ => false,
+        };
+        let literal = ast::Expr::literal(Literal::String(number.to_string()));
+        is_lasting.then(|| literal.cast(type_name(&expr.ty)))
+    }
+
     /// Checks a default, and gives the SQL to keep. A bare string is read now, so `'today'` means the day of the DDL.
     pub(super) fn default_sql(
         &self,
@@ -341,7 +358,7 @@ impl Runner {
         ty: &Type,
     ) -> Result<Option<String>> {
         let Some(expr) = expr else { return Ok(None) };
-        self.bind_default(expr, column, ty)?;
+        let bound = self.bind_default(expr, column, ty)?;
         Ok(match expr {
             ast::Expr::Literal(Literal::Null, _) if ty.as_domain().is_none() => None,
             ast::Expr::Literal(Literal::String(text), _) if !ty.is_object_name() => {
@@ -354,10 +371,7 @@ impl Runner {
                         .to_string(),
                 )
             }
-            // With the cast, the relation is kept by its OID.
-            ast::Expr::Literal(Literal::String(_), _) if ty.is(&Type::REGCLASS) => {
-                self.default_sql(Some(&expr.clone().cast(type_name(ty))), column, ty)?
-            }
+            _ if let Some(by_oid) = self.object_by_oid(&bound) => Some(by_oid.to_string()),
             _ => Some(
                 self.pinned(expr, |expr| self.bind_default(expr, column, ty))
                     .to_string(),

@@ -248,10 +248,12 @@ impl Runner {
                 &data_type,
             )
         };
-        let default = written
-            .default
-            .as_ref()
-            .map(|expr| bind(expr).map(|_| self.pinned(expr, bind).to_string()));
+        let default = written.default.as_ref().map(|expr| -> Result<_> {
+            let by_oid = self.object_by_oid(&bind(expr)?);
+            Ok(by_oid
+                .unwrap_or_else(|| self.pinned(expr, bind))
+                .to_string())
+        });
         let default = default.transpose()?;
         Ok(Parameter {
             name: written.name.clone(),

@@ -6,7 +6,7 @@ use siding_tables::catalog::{
     Column, ConstraintKind, Definition, KeySource, Relation, UserType, array_type_oid, row_type_oid,
 };
 use siding_tables::{Oid, Table};
-use siding_values::{Expr, ExprKind, Type};
+use siding_values::{Expr, ExprKind};
 
 use super::declaration::{Rows, row};
 use super::pg_objects::{PLPGSQL_EXTENSION, SIDING_EXTENSION, language_oid};
@@ -80,7 +80,7 @@ impl Dependencies<'_> {
     fn on_expression(&mut self, object: Address, expr: &Expr) {
         expr.walk(&mut |part| match &part.kind {
             ExprKind::Call { function, .. } => self.add(object, function.oid, NORMAL),
-            ExprKind::Constant(constant) if part.ty.is(&Type::REGCLASS) => {
+            ExprKind::Constant(constant) if part.ty.is_object_name() => {
                 self.add(object, constant.0.as_int().unwrap_or(0) as Oid, NORMAL);
             }
             ExprKind::Constant(_) | ExprKind::Cast { .. } => {
