@@ -214,6 +214,8 @@ pub(super) fn needs_own_plan(query: &Node) -> bool {
         // That is a subquery in its FROM.
         _ if query.stands_apart => false,
         Step::Filter(_) | Step::Project(_) => needs_own_plan(&query.inputs[0]),
+        // Over nothing, it may be a function in its FROM.
+        Step::Expand(_) => !matches!(query.inputs[0].step, Step::Unit),
         Step::Aggregate(_)
         | Step::Distinct { .. }
         | Step::Limit(_)

@@ -86,3 +86,15 @@ b: COMMIT;
 > COMMIT
 a: wait;
 > id int4 | crew int4
+UPDATE jobs SET crew = 1;
+> UPDATE 1
+b: BEGIN;
+> BEGIN
+b: UPDATE jobs SET crew = 2;
+> UPDATE 1
+a& SELECT * FROM jobs j, LATERAL (SELECT name || j.crew AS label, generate_series(1, 1) FROM crews WHERE id = j.crew) c FOR UPDATE OF j;
+b: COMMIT;
+> COMMIT
+a: wait;
+> id int4 | crew int4 | label text | generate_series int4
+> 1 | 2 | north1 | 1
