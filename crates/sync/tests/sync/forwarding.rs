@@ -727,3 +727,237 @@ fn an_old_half_is_redone_although_a_losing_move_has_taken_the_row_away() {
         assert_eq!(row.scope(), Some(scope('b')), "with {other_rows} rows");
     }
 }
+
+/// Has the first depot move a row of scope a to b, and update one of c, in one transaction. The `others` had both rows before.
+fn move_and_update(fleet: &mut Fleet, others: &[usize]) -> [RowKey; 2] {
+    let [moved, updated] = ["a", "c"].map(|name| fleet.insert(FIRST, name, 1)[0]);
+    for &node in others {
+        fleet.sync(node, FIRST);
+    }
+    let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
+    let mut draft = store.draft(&snapshot);
+    for (key, name) in [(moved, 'b'), (updated, 'c')] {
+        let (seen, location) = (snapshot.document(key).unwrap(), Location::of(scope(name)));
+        let values = (key == updated).then_some((VALUE, b"moved"));
+        draft.update(key, &seen, location, values).unwrap();
+    }
+    store.commit(draft).unwrap();
+    [moved, updated]
+}
+
+/// Whether `node` shows the move of [`move_and_update`], and whether it shows the update.
+fn shown_halves(fleet: &Fleet, node: usize, [moved, updated]: [RowKey; 2]) -> [bool; 2] {
+    let row = fleet.store(node).snapshot().document(moved).unwrap();
+    [!row.is_visible(), shows(fleet, node, updated, b"moved")]
+}
+
+/// The reader holds all three scopes when the batch comes, and would redo the old half. It then loses the new half's scope.
+#[test]
+fn a_node_that_hides_the_scope_of_a_new_half_waits_for_the_old_one() {
+    let (mate, reader) = (1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "abc"]);
+    let keys = move_and_update(&mut fleet, &[mate, reader]);
+    fleet.sync(mate, FIRST);
+    fleet.connect(mate, reader);
+    fleet.settle();
+    fleet.set_scopes(reader, "ac");
+    fleet.inform(reader);
+    for _ in 0..5 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+    }
+    assert_eq!(fleet.store(reader).snapshot().hidden_scopes().len(), 1);
+    assert_eq!(shown_halves(&fleet, reader, keys), [false; 2]);
+    fleet.inform(FIRST);
+    fleet.sync(reader, FIRST);
+    assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
+}
+
+/// The mate has lost scope a and hidden it, so its copy lacks the old half. The reader has not heard of that.
+#[test]
+fn a_hidden_scope_of_the_sender_stands_for_no_old_half() {
+    let (hub, mate, reader) = (1, 2, 3);
+    for (scopes, is_gaining) in [("ac", false), ("c", true)] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "ac", scopes]);
+        let keys = move_and_update(&mut fleet, &[hub, mate, reader]);
+        fleet.sync(hub, FIRST);
+        fleet.set_scopes(mate, "c");
+        fleet.inform(mate);
+        fleet.sync(mate, hub);
+        assert_eq!(fleet.store(mate).snapshot().hidden_scopes().len(), 1);
+        assert!(shows(&fleet, mate, keys[1], b"moved"));
+
+        fleet.set_scopes(mate, "ac");
+        fleet.set_scopes(reader, "ac");
+        if is_gaining {
+            fleet.sync(reader, hub);
+            fleet.inform(reader);
+            fleet.inform(mate);
+        }
+        fleet.sync(mate, reader);
+        let [has_left, is_updated] = shown_halves(&fleet, reader, keys);
+        assert_eq!(has_left, is_updated, "with {scopes}");
+        fleet.inform(FIRST);
+        fleet.sync(reader, FIRST);
+        assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
+    }
+}
+
+/// The second depot has redone the lost old half. It then moves another row of that lane, and writes in very many scopes.
+#[test]
+fn a_wide_change_needs_no_old_half_that_was_lost() {
+    let third = 2;
+    for is_one_transaction in [true, false] {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "all", "b"]);
+        let key = fleet.insert(FIRST, "a", 1)[0];
+        fleet.sync(SECOND, FIRST);
+        scatter(&fleet, FIRST, &[(key, 'b')]);
+        let later = fleet.insert(FIRST, "b", 1)[0];
+        fleet.sync(IN_B, FIRST);
+        fleet.sync(IN_B, SECOND);
+
+        let (store, snapshot) = (fleet.store(SECOND), fleet.store(SECOND).snapshot());
+        let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(later).unwrap());
+        let in_c = Location::of(scope('c'));
+        draft.update::<&[u8]>(later, &seen, in_c, []).unwrap();
+        if !is_one_transaction {
+            store.commit(draft).unwrap();
+            draft = store.draft(&store.snapshot());
+        }
+        for name in ('\u{4e00}'..).take(130).chain(['c']) {
+            let key = RowKey::new(TABLE, store.new_row_id(TABLE, scope(name)));
+            let location = Location::of(scope(name));
+            draft.insert(key, location, [(VALUE, b"new")]).unwrap();
+        }
+        store.commit(draft).unwrap();
+        let status = fleet.sync(SECOND, third).ends[1].session.status();
+        assert!(status.in_sync, "held back, {is_one_transaction}");
+    }
+}
+
+/// The reader has hidden the new half's scope, so it cannot redo the old half in a scope that it gains.
+#[test]
+fn a_node_that_has_hidden_the_scope_of_a_new_half_gains_the_old_scope_only_with_the_old_one() {
+    let (hub, stale, reader) = (1, 2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "a", "bc"]);
+    let keys = move_and_update(&mut fleet, &[hub, stale, reader]);
+    fleet.sync(hub, FIRST);
+    fleet.set_scopes(reader, "c");
+    fleet.inform(reader);
+    fleet.sync(reader, hub);
+    assert_eq!(fleet.store(reader).snapshot().hidden_scopes().len(), 1);
+
+    fleet.set_scopes(reader, "ac");
+    for peer in [stale, FIRST] {
+        fleet.inform(peer);
+        fleet.inform(reader);
+        fleet.sync(reader, peer);
+        assert_eq!(shown_halves(&fleet, reader, keys), [true; 2]);
+    }
+    assert!(
+        fleet
+            .store(reader)
+            .snapshot()
+            .holdings()
+            .contains(scope('a'))
+    );
+}
+
+/// The first depot's transaction moves a row from a to b and updates a global one. Only its mates in b and c have heard.
+struct HalfKnownMove {
+    fleet: Fleet,
+    moved: RowKey,
+    updated: RowKey,
+}
+
+impl HalfKnownMove {
+    const IN_C: usize = 1;
+    const HIDER: usize = 4;
+
+    fn new(hiders_scopes: &str) -> Self {
+        let mut fleet = Fleet::new(Tuning::REAL, &["all", "c", "a", "b", hiders_scopes]);
+        let moved = fleet.insert(FIRST, "a", 1)[0];
+        let updated = fleet.insert(FIRST, "*", 1)[0];
+        fleet.sync(IN_A, FIRST);
+        fleet.sync(Self::HIDER, FIRST);
+        let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
+        let mut draft = store.draft(&snapshot);
+        let seen = snapshot.document(moved).unwrap();
+        draft
+            .update::<&[u8]>(moved, &seen, Location::of(scope('b')), [])
+            .unwrap();
+        let seen = snapshot.document(updated).unwrap();
+        draft
+            .update(updated, &seen, Location::GLOBAL, [(VALUE, b"moved")])
+            .unwrap();
+        store.commit(draft).unwrap();
+        fleet.sync(IN_B, FIRST);
+        fleet.sync(Self::IN_C, FIRST);
+        Self {
+            fleet,
+            moved,
+            updated,
+        }
+    }
+
+    fn hide(&self, name: char) {
+        let store = self.fleet.store(Self::HIDER);
+        store.hide_scopes(&[scope(name)].into()).unwrap();
+    }
+
+    /// The node shows no half of the transaction now, and all of it once it has met the depot.
+    fn assert_whole_on(&mut self, node: usize) {
+        let state = |fleet: &Fleet| {
+            let row = fleet.store(node).snapshot().document(self.moved).unwrap();
+            let is_in_a = row.is_visible() && row.scope() == Some(scope('a'));
+            (is_in_a, shows(fleet, node, self.updated, b"moved"))
+        };
+        assert_ne!(state(&self.fleet), (true, true), "torn");
+        self.fleet.sync(node, FIRST);
+        assert_eq!(state(&self.fleet), (false, true));
+    }
+}
+
+#[test]
+fn a_peer_that_hides_the_old_scope_has_not_seen_to_the_old_half() {
+    let mut scene = HalfKnownMove::new("ab");
+    scene.hide('a');
+    scene.fleet.sync(HalfKnownMove::HIDER, IN_B);
+    scene.fleet.sync(IN_A, HalfKnownMove::HIDER);
+    scene.assert_whole_on(IN_A);
+}
+
+#[test]
+fn a_scope_is_not_gained_without_an_old_half_from_a_peer_that_hides_it() {
+    let mut scene = HalfKnownMove::new("ab");
+    scene.hide('a');
+    scene.fleet.sync(HalfKnownMove::HIDER, IN_B);
+    let gainer = HalfKnownMove::IN_C;
+    scene.fleet.set_scopes(gainer, "ac");
+    (FIRST..=HalfKnownMove::HIDER).for_each(|node| scene.fleet.inform(node));
+    scene.fleet.sync(gainer, HalfKnownMove::HIDER);
+    scene.assert_whole_on(gainer);
+}
+
+#[test]
+fn a_node_that_hides_the_new_scope_after_a_batch_has_come_waits_for_the_old_half() {
+    let mut scene = HalfKnownMove::new("ab");
+    scene
+        .fleet
+        .connect(HalfKnownMove::HIDER, HalfKnownMove::IN_C);
+    scene.fleet.settle();
+    scene.hide('b');
+    scene.fleet.settle();
+    scene.assert_whole_on(HalfKnownMove::HIDER);
+}
+
+#[test]
+fn a_node_that_hides_the_new_scope_gains_the_old_one_only_with_the_old_half() {
+    let mut scene = HalfKnownMove::new("b");
+    scene.hide('b');
+    scene.fleet.sync(HalfKnownMove::HIDER, HalfKnownMove::IN_C);
+    scene.fleet.set_scopes(HalfKnownMove::HIDER, "a");
+    (FIRST..=HalfKnownMove::HIDER).for_each(|node| scene.fleet.inform(node));
+    scene.fleet.sync(HalfKnownMove::HIDER, IN_A);
+    scene.assert_whole_on(HalfKnownMove::HIDER);
+}
