@@ -36,6 +36,7 @@ use siding_values::{
 };
 
 pub use collation::check_collation;
+pub use from::record_offset;
 pub use lock::watching;
 pub use naming::column_name;
 pub use relation::row_type;
@@ -90,7 +91,7 @@ pub struct Uses {
     pub reads_catalogs: bool,
     /// Whether the node held every scope, if the plan depends on that.
     pub held_everything: Option<bool>,
-    /// The functions in FROM that give the rows of a table: where each is named in the statement's text, and the table.
+    /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub row_functions: Vec<(u32, Oid)>,
 }
 
@@ -400,6 +401,9 @@ impl<'a> Binder<'a> {
     /// Gives every column of a query a slot of its own that the query writes, so that an outer join or a grouping set
     /// can fill it with NULL.
     fn put_in_slots(&mut self, output: Output, relation: &str) -> Result<Output> {
+        let mut outputs = output.columns.iter().map(|column| &column.expr);
+        let stands_apart = lock::needs_own_plan(&output.node)
+            || outputs.any(|it| is_volatile(it, &self.subqueries));
         let mut unclaimed = output.node.writes();
         let (mut assignments, mut columns) = (Vec::new(), output.columns);
         for column in &mut columns {
@@ -410,10 +414,9 @@ impl<'a> Binder<'a> {
                 assignments.push((slot, expr));
             }
         }
-        Ok(Output {
-            node: output.node.project(assignments),
-            columns,
-        })
+        let mut node = output.node.project(assignments);
+        node.stands_apart |= stands_apart;
+        Ok(Output { node, columns })
     }
 
     fn parameter(&self, number: u32) -> Result<Expr> {
@@ -421,9 +424,11 @@ impl<'a> Binder<'a> {
         if self.parameters.extensible && (types.len()..=PARAMETER_LIMIT).contains(&number) {
             types.resize(number, Type::UNKNOWN);
         }
+        let (variables, name) = (&self.parameters.variables, format!("${number}"));
+        let has_number = variables.is_empty() || variables.iter().any(|it| it.name == name);
         match number.checked_sub(1).and_then(|index| types.get(index)) {
-            Some(ty) => Ok(Expr::parameter(number - 1, ty.clone())),
-            None => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
+            Some(ty) if has_number => Ok(Expr::parameter(number - 1, ty.clone())),
+            _ => bail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
         }
     }
 
