@@ -9,6 +9,7 @@ The fault run assumes that no half can be lost if that depot's clients keep to o
 
 Seed 3016 of `record.py` ended with heads of the same shape: a restored depot had forwarded the erasures of a moved row from a place that it then lost. The client's transaction was not identified there.
 [PROM-101](prom-101-lost-delete-holds-the-old-scope.md) has three more such runs, in which it was.
+In seed 5026 it was an update in region 1, of a row that a tablet had moved to region 3 a second before.
 
 **What was done.** Nothing in the node, since to go on unasked would show half a transaction. The fault run is unchanged too: to release whatever is held would hide the needless waits of PROM-4 and SYNC-52.
 

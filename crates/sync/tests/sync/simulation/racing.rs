@@ -73,3 +73,9 @@ impl Simulation {
 fn racing_moves_tear_nothing_when_their_depot_is_lost() {
     run_seeds_with(Simulation::racing, Simulation::run_racing);
 }
+
+#[test]
+#[should_panic(expected = "node 4 has the wrong scopes")] // Open bug: PROM-102
+fn a_tablet_gains_scopes_although_half_of_a_move_was_lost_with_its_depot() {
+    Simulation::racing(9700497, false).run_racing();
+}
