@@ -1,10 +1,10 @@
 # PROM-102: a tablet that gains scopes waits for a lost half that its depot does not need (open)
 
-**How it shows.** In seed 9700497 of the simulation's racing moves, a depot moved rows and was restored. A tablet of one scope had been given all. It held the other depot's batch back for good, awaiting the first position
+**How it shows.** In seed 9700497 of the simulation's racing moves, a depot moved rows and was restored. A tablet of one scope had been given all. It held the other depot's batch back, awaiting the first position
 of the lost writer in a scope that it was to gain. That depot waited for nothing, and nothing had been released. No row was lost or shown in part.
 
 **Cause.** Not found. The lead is `unmet_by_gaining` in `sync/src/apply/readiness.rs`, which makes a gained scope meet the needs of heads that are applied already. The simulation releases only what the depot itself awaits,
-where `siding.release` also covers what a tablet has told it, so a release may end the wait.
+where `siding.release` also covers what a tablet has told it, and with that wider release the seed passes. So an operator can end the wait.
 
 **No fix has been tried.** It was found too late.
 
