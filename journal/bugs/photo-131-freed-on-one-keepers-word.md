@@ -12,3 +12,6 @@ overwrite or the photograph.
 The simulation's check that overwritten values are freed had asked for this very loss in a fleet with one keeper. It now excuses such a file there, on a node that answers for it and whose row has left it.
 
 **Cost.** An offer has one more flag. In a fleet with one depot an author keeps such a file until it needs the room, and the depot holds its offer while they are connected.
+
+**Second reading.** The simulation's new excuse (ebb20cd8) is only for a file that is kept, in a fleet with one keeper, on its author or a former keeper whose own row still refers to it and has left its scopes. It is looser than the check was,
+which excused such a file only while the depot referred to it too. But to free it there is this loss. With two keepers the check is unchanged.

@@ -9,3 +9,5 @@ The new file was in `salvaged-1/blobs`, and the old one was not. The checker all
 A folder that is put back from a copy has the old file, and gets no such excuse.
 
 **Test.** `siding-lab check-record` finds this violation in that run's record before the change, and not after it.
+
+**Second reading.** The new excuse (7dd683a6) needs all of these: no depot had the attachment, its own author replaced or deleted it, and a cut of that author's log took that very change. The loss must still be listed. It is no wider than the promise.
