@@ -15,6 +15,8 @@ its insert there only if the inserting transaction may have written something el
 neighbour in its lane has been overwritten, since it then cannot be told whether its transaction wrote more.
 An update may have overwritten one that has left no trace, and whose transaction wrote other parked rows. To treat updates as inserts are treated would show such an update without that transaction. An exact fix needs a trace that outlasts overwriting:
 a cell of the store's own in each parked row that a transaction writes together with others, with their number. It was designed and not built, for lack of time.
+A way without a new cell was considered: to trust an update if its lane has no gap between the insert and it, since an overwritten update leaves one. That would pass the open case, but it is not exact.
+The overwritten update may be another depot's, whose gap is in a lane that the row no longer names. Half of its transaction would then be shown, which is worse than waiting for a release.
 The open case is `restored_depot_waits_for_an_update_in_the_depots_scope`.
 
 **Cost.** A commit's head can name other writers' places, within the same bound as a merge's. No format changed.

@@ -22,4 +22,22 @@ On disks of 1.3 and 1.6 times the folder a restart did not help either. `compact
 One step by levels can take a third of so small a database, and after one failure RocksDB wants twice that free. We tried refusing large commits while a compaction was due and less than a third
 of the database was free. Two or three times as many updates went through, and then the disk stuck in the same way, so that was taken out.
 
+**A second attempt.** In that case 29 MB lie on a disk of 41 MB. Given more room, the same updates settle at 33 to 37 MB. RocksDB's log shows three ways to stick:
+
+1. Just after the start, a step of 3 to 6 MB finds the disk full, although 11 MB were free. The files that the steps before it replaced seem still to be held, probably by the running statement.
+   Compaction then pauses, and commits take its room.
+2. The disk fills while no compaction is due, since overwritten values stay until the level above them is full.
+3. A commit's file spans the rows and the index. One of 580 kB reached the last level but one, and its step took in 68 files of the last. No setting that we tried bounds that.
+
+| What was tried | Runs that passed |
+| --- | --- |
+| Files of a quarter of the size | 0 of 1 |
+| Large commits wait for compaction, with either size | 0 of 2 |
+| Smaller files, and large commits get 53100 while compaction is behind | 0 of 3. Way 2, in the log that we read |
+| That, with levels that grow by 30 and not by 10, once less than a third of the database is free | 1 of 4 |
+| The same, once less than half is free | 2 of 7. Way 3, among others |
+
+None was kept. The last two refuse commits that work today, and still stick, with 4 to 6 MB free that commits could have used. A fix has to bound every step, so that its room can be reserved.
+That means cutting each commit's files at the bounds of the last level, or choosing the steps ourselves with `CompactFiles`, which the Rust binding lacks. Neither has been tried.
+
 The small files made [STORE-51](store-51-a-large-first-commit-made-thousands-of-files.md) worse.
