@@ -18,3 +18,6 @@ The restored form reads only texts in ISO style, and fails on others. It knows o
 
 **What is left.** Other casts between text and a type whose text depends on the session still fail with 42P17: an interval, an array, or text that is read as a time of day or with a zone. Each would need a formula of its own, and none has been written.
 `cast_back_of_an_interval_to_text_does_not_restore` is expected to fail.
+
+One general form was built: an immutable function that casts under the default settings. It restored intervals, arrays, ranges and times into Siding, but not arrays of enums, whose text changes with a rename.
+It was not kept. It would be a new public function, and such a dump would not restore into PostgreSQL.
