@@ -48,7 +48,8 @@ impl Document {
         let mut fragment_start = 0;
         for (number, cell) in self.all_cells().enumerate() {
             let stamp = (cell.scope, cell.place, cell.version);
-            if stamps.last().is_some_and(|last| last.0 != cell.scope) {
+            let is_first_unproven = number == self.cells().len();
+            if is_first_unproven || stamps.last().is_some_and(|last| last.0 != cell.scope) {
                 fragment_start = stamps.len();
             }
             let known = stamps[fragment_start..].iter().position(|it| *it == stamp);

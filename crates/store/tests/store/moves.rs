@@ -703,3 +703,17 @@ fn a_live_set_from_a_node_that_has_lost_a_moved_row_does_not_take_it_away() {
     tablet.store.publish(publication).unwrap();
     assert_eq!(tablet.rows(), depot.rows());
 }
+
+#[test]
+fn an_unproven_cell_stays_so_beside_a_proven_one_of_its_write() {
+    // Two stamps that differ only in the flag for "unproven", and a cell with each. See `crdt/record.rs`.
+    let stamp = |flags: u8| [&[flags][..], &[1; 25]].concat();
+    let cells = [40, 0, 1, b'a', 41, 1 << 2, 1, b'b'];
+    let bytes = [&[2, 52][..], &stamp(4), &stamp(8), &cells].concat();
+    let document = Document::decode(&bytes).unwrap();
+    assert_eq!(document.cells().len(), 1);
+
+    let mut stored = Vec::new();
+    document.encode(&mut stored);
+    assert_eq!(stored, bytes);
+}
