@@ -17,3 +17,5 @@ quicker index met no error and no wrong sum. The test now adds 400 costly rows t
 **`drop_destroys_what_a_function_or_a_using_missed`** once broke down in its set-up. The tablet's update ran just as the depot's change of a column's type arrived, and got the documented `40001`. `listed_after` now lets the first statement arrive before that update. No check has changed.
 
 **Second reading.** The added sync (af501349) keeps the update between the copy and the drop, which is what the case is about. It still fails on 737ac3f, with nothing listed.
+
+**The simulation** ran out of file descriptors once it had 14 kinds, since each ran 16 fleets at once in one process. At most 48 now run together. No seed, workload or check has changed.
