@@ -41,18 +41,19 @@ fn variables(name: &str, routine: &Routine) -> Vec<Variable> {
         .iter()
         .filter(|parameter| is_input(parameter))
         .enumerate();
-    let mut variables = Vec::new();
+    let variable = |known_as: String, index: usize| Variable {
+        label: Some(name.to_owned()),
+        name: known_as,
+        index,
+    };
+    let (mut numbers, mut names) = (Vec::new(), Vec::new());
     for (index, input) in inputs {
         let number = format!("${}", index + 1);
-        for known_as in input.name.iter().chain([&number]) {
-            variables.push(Variable {
-                label: Some(name.to_owned()),
-                name: known_as.clone(),
-                index,
-            });
-        }
+        numbers.push(variable(number, index));
+        names.extend(input.name.clone().map(|it| variable(it, index)));
     }
-    variables
+    // A parameter that is called "$2" hides the second one's number.
+    [numbers, names].concat()
 }
 
 fn used(routine: &Routine) -> Option<Vec<Oid>> {

@@ -14,3 +14,8 @@ CREATE FUNCTION added(int, b int) RETURNS int LANGUAGE sql AS 'SELECT $1 + $2 + 
 SELECT increased(1), added(1, 2);
 > increased int4 | added int4
 > 3 | 5
+CREATE FUNCTION digits("$2" int, b int) RETURNS int LANGUAGE sql AS 'SELECT "$2" * 10 + $2';
+> CREATE FUNCTION
+SELECT digits(1, 2);
+> digits int4
+> 12
