@@ -134,6 +134,18 @@ def for_update_keeps_the_old_partner_from_a_lateral_union(f):
     f.expect(found in ("2|NULL|NULL", "2|2|south"), f"row: {found} does not meet c.id = j.crew")
 
 
+@expected_failure
+@case("wrong", "SQL-162")
+def for_update_of_a_sorted_view_keeps_its_old_partner(f):
+    """PostgreSQL locks the rows of a view with ORDER BY before it joins them, so a row that has changed meanwhile finds its new partner."""
+    node = f.add("node")
+    node.run(["CREATE TABLE crews (id int PRIMARY KEY, name text)", "INSERT INTO crews VALUES (1, 'north'), (2, 'south')",
+              "CREATE TABLE jobs (id int PRIMARY KEY, crew int)", "INSERT INTO jobs VALUES (1, 1)", "CREATE VIEW sorted AS SELECT * FROM jobs ORDER BY id"])
+    query = "SELECT coalesce((SELECT c.name FROM sorted j JOIN crews c ON c.id = j.crew FOR UPDATE OF j), 'nobody')"
+    found = after_waiting(f, node, "UPDATE jobs SET crew = 2", query)
+    f.expect(found == "south", f"row: the job is given to {found}")
+
+
 STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",
             "CREATE FUNCTION status_id(text) RETURNS int STABLE LANGUAGE sql AS 'SELECT id FROM statuses WHERE name = $1'"]
 FILL = "INSERT INTO statuses VALUES (1, 'open'), (2, 'closed')"
