@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use siding_syntax::parse_expression;
 use siding_tables::catalog::{
-    Column, ConstraintKind, Definition, Expression, KeySource, Relation, UserType, row_type_oid,
+    Column, ConstraintKind, Definition, Expression, KeySource, Relation, UserType, array_type_oid,
+    row_type_oid,
 };
 use siding_tables::{Catalog, Oid, Table};
 use siding_values::{Error, Result, bail, error};
@@ -299,6 +300,26 @@ impl Dependents {
     }
 }
 
+/// The OIDs that mean an object, or something that goes with it.
+fn oids_in_constants(definition: Option<&Definition>, oid: Oid) -> Vec<Oid> {
+    match definition {
+        Some(
+            Definition::Function(_)
+            | Definition::Index(_)
+            | Definition::Schema(_)
+            | Definition::Sequence(_),
+        ) => vec![oid],
+        Some(Definition::Constraint(constraint)) => Vec::from_iter(constraint.index()),
+        Some(Definition::Table(_) | Definition::View(_)) => {
+            vec![oid, row_type_oid(oid), array_type_oid(row_type_oid(oid))]
+        }
+        Some(Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_)) => {
+            vec![array_type_oid(oid)]
+        }
+        _ => Vec::new(),
+    }
+}
+
 impl Runner {
     fn dependents(&self, catalog: &Catalog, target: Target) -> Dependents {
         let mut found = Dependents::default();
@@ -328,15 +349,8 @@ impl Runner {
         }
         let definition = catalog.definition(oid);
         // A constant of `regclass` or one of its kin is kept as the OID.
-        if let Some(
-            Definition::Function(_)
-            | Definition::Schema(_)
-            | Definition::Sequence(_)
-            | Definition::Table(_)
-            | Definition::View(_),
-        ) = definition
-        {
-            found.add_users_in_expressions(self, catalog, oid, &oid.to_string());
+        for named in oids_in_constants(definition.as_ref(), oid) {
+            found.add_users_in_expressions(self, catalog, named, &named.to_string());
         }
         match definition {
             Some(Definition::Schema(_)) => found.add_others(contents_of_schema(catalog, oid)),

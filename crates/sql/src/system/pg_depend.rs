@@ -272,6 +272,13 @@ impl Dependencies<'_> {
             {
                 self.add((class::PROC, function.oid, 0), needed, NORMAL);
             }
+            for parameter in &function.routine.parameters {
+                if let Some(sql) = &parameter.default
+                    && let Some(default) = self.reader.bind_default(sql, &parameter.data_type)
+                {
+                    self.on_expression((class::PROC, function.oid, 0), &default);
+                }
+            }
         }
         for trigger in self.reader.triggers() {
             self.add((class::TRIGGER, trigger.oid, 0), trigger.table, AUTOMATIC);
