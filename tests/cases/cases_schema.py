@@ -2133,6 +2133,15 @@ def emptied_copy_hides_what_a_migration_missed(f):
     expect_listed_unless_copied(f, missed, [(first, staging, "DROP TABLE {0}")])
 
 
+@case("loss", "SCHEMA-160")
+def copy_that_goes_with_the_drop_hides_what_a_migration_missed(f):
+    """The same, where the dropping transaction empties the staging table, or one statement drops both."""
+    first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
+    ends = ["TRUNCATE staged_{0}; DROP TABLE {0}", "DELETE FROM staged_{0}; DROP TABLE {0}", "DROP TABLE staged_{0}, {0}", "DROP TABLE {0}, staged_{0}"]
+    kept = (first, staging, "DELETE FROM staged_{0} WHERE id = 9; DROP TABLE {0}")
+    expect_listed_unless_copied(f, [(first, staging, end) for end in ends], [kept])
+
+
 @case("loss", "SCHEMA-136")
 def top_up_hides_what_the_first_copy_missed(f):
     """A migration's second pass writes every row of the copy, but leaves the values that are there. Only one that copies them again makes up for the first."""

@@ -137,7 +137,7 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        let copy = self.copies_before_drop(column.oid, table.oid)?;
+        let copy = self.copies_before_drop(column.oid, table.oid, &[])?;
         self.sweep_at_commit(
             table,
             &self.latest(),

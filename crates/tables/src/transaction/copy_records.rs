@@ -50,7 +50,7 @@ pub(super) struct CopyRecord {
     /// The node that made it, unless this one did.
     #[serde(skip)]
     pub other_depot: Option<NodeId>,
-    /// Whether its target has no rows by the time of a DROP, like a staging table that has done its work.
+    /// Whether its target has no rows after a DROP, like a staging table that has done its work.
     #[serde(skip)]
     pub is_emptied: bool,
 }

@@ -349,11 +349,20 @@ impl Transaction {
     /// Drops an object. A table takes its rows and parts with it, and a constraint its index. The caller first drops
     /// whatever else depends on it.
     pub fn drop_object(&self, oid: Oid) -> Result<()> {
-        self.drop_with_functions(oid, &[])
+        self.drop_among(oid, &[])
+    }
+
+    /// The same for one of the objects that a statement drops. A copy in another of them is no successor.
+    pub fn drop_among(&self, oid: Oid, all: &[Oid]) -> Result<()> {
+        self.drop_definition(oid, all, &[])
     }
 
     /// The same for an extension, which brings the built-in functions that have these names.
     pub fn drop_with_functions(&self, oid: Oid, functions: &[&str]) -> Result<()> {
+        self.drop_definition(oid, &[], functions)
+    }
+
+    fn drop_definition(&self, oid: Oid, among: &[Oid], functions: &[&str]) -> Result<()> {
         let Some(definition) = self.catalog().definition(oid) else {
             return Ok(());
         };
@@ -367,7 +376,7 @@ impl Transaction {
                 if let Some(table) = catalog.table(oid) {
                     self.require_all_rows(table)?;
                 }
-                self.remove_rows(oid, self.copies_before_drop(oid, oid)?)?;
+                self.remove_rows(oid, self.copies_before_drop(oid, oid, among)?)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
