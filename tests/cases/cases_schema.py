@@ -2273,6 +2273,17 @@ def lock_by_key_hides_what_an_export_missed(f):
     expect_listed_unless_seen(f, unseen, seen)
 
 
+@case("loss", "SCHEMA-161")
+def lock_with_a_condition_hides_what_an_export_missed(f):
+    """The same where the lock chooses its rows by the column that has changed, but does not show it."""
+    export, old = "BEGIN; TABLE {0}", "FROM {0} WHERE mm > 0 FOR UPDATE"
+    unseen = [(export, f"SELECT id {old}; DELETE FROM {{0}}"), (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old} SKIP LOCKED)"),
+              (export, f"WITH old AS (SELECT * {old}) DELETE FROM {{0}} WHERE id IN (SELECT id FROM old)")]
+    seen = [(export, f"SELECT id, mm {old}; DELETE FROM {{0}}"), (export, f"WITH old AS (SELECT * {old}) TABLE old; DELETE FROM {{0}}"),
+            (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old}) RETURNING *"), ("BEGIN; SELECT count(*) FROM {0}", f"SELECT id {old}; DELETE FROM {{0}}")]
+    expect_listed_unless_seen(f, unseen, seen)
+
+
 @case("loss", "SCHEMA-131")
 def returning_hides_what_a_copy_missed_of_other_rows(f):
     """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""
@@ -2280,6 +2291,14 @@ def returning_hides_what_a_copy_missed_of_other_rows(f):
     deletes = ["BEGIN; DELETE FROM {0} WHERE id = 9 RETURNING *; DELETE FROM {0}", "BEGIN; DELETE FROM {0} WHERE mm > 0 RETURNING note"]
     seen = [(export, "DELETE FROM {0} RETURNING mm"), (copy, "DELETE FROM {0} RETURNING *")]
     expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
+
+
+@expected_failure
+@case("loss", "SCHEMA-162")
+def returning_that_keeps_nothing_hides_what_an_export_missed(f):
+    """RETURNING names the columns, but the client gets only a count or a test of them."""
+    deletes = ["WITH gone AS (DELETE FROM {0} RETURNING *) SELECT count(*) FROM gone", "DELETE FROM {0} RETURNING mm IS NULL, note"]
+    expect_listed_unless_seen(f, [("BEGIN; TABLE {0}", delete) for delete in deletes], [])
 
 
 @case("loss", "SCHEMA-132")

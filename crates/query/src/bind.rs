@@ -300,13 +300,15 @@ impl<'a> Binder<'a> {
             slots,
             hoisted: Vec::new(),
         };
-        Ok(Bound {
+        let mut bound = Bound {
             plan,
             columns,
             parameter_types,
             catalog: self.catalog,
             uses: self.uses,
-        })
+        };
+        lock::note_shown_columns(&mut bound);
+        Ok(bound)
     }
 
     fn count_copies(&self, count: usize) -> Result<()> {

@@ -323,7 +323,7 @@ pub struct Lock {
     pub supplied: Vec<Slot>,
     /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
     pub only_watches: bool,
-    /// If so, the columns whose values are in that query's result.
+    /// The columns whose values are in the statement's result.
     pub shown: Vec<siding_tables::Oid>,
 }
 

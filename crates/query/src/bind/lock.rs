@@ -4,7 +4,8 @@ use siding_syntax::ast::{self, LockWait};
 use siding_tables::{Oid, RowLock, TableLock, Wait};
 use siding_values::{Expr, ExprKind, Result, Test, Text, Type, bail, error};
 
-use super::{Binder, at};
+use super::{Binder, Bound, at};
+use crate::copying::origins_of_result;
 use crate::plan::{JoinKind, Lock, Node, Plan, Recheck, Slot, Step, TableSlots, reads_any};
 
 type TablesToLock = Vec<(TableSlots, RowLock, Wait)>;
@@ -126,6 +127,33 @@ fn with_locks(mut node: Node, mut tables: TablesToLock) -> Node {
         only_watches: false,
         shown: Vec::new(),
     }))
+}
+
+/// Tells each of a statement's locks what is [shown](Lock::shown).
+pub(super) fn note_shown_columns(bound: &mut Bound) {
+    let mut has_locks = false;
+    bound
+        .plan
+        .walk(&mut |node| has_locks |= matches!(node.step, Step::Lock(_)));
+    if !has_locks {
+        return;
+    }
+    let origins = origins_of_result(bound);
+    let plan = &mut bound.plan;
+    let mut nodes = vec![&mut plan.root];
+    nodes.extend(plan.subqueries.iter_mut().flatten().map(|it| &mut it.node));
+    nodes.extend(
+        plan.common_tables
+            .iter_mut()
+            .flatten()
+            .map(|it| &mut it.node),
+    );
+    while let Some(node) = nodes.pop() {
+        if let Step::Lock(lock) = &mut node.step {
+            lock.shown = origins.iter().map(|(column, _)| *column).collect();
+        }
+        nodes.extend(&mut node.inputs);
+    }
 }
 
 /// A plain query's `plan` that also tells the transaction which rows of some tables it returns. `None` if it returns none.

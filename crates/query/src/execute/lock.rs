@@ -38,8 +38,8 @@ impl<'p> LockRows<'p> {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else {
                 continue;
             };
+            let transaction = run.session().transaction();
             if self.lock.only_watches {
-                let transaction = run.session().transaction();
                 transaction.see_in(
                     &run.shared.snapshot,
                     &slots.table,
@@ -49,22 +49,16 @@ impl<'p> LockRows<'p> {
                 )?;
                 continue;
             }
-            match run.session().transaction().lock_row(
-                &run.shared.snapshot,
-                &slots.table,
-                id,
-                *mode,
-                *wait,
-            )? {
+            match transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)? {
                 Locked::Same(mut row) => {
-                    run.session().transaction().keep_as_seen(&row, read)?;
+                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
                     for position in supplied_positions(self.lock, slots) {
                         let value = std::mem::take(&mut row.values[position]);
                         self.overwritten.set(frame, slots.first + position, value);
                     }
                 }
                 Locked::Changed(row) => {
-                    run.session().transaction().keep_as_seen(&row, read)?;
+                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
                     self.overwritten.set_row(frame, slots.first, row.values);
                     has_changed = true;
                 }
