@@ -2133,6 +2133,15 @@ def emptied_copy_hides_what_a_migration_missed(f):
     expect_listed_unless_copied(f, missed, [(first, staging, "DROP TABLE {0}")])
 
 
+@case("loss", "SCHEMA-160")
+def copy_that_goes_with_the_drop_hides_what_a_migration_missed(f):
+    """The same, where the dropping transaction empties the staging table, or one statement drops both."""
+    first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
+    ends = ["TRUNCATE staged_{0}; DROP TABLE {0}", "DELETE FROM staged_{0}; DROP TABLE {0}", "DROP TABLE staged_{0}, {0}", "DROP TABLE {0}, staged_{0}"]
+    kept = (first, staging, "DELETE FROM staged_{0} WHERE id = 9; DROP TABLE {0}")
+    expect_listed_unless_copied(f, [(first, staging, end) for end in ends], [kept])
+
+
 @case("loss", "SCHEMA-136")
 def top_up_hides_what_the_first_copy_missed(f):
     """A migration's second pass writes every row of the copy, but leaves the values that are there. Only one that copies them again makes up for the first."""
@@ -2264,6 +2273,17 @@ def lock_by_key_hides_what_an_export_missed(f):
     expect_listed_unless_seen(f, unseen, seen)
 
 
+@case("loss", "SCHEMA-161")
+def lock_with_a_condition_hides_what_an_export_missed(f):
+    """The same where the lock chooses its rows by the column that has changed, but does not show it."""
+    export, old = "BEGIN; TABLE {0}", "FROM {0} WHERE mm > 0 FOR UPDATE"
+    unseen = [(export, f"SELECT id {old}; DELETE FROM {{0}}"), (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old} SKIP LOCKED)"),
+              (export, f"WITH old AS (SELECT * {old}) DELETE FROM {{0}} WHERE id IN (SELECT id FROM old)")]
+    seen = [(export, f"SELECT id, mm {old}; DELETE FROM {{0}}"), (export, f"WITH old AS (SELECT * {old}) TABLE old; DELETE FROM {{0}}"),
+            (export, f"DELETE FROM {{0}} WHERE id IN (SELECT id {old}) RETURNING *"), ("BEGIN; SELECT count(*) FROM {0}", f"SELECT id {old}; DELETE FROM {{0}}")]
+    expect_listed_unless_seen(f, unseen, seen)
+
+
 @case("loss", "SCHEMA-131")
 def returning_hides_what_a_copy_missed_of_other_rows(f):
     """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""
@@ -2271,6 +2291,14 @@ def returning_hides_what_a_copy_missed_of_other_rows(f):
     deletes = ["BEGIN; DELETE FROM {0} WHERE id = 9 RETURNING *; DELETE FROM {0}", "BEGIN; DELETE FROM {0} WHERE mm > 0 RETURNING note"]
     seen = [(export, "DELETE FROM {0} RETURNING mm"), (copy, "DELETE FROM {0} RETURNING *")]
     expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
+
+
+@expected_failure
+@case("loss", "SCHEMA-162")
+def returning_that_keeps_nothing_hides_what_an_export_missed(f):
+    """RETURNING names the columns, but the client gets only a count or a test of them."""
+    deletes = ["WITH gone AS (DELETE FROM {0} RETURNING *) SELECT count(*) FROM gone", "DELETE FROM {0} RETURNING mm IS NULL, note"]
+    expect_listed_unless_seen(f, [("BEGIN; TABLE {0}", delete) for delete in deletes], [])
 
 
 @case("loss", "SCHEMA-132")
