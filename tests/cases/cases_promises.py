@@ -995,3 +995,29 @@ def rebuild_lists_a_value_that_an_earlier_migration_had_read(f):
     f.sync()
     depot.run(["BEGIN", "SELECT max(edition) FROM limits", "CREATE TABLE rebuilt AS SELECT id, speed, 2 AS edition FROM limits", "DROP TABLE limits", "COMMIT"])
     f.expect(not listed(depot), f"not-listed: {listed(depot)}")
+
+
+@case("loss", "SCHEMA-170")
+def undone_delete_has_seen_nothing(f):
+    """A delete archives a peer's late update, and is undone. Another delete then archives nothing, so the update must be listed."""
+    delete, quietly = "DELETE FROM {0}", "SET LOCAL archive.is_on = false; DELETE FROM {0}; SET LOCAL archive.is_on = true"
+    unseen = [f"SAVEPOINT s; {delete}; ROLLBACK TO s; {quietly}",
+              f"DO $$ BEGIN {delete}; RAISE 'undone'; EXCEPTION WHEN OTHERS THEN NULL; END $$; {quietly}",
+              f"SAVEPOINT s; SAVEPOINT t; {delete}; RELEASE t; SELECT id FROM {{0}} FOR UPDATE; ROLLBACK TO s; {quietly}",
+              f"SAVEPOINT s; WITH gone AS ({delete} RETURNING *) INSERT INTO removed SELECT note FROM gone; ROLLBACK TO s; {quietly}"]
+    seen = [f"SAVEPOINT s; {delete}; ROLLBACK TO s; {delete}", f"{delete}; SAVEPOINT s; ROLLBACK TO s"]
+    steps = {f"{kind}{n}": sql for kind in ("queried", "locked") for n, sql in enumerate(unseen + seen)}
+    depot, tablet = f.pair("CREATE TABLE removed (note text)", """CREATE FUNCTION store() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN IF current_setting('archive.is_on')::bool THEN INSERT INTO removed VALUES (OLD.note); END IF; RETURN NULL; END $$""", *[
+        f"CREATE TABLE {table} (id int PRIMARY KEY, note text); INSERT INTO {table} VALUES (1, 'sound');"
+        f"CREATE TRIGGER store AFTER DELETE ON {table} FOR EACH ROW EXECUTE FUNCTION store()" for table in steps])
+    with connect(depot.port) as conn:
+        queries = [f"SELECT * FROM {table} {'FOR UPDATE' if 'locked' in table else ''};" for table in steps]
+        conn.execute("BEGIN; SET LOCAL archive.is_on = true;" + "".join(queries) + "INSERT INTO removed VALUES ('copied')")
+        tablet.run([f"UPDATE {table} SET note = 'cracked'" for table in steps])
+        f.sync()
+        for table, sql in steps.items():
+            conn.execute(sql.format(table))
+        conn.execute("COMMIT")
+    found = {table for table, in depot.rows("SELECT table_name::text FROM siding.conflicts")}
+    f.expect(found == {table for table, sql in steps.items() if sql in unseen}, f"listed-unless-seen: {sorted(found)}")

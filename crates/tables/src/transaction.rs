@@ -139,6 +139,7 @@ struct State {
 pub struct Savepoint {
     tick: Tick,
     locks: usize,
+    sight: usize,
     timing: Timing,
     attempt: Option<siding_store::Attempt>,
 }
@@ -323,6 +324,7 @@ impl Transaction {
         Savepoint {
             tick: self.connection.0.state.lock().tick,
             locks: state.locks.len(),
+            sight: state.sight.mark(),
             timing: state.timing.clone(),
             attempt: state.attempt,
         }
@@ -353,6 +355,7 @@ impl Transaction {
         state.sweeps.retain(|(at, _)| *at < tick);
         state.dismissed.retain(|(at, _)| *at < tick);
         state.restarts.retain(|(at, ..)| *at < tick);
+        state.sight.roll_back_to(savepoint.sight);
         state.timing = savepoint.timing.clone();
         drop(state);
         self.forget_parents();
