@@ -2916,3 +2916,17 @@ def snapshot_cannot_insert_into_a_table_that_was_rewritten(f):
         node.run(["ALTER TABLE visits ADD token uuid DEFAULT gen_random_uuid()"])
         got = [ask(conn, sql) for sql in ("INSERT INTO visits VALUES (2, 5)", "COMMIT")]
     f.expect(got[-1] == "COMMIT", f"as-postgresql: {got}")
+
+
+@case("wrong", "SCHEMA-171")
+def one_statement_uses_a_table_that_made_way_and_a_new_column(f):
+    """After a snapshot, a table is renamed and a copy takes its name. Either name must give the snapshot's rows beside a new column."""
+    node = f.add("alone")
+    node.run([*VISITS, "INSERT INTO visits VALUES (1, 10)", "INSERT INTO notes VALUES ('a')", "CREATE TABLE limits AS SELECT 60 AS speed"])
+    with connect(node.port) as conn:
+        conn.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        node.run(["BEGIN; CREATE TABLE rebuilt AS SELECT speed + 1 AS speed FROM limits; ALTER TABLE limits RENAME TO former; ALTER TABLE rebuilt RENAME TO limits; COMMIT",
+                  "ALTER TABLE notes ADD pages int DEFAULT 3", "ALTER TABLE visits ALTER seen TYPE int USING seen * 2"])
+        for tables in "limits, notes", "former, notes, visits", "limits, notes, visits":
+            got = ask(conn, f"SELECT speed, pages FROM {tables}")
+            f.require(got == [("60", "3")], f"one-snapshot: {tables} gave {got}")

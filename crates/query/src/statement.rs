@@ -122,12 +122,15 @@ impl Prepared {
             }
             (Ok(older), None) => Ok(older),
             (Err(error), None) => {
-                transaction.take_mixed_schema();
-                let mixed = bind().ok().filter(|plan| plan.can_read_snapshot(host));
-                mixed.filter(|plan| !plan.writes()).ok_or_else(|| {
-                    transaction.take_snapshots_schema();
-                    error
-                })
+                for keeps_old_names in [true, false] {
+                    transaction.take_mixed_schema(keeps_old_names);
+                    let mixed = bind().ok().filter(|plan| plan.can_read_snapshot(host));
+                    if let Some(plan) = mixed.filter(|plan| !plan.writes()) {
+                        return Ok(plan);
+                    }
+                }
+                transaction.take_snapshots_schema();
+                Err(error)
             }
         }
     }
