@@ -2930,3 +2930,17 @@ def one_statement_uses_a_table_that_made_way_and_a_new_column(f):
         for tables in "limits, notes", "former, notes, visits", "limits, notes, visits":
             got = ask(conn, f"SELECT speed, pages FROM {tables}")
             f.require(got == [("60", "3")], f"one-snapshot: {tables} gave {got}")
+
+
+@case("wrong", "SCHEMA-172")
+def kept_type_shares_its_name_with_a_table(f):
+    """One depot drops a type and gives its name to a table, while another uses the type. A dump could not restore both under one name."""
+    nodes = apart(f, SPARES, ["DROP TYPE sev", "CREATE TABLE sev (id int)"], ["CREATE TABLE jobs (id int, level sev DEFAULT 'high'::sev)"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT typtype FROM pg_type WHERE typname = 'sev'")
+        f.expect(got == [("c",)], f"one-name: on {node.name} the types called sev are {got}")
+        f.expect((got := answer(node, "INSERT INTO jobs (id) VALUES (1) RETURNING level")) == [("high",)], f"usable: {node.name} gives {got}")
+    nodes[0].rows("ALTER TABLE sev RENAME TO levels")
+    got = answer(nodes[0], "INSERT INTO jobs (id) VALUES (2) RETURNING level, pg_typeof(level)")
+    f.expect(got == [("high", "sev")], f"usable: once the name is free again, it gives {got}")

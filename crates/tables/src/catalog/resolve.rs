@@ -2,7 +2,7 @@
 //!
 //! The rules hide nothing that holds rows:
 //!
-//! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix.
+//! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix. A type yields to a table or a view.
 //! - A dropped schema stays for as long as something is in it, and a dropped function, sequence, type or extension for as
 //!   long as a default or a check that its dropper did not know uses it. See `kept`.
 //! - A column whose type was dropped keeps the type, and an enum all of its labels.
@@ -110,6 +110,8 @@ impl Catalog {
             BTreeSet::from_iter(types.filter(|oid| objects.live(*oid).is_none()))
         };
         all_touched |= kept_types(self) != kept_types(&next);
+        // A relation can take a type's name, or give it back.
+        all_touched |= self.type_names != next.type_names;
         next.resolve_relations(&objects, &kept, |oid| {
             (!all_touched && !touched.contains(&oid)).then_some(self)
         });
@@ -146,15 +148,22 @@ impl Catalog {
     }
 
     fn resolve_types(&mut self, objects: &Objects, kept: &[&Definition]) {
+        let mut row_types = BTreeSet::new();
+        for definition in objects.roots() {
+            if let Definition::Table(_) | Definition::View(_) = definition {
+                let heading = definition.heading();
+                row_types.insert((heading.parent, heading.name));
+            }
+        }
         for definition in objects.roots().chain(kept.iter().copied()) {
             let heading = definition.heading();
             let mut name = || {
-                claim(
-                    &mut self.type_names,
-                    heading.parent,
-                    heading.name,
-                    heading.oid,
-                )
+                let names = self.type_names.entry(heading.parent).or_default();
+                let name = free_name(heading.name, heading.oid, |name| {
+                    names.contains_key(name) || row_types.contains(&(heading.parent, name))
+                });
+                names.insert(name.clone(), heading.oid);
+                name
             };
             let resolved = match definition {
                 Definition::Enum(stored) => UserType::Enum(Arc::new(Enum {
