@@ -1011,3 +1011,12 @@ def late_move_stays_refused_after_a_restart_and_a_release(f):
         founder.state("SELECT siding.release('tablet')")
     founder.rows("SELECT siding.set_all_scopes('depot')")
     f.expect(until(lambda: count_moved() == 20000, 90, 0.2), f"accepted: {errors(tablet)}")
+
+
+@case("stuck", "SCHEMA-173")
+def grant_that_can_change_nothing_needs_the_peers(f):
+    """A cut-off strict node has an unconfirmed update. A GRANT to the owner changes nothing whatever became of that."""
+    depot, writer = strict_pair(f)
+    commit_unconfirmed(f, writer, depot, "UPDATE defects SET status = 'closed' WHERE id = 1")
+    state = writer.state("GRANT ALL ON defects TO siding")
+    f.expect(state is None, f"needless-error: it gave {state}")

@@ -84,10 +84,6 @@ impl Runner {
             Written::Comment { object, .. } | Written::SetOwner { object, .. } => {
                 self.is_temporary_object(object)
             }
-            Written::Grant(grant) => match &grant.target {
-                ast::GrantTarget::Objects(objects) => are_temporary(objects),
-                _ => false,
-            },
             _ => false,
         }
     }
@@ -260,6 +256,8 @@ fn may_concern_peers(statement: &Written) -> bool {
         Written::CreateTable(create) => create.persistence != ast::Persistence::Temporary,
         Written::CreateTableAs(create) => create.persistence != ast::Persistence::Temporary,
         Written::CreateRole { .. } | Written::DropRole { .. } | Written::GrantRole { .. } => false,
+        // Privileges on single objects are not stored, so no earlier commit can have done its work.
+        Written::Grant(_) => false,
         _ => true,
     }
 }
