@@ -1621,3 +1621,17 @@ def query_waits_for_an_attachment_that_a_mates_dead_peer_offered(f):
         f.require(False, "set-up: the depot has the attachment")
     except psycopg.Error as error:
         f.expect("no connected peer can supply it" in str(error), f"at-once: {error}")
+
+
+@case("stuck", "PHOTO-170")
+def import_takes_strings_that_look_like_a_dump(f):
+    """A function's body has one of pg_dump's headings, and a default has the clause of a partitioned table."""
+    depot = f.add("depot")
+    heading, clause = "\n--\n-- Name: x; Type: TABLE; Schema: public; Owner: -\n--\n", "it's\nPARTITION BY day"
+    with postgres() as (url, source):
+        source.execute(f"CREATE FUNCTION three() RETURNS int LANGUAGE sql AS $$ SELECT {heading} 3 $$;"
+                       f"""CREATE TABLE "crew's" (heading text DEFAULT $${heading}$$, clause text DEFAULT $${clause}$$)""")
+        done = run_import(f, url, depot)
+    f.require(done.returncode == 0, f"imports: {done.stdout[-300:]} {done.stderr[-300:]}")
+    found = answer(depot, """INSERT INTO "crew's" DEFAULT VALUES RETURNING *, three()""")
+    f.expect(found == [(heading, clause, "3")], f"same-schema: {found}")

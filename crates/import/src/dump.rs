@@ -8,6 +8,8 @@
 //! ALTER TABLE ONLY public.defects ...;
 //! ```
 
+use siding_syntax::split_unquoted;
+
 const HEADING: &str = "\n--\n-- Name: ";
 const END: &str = "\n--\n-- PostgreSQL database dump complete";
 
@@ -48,7 +50,7 @@ pub(crate) fn object(kind: &str, schema: &str, name: &str) -> String {
 pub(crate) fn steps(dump: &str) -> Vec<Step> {
     let dump = dump.rsplit_once(END).map_or(dump, |(entries, _)| entries);
     let mut steps = Vec::new();
-    for entry in dump.split(HEADING).skip(1) {
+    for entry in split_unquoted(dump, HEADING).into_iter().skip(1) {
         let (heading, body) = entry.split_once('\n').unwrap_or((entry, ""));
         let (name, rest) = heading.rsplit_once("; Type: ").unwrap_or((heading, ""));
         let (kind, rest) = rest.split_once("; Schema: ").unwrap_or((rest, "-"));
@@ -74,10 +76,10 @@ pub(crate) fn steps(dump: &str) -> Vec<Step> {
             .filter(|sql| !sql.starts_with("SET "))
         {
             // A partitioned table becomes a plain one.
-            let sql = sql
-                .rsplit_once("\nPARTITION BY ")
-                .filter(|_| kind == "TABLE")
-                .map_or(sql, |(plain, _)| plain);
+            let sql = match kind {
+                "TABLE" => split_unquoted(sql, "\nPARTITION BY ")[0],
+                _ => sql,
+            };
             steps.push(Step {
                 object: object.clone(),
                 sql: sql.to_owned(),

@@ -24,7 +24,7 @@ use siding_values::{Error, Result, bail};
 pub use print::Brackets;
 
 use ast::{DataStatement, Expr, Position, Query, QueryBody, Select, Statement, Target, TypeName};
-pub use tokens::memory_to_parse;
+pub use tokens::{memory_to_parse, split_unquoted};
 
 /// How deeply expressions and queries may nest. Chains of AND, OR and UNION are flat, so they do not count.
 pub const DEPTH_LIMIT: usize = 1000;

@@ -1,8 +1,8 @@
-//! Two things that need a text's tokens, and not its tree.
+//! Three things that need a text's tokens, and not its tree.
 //!
 //! One is to refuse the numbers that the grammar takes and PostgreSQL 15 does not: `1_000`, `0x1F`,
-//! `0o17`, `0b1` and `$1a`. The tree does not say how a number was written. The other is to tell
-//! whether there is memory to make the tree at all.
+//! `0o17`, `0b1` and `$1a`. The tree does not say how a number was written. Another is to tell
+//! whether there is memory to make the tree at all. The third is to split a dump.
 
 use siding_values::{Result, error};
 
@@ -41,6 +41,19 @@ pub fn memory_to_parse(text: &str) -> usize {
     let is_operand = |token: &[u8]| is_in_word(token[0]) || b"'\"$*".contains(&token[0]);
     let operands = tokens(text).filter(|(_, token)| is_operand(token)).count();
     operands * OPERAND_BYTES + 2 * text.len()
+}
+
+/// Splits a text at each `separator` that does not begin within a string, a quoted name or a comment.
+pub fn split_unquoted<'a>(text: &'a str, separator: &str) -> Vec<&'a str> {
+    let (mut pieces, mut start) = (Vec::new(), 0);
+    for (at, _) in tokens(text) {
+        if at >= start && text.as_bytes()[at..].starts_with(separator.as_bytes()) {
+            pieces.push(&text[start..at]);
+            start = at + separator.len();
+        }
+    }
+    pieces.push(&text[start..]);
+    pieces
 }
 
 /// Each word, number, string, comment or other single byte of any text, with its offset.
