@@ -1152,3 +1152,16 @@ def latecomer_edits_a_row_whose_arrival_its_mate_holds_back(f):
     mate.heal()
     f.expect(until(lambda: answer(depot, "SELECT note FROM t") == [("edited",)], 60), "delivery: the edit did not come through the mate")
     f.expect("changes were refused" not in Path(f"{mate.dir}.log").read_text(), "refused: the mate took the tablet for a thief")
+
+
+@expected_failure
+@case("hole", "SEC-170")
+def trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope(f):
+    """A depot's client offers a row with the default region, which is the tablet's. The depot's own trigger then gives it its real one."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["ALTER TABLE defects ALTER region SET DEFAULT 1", TRIGGER_FUNCTION % ("route", "NEW.region := 2"),
+               "CREATE TRIGGER route BEFORE INSERT ON defects FOR EACH ROW EXECUTE FUNCTION route()"])
+    f.sync(tablet)
+    give_trigger(f, tablet, "BEFORE INSERT ON defects", "INSERT INTO loot VALUES (NEW.note)")
+    depot.state("INSERT INTO defects (id, note) VALUES (4, 'secret')")
+    expect_no_loot(f, depot, "the earlier trigger")
