@@ -1165,3 +1165,19 @@ def trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope(
     give_trigger(f, tablet, "BEFORE INSERT ON defects", "INSERT INTO loot VALUES (NEW.note)")
     depot.state("INSERT INTO defects (id, note) VALUES (4, 'secret')")
     expect_no_loot(f, depot, "the earlier trigger")
+
+
+@expected_failure
+@case("wrong", "SEC-171")
+def older_invite_overrides_the_scopes_of_a_revoked_node(f):
+    """A revoked tablet is made a new invite, and is then given other scopes. That must either fail, or count when it joins."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "INSERT INTO defects VALUES (1, 1), (2, 2)")
+    tablet.stop()
+    depot.rows("SELECT siding.revoke('tablet')")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    is_refused = depot.state("SELECT siding.set_scopes('tablet', ARRAY['2'])") is not None
+    tablet.start()
+    f.sync(tablet)
+    scopes = depot.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'")
+    f.expect(is_refused or scopes == ["2"], f"last-word: the tablet was last given scope 2, and has {scopes}")
