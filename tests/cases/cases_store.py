@@ -955,3 +955,30 @@ def compaction_by_levels_sticks_on_a_full_disk(f):
             if states[-30:] == ["53100"] * 30:
                 break
         f.expect(states[-30:] != ["53100"] * 30, f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
+
+
+@expected_failure
+@case("wrong", "STORE-170")
+def loss_stays_listed_after_two_depots_have_mended_each_other(f):
+    """The depot that makes the offer has lost a record of its log, and so its heads. The other has every row of that record."""
+    depot = f.add("depot")
+    enrol_until(depot, lambda it: it >= "8")
+    depot.run(READINGS + [insert(1, 20000)])
+    other = f.add("other", [depot])
+    enrol_until(other, lambda it: it < "8")
+    f.settle()
+    other.stop(), other.start()
+    for n in range(20001, 20011):
+        depot.rows(insert(n, n))
+        f.settle()
+    depot.stop(), other.kill()
+    path = max((other.dir / "rows").glob("*.log"), key=lambda it: it.stat().st_size)
+    flip(path, records(path)[len(records(path)) // 2][0] + 9)
+    spoil_rows_and_list(depot, 10)
+    for node in depot, other:
+        node.start(wait=False)
+    is_back = lambda: all(answer(node, "SELECT count(*), sum(length(note)) FROM readings") == [("20010", "640320")] for node in f.nodes)  # noqa: E731
+    f.require(until(is_back, 300, 0.5), f"mended: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
+    f.require("offers it" in log(other), "set-up: they were mended without an offer")
+    f.sync()
+    f.expect(not listed(depot), f"listed-rightly: every row is back, and the depot lists {listed(depot)}")
