@@ -427,6 +427,40 @@ fn a_scope_comes_back_with_the_tablets_own_writes_or_by_a_release() {
     }
 }
 
+/// Scope a rightly waits for the tablet's own write, but the new scope c needs no wait.
+#[test]
+#[should_panic(expected = "the new scope is shown")] // Open bug: SYNC-180
+fn a_new_scope_does_not_wait_with_one_that_comes_back() {
+    let (first, second, tablet) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "ab"]);
+    fleet.insert(second, "a", 1);
+    fleet.insert(second, "c", 1);
+    fleet.sync(tablet, second);
+    fleet.insert(tablet, "a", 1);
+    fleet.set_scopes(tablet, "b");
+    fleet.inform(tablet);
+    fleet.sync(tablet, first);
+    assert_eq!(fleet.rows(tablet), 0);
+
+    fleet.set_scopes(tablet, "abc");
+    fleet.inform(tablet);
+    fleet.inform(second);
+    fleet.connect(tablet, second);
+    for _ in 0..60 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+    }
+    let rows_meanwhile = fleet.rows(tablet);
+
+    fleet.sync(first, second);
+    for _ in 0..5 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+    }
+    assert_eq!(fleet.rows(tablet), 3);
+    assert_eq!(rows_meanwhile, 1, "the new scope is shown");
+}
+
 /// The tablet has long hidden scope a, and a mate once waited for something in b. The tablet then loses b too, while it holds back a batch with rows there.
 #[test]
 fn a_batch_with_rows_of_a_scope_that_is_lost_is_not_kept_to_be_passed_on() {

@@ -1,0 +1,10 @@
+# SYNC-180: a new scope waits with one that comes back (open)
+
+**How it shows.** A tablet is given a scope back, together with a new one, by a depot that lacks its last writes in the first. That scope rightly waits ([PROM-77](prom-77-scope-comes-back-without-own-write.md)), but so does the new one,
+until the depots have synced. `siding.peers` says that the batch is held back.
+
+**Cause.** The gained scopes come in one offer, which is applied whole or not at all (`unmet_by_gaining` in `sync/src/apply/readiness.rs`).
+
+**Not fixed.** No fix was tried, for lack of time. The tablet would have to ask for the new scope by itself, and judge it without the other. Until then, give the new scope first, and the old one once that has arrived.
+
+**Test.** `a_new_scope_does_not_wait_with_one_that_comes_back`, which is expected to fail.
