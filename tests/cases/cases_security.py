@@ -1152,3 +1152,32 @@ def latecomer_edits_a_row_whose_arrival_its_mate_holds_back(f):
     mate.heal()
     f.expect(until(lambda: answer(depot, "SELECT note FROM t") == [("edited",)], 60), "delivery: the edit did not come through the mate")
     f.expect("changes were refused" not in Path(f"{mate.dir}.log").read_text(), "refused: the mate took the tablet for a thief")
+
+
+@expected_failure
+@case("hole", "SEC-170")
+def trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope(f):
+    """A depot's client offers a row with the default region, which is the tablet's. The depot's own trigger then gives it its real one."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.run(["ALTER TABLE defects ALTER region SET DEFAULT 1", TRIGGER_FUNCTION % ("route", "NEW.region := 2"),
+               "CREATE TRIGGER route BEFORE INSERT ON defects FOR EACH ROW EXECUTE FUNCTION route()"])
+    f.sync(tablet)
+    give_trigger(f, tablet, "BEFORE INSERT ON defects", "INSERT INTO loot VALUES (NEW.note)")
+    depot.state("INSERT INTO defects (id, note) VALUES (4, 'secret')")
+    expect_no_loot(f, depot, "the earlier trigger")
+
+
+@expected_failure
+@case("wrong", "SEC-171")
+def older_invite_overrides_the_scopes_of_a_revoked_node(f):
+    """A revoked tablet is made a new invite, and is then given other scopes. That must either fail, or count when it joins."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('defects', 'region')",
+                           "INSERT INTO defects VALUES (1, 1), (2, 2)")
+    tablet.stop()
+    depot.rows("SELECT siding.revoke('tablet')")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    is_refused = depot.state("SELECT siding.set_scopes('tablet', ARRAY['2'])") is not None
+    tablet.start()
+    f.sync(tablet)
+    scopes = depot.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'")
+    f.expect(is_refused or scopes == ["2"], f"last-word: the tablet was last given scope 2, and has {scopes}")
