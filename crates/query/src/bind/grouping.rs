@@ -10,7 +10,7 @@ use siding_values::{Error, Expr, ExprKind, Result, bail, error};
 use super::Binder;
 use super::call::check_equality;
 use super::query::output_position;
-use super::scope::{Column, Place};
+use super::scope::{Column, Level, Place};
 use crate::plan::{Aggregate, Node, Slot, Step, reads_any};
 
 /// PostgreSQL's limit.
@@ -251,11 +251,7 @@ impl Binder<'_> {
 
     /// A view that groups by a primary key means nothing once that is dropped.
     fn depend_on_primary_keys(&mut self, aggregate: &Aggregate) {
-        let tables = self
-            .level()
-            .items
-            .iter()
-            .filter_map(|item| item.table.as_ref());
+        let tables = self.level().tables();
         let tables = tables.filter(|it| aggregate.dependents.iter().any(|slot| it.contains(*slot)));
         let keys: Vec<_> = tables
             .filter_map(|it| Some(it.table.constraint_of(it.table.primary_key()?.oid)?.oid))
@@ -265,14 +261,8 @@ impl Binder<'_> {
 
     /// Allows a column that is not a key, if its table's primary key is in every grouping set.
     fn add_dependent(&self, aggregate: &mut Aggregate, slot: Slot) -> Result<()> {
-        let items = self
-            .levels
-            .last()
-            .into_iter()
-            .flat_map(|level| &level.items);
-        let table = items
-            .filter_map(|item| item.table.as_ref())
-            .find(|table| table.contains(slot));
+        let mut tables = self.levels.last().into_iter().flat_map(Level::tables);
+        let table = tables.find(|table| table.contains(slot));
         let table = table.ok_or_else(|| self.ungrouped(slot))?;
         let is_in_all_sets = |slot| {
             aggregate

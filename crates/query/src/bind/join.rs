@@ -81,7 +81,9 @@ impl Binder<'_> {
         }
         let mut name = Text::default();
         if let Some(alias) = &join.alias {
-            self.level().items.truncate(first_item);
+            let hidden = self.level().items.split_off(first_item);
+            let tables = hidden.into_iter().filter_map(|item| item.table);
+            self.level().hidden_tables.extend(tables);
             self.level().first_rival = first_rival;
             rename(&mut columns, &alias.columns, "join expression", &alias.name)?;
             name = Text::new(&alias.name);

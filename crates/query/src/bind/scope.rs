@@ -24,6 +24,8 @@ const STORAGE_COLUMNS: [&str; 5] = ["ctid", "xmin", "xmax", "cmin", "cmax"];
 #[derive(Default)]
 pub struct Level {
     pub items: Vec<Item>,
+    /// The tables inside joins that have an alias. They cannot be named, but GROUP BY still knows their primary keys.
+    pub hidden_tables: Vec<TableSlots>,
     /// Items before this one are out of sight, as they are for an ON clause or a subquery that is not LATERAL.
     pub first_visible: usize,
     /// Items before this one may share a name with a new one, which is inside a join that an alias will hide.
@@ -46,6 +48,14 @@ pub struct Level {
     pub repeats_select_list: bool,
     /// Kept where two equal subqueries must be seen to be the same, as in a select list and GROUP BY.
     pub subqueries: Option<Vec<(ast::Expr, Expr)>>,
+}
+
+impl Level {
+    /// The tables in FROM.
+    pub fn tables(&self) -> impl Iterator<Item = &TableSlots> {
+        let named = self.items.iter().filter_map(|item| item.table.as_ref());
+        named.chain(&self.hidden_tables)
+    }
 }
 
 /// The clause that is being bound, and what may be in it.
