@@ -66,10 +66,10 @@ impl LockedRow {
     }
 
     /// The version that an older snapshot shows, which will do for KEY SHARE as long as the keys are the same.
-    fn as_seen_by(&self, snapshot: &Snapshot) -> Result<Self> {
-        let version = snapshot
-            .version(&self.table, self.id)?
-            .ok_or_else(|| concurrent("update"))?;
+    fn as_seen_by(&self, snapshot: &Snapshot) -> Result<Option<Self>> {
+        let Some(version) = snapshot.version(&self.table, self.id)? else {
+            return Ok(None);
+        };
         let seen = Self::new(&self.table, self.id, version, None)?;
         let change = Change {
             table: &self.table,
@@ -77,11 +77,7 @@ impl LockedRow {
             old: Some(&seen.values),
             new: Some(&self.values),
         };
-        if change.touches_key() {
-            Err(concurrent("update"))
-        } else {
-            Ok(seen)
-        }
+        Ok((!change.touches_key()).then_some(seen))
     }
 
     /// Fails if the row, as `latest` has it, holds a value that the statement's version of the table cannot read.
@@ -271,7 +267,11 @@ impl Transaction {
         let is_new = own
             .as_ref()
             .is_some_and(|write| write.version.base.is_none());
-        if !is_new && !self.is_private(table) && !self.acquire(Subject::Row(row), mode, wait)? {
+        // FOR KEY SHARE waits only for a writer whose lock covers the key. What that writes counts as a change of the key.
+        let is_held = is_new
+            || self.is_private(table)
+            || (mode == RowLock::KeyShare && self.acquire(Subject::Row(row), mode, Wait::Skip)?);
+        if !is_held && !self.acquire(Subject::Row(row), mode, wait)? {
             if wait == Wait::Fail {
                 bail!(
                     LOCK_NOT_AVAILABLE,
@@ -326,9 +326,18 @@ impl Transaction {
         };
         match is_repeatable {
             false if is_same => Ok(Locked::Same(locked)),
+            false if mode == RowLock::KeyShare && is_held => {
+                Ok(match locked.as_seen_by(snapshot)? {
+                    Some(seen) => Locked::Same(seen),
+                    None => Locked::Changed(locked),
+                })
+            }
             false => Ok(Locked::Changed(locked)),
             true if is_same && !is_touched() => Ok(Locked::Same(locked)),
-            true if mode == RowLock::KeyShare => locked.as_seen_by(snapshot).map(Locked::Same),
+            true if mode == RowLock::KeyShare => locked
+                .as_seen_by(snapshot)?
+                .map(Locked::Same)
+                .ok_or_else(|| concurrent("update")),
             true => Err(concurrent("update")),
         }
     }
