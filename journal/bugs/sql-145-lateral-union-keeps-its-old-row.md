@@ -1,11 +1,15 @@
-# SQL-145: a lateral UNION ALL keeps its old row after a wait for a lock (open)
+# SQL-145: a lateral UNION ALL kept its old row after a wait for a lock
 
-**How it shows.** `jobs j LEFT JOIN LATERAL (SELECT ... WHERE id = j.crew UNION ALL SELECT ... WHERE id = j.crew) c ON true FOR UPDATE OF j` waits for a change of `j.crew`, and gives the changed job beside its old crew.
+**How it showed.** `jobs j LEFT JOIN LATERAL (SELECT ... WHERE id = j.crew UNION ALL SELECT ... WHERE id = j.crew) c ON true FOR UPDATE OF j` waited for a change of `j.crew`, and gave the changed job beside its old crew.
 PostgreSQL does that for [most subqueries](sql-140-lateral-subquery-loses-its-row-after-a-wait.md), but it runs a `UNION ALL` again, and gives the new crew.
+With the condition outside the union, the job lost its crew, and `UPDATE ... FROM` passed it over.
 
-**Cause.** The recheck (`query/src/bind/lock.rs`) stops at a union, since a row does not say which branch it came from.
+**Cause.** The recheck (`query/src/bind/lock.rs`) stopped at a union.
 
-**Fix.** None has been tried, for lack of time. Each branch could write its number to a slot, and the recheck test only that branch's conditions.
-That would give NULL, as a plain join does. To give the new crew, the recheck would have to run the union again.
+**Fix.** It has a copy of the union as a subquery, with the later conditions on its columns. If a value that this reads has changed, it is run, and the first row that passes the rest of the recheck is taken.
+A union whose branches need a cast stands apart, as in PostgreSQL.
 
-**Test.** `for_update_keeps_the_old_partner_from_a_lateral_union` is expected to fail.
+**Tests.** The case `for_update_keeps_the_old_partner_from_a_lateral_union`, and the script `queries/unions_run_again_after_a_wait`.
+
+**Cost.** A statement that locks or writes rows joined to a union plans it twice. A changed row that had several partners gets the first new one in the place of each, as in PostgreSQL.
+PostgreSQL does that even if the change is in an unrelated column. Siding then keeps the partners.

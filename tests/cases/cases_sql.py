@@ -122,7 +122,6 @@ def for_update_left_join_keeps_the_old_partner(f):
     f.expect(found in ("2|NULL|NULL", "2|2|south"), f"row: {found} does not meet c.id = j.crew")
 
 
-@expected_failure
 @case("wrong", "SQL-145")
 def for_update_keeps_the_old_partner_from_a_lateral_union(f):
     """The same holds if the condition is in the branches of a lateral UNION ALL."""
@@ -131,7 +130,7 @@ def for_update_keeps_the_old_partner_from_a_lateral_union(f):
               "CREATE TABLE guests (LIKE crews)", "CREATE TABLE jobs (id int PRIMARY KEY, crew int)", "INSERT INTO jobs VALUES (1, 1)"])
     both = "SELECT * FROM crews WHERE id = j.crew UNION ALL SELECT * FROM guests WHERE id = j.crew"
     found = after_waiting(f, node, "UPDATE jobs SET crew = 2", f"SELECT j.crew, c.* FROM jobs j LEFT JOIN LATERAL ({both}) c ON true FOR UPDATE OF j")
-    f.expect(found in ("2|NULL|NULL", "2|2|south"), f"row: {found} does not meet c.id = j.crew")
+    f.expect(found == "2|2|south", f"row: {found} is not the job beside its new crew")
 
 
 STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",

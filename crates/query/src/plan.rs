@@ -360,6 +360,8 @@ pub struct CommonTable {
     pub slots: Vec<Slot>,
     /// Whether the planner may put the query in the place of its only reference, which has the same slots.
     pub inline: bool,
+    /// Whether a [`Recheck::Rerun`] has a copy of that reference.
+    pub is_rechecked: bool,
 }
 
 impl Node {

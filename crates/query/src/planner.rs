@@ -496,6 +496,7 @@ impl Planner<'_> {
                 node,
                 slots: bound.slots.clone(),
                 inline: false,
+                is_rechecked: false,
             }
         })
     }

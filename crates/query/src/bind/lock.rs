@@ -4,8 +4,11 @@ use siding_syntax::ast::{self, LockWait};
 use siding_tables::{Oid, RowLock, TableLock, Wait};
 use siding_values::{Expr, ExprKind, Result, Test, Text, Type, bail, error};
 
-use super::{Binder, at};
-use crate::plan::{JoinKind, Lock, Node, Plan, Recheck, Slot, Step, TableSlots, reads_any};
+use super::{Binder, at, is_volatile};
+use crate::plan::{
+    JoinKind, Lock, Node, Plan, Recheck, Slot, Step, SubqueryKind, TableSlots, reads_any,
+    substitute,
+};
 
 type TablesToLock = Vec<(TableSlots, RowLock, Wait)>;
 
@@ -47,7 +50,7 @@ impl Binder<'_> {
         if !tables.is_empty() {
             self.compute_apart(&node);
         }
-        Ok(with_locks(node, tables))
+        self.with_locks(node, tables)
     }
 
     /// Has the subqueries that stand apart compute what they take from a row before that row is locked, and may change.
@@ -107,25 +110,44 @@ impl Binder<'_> {
         }
         Ok(tables)
     }
-}
 
-/// Locks the rows that a node gives.
-///
-/// Those of a subquery with a LIMIT are locked under it, so that a row which is skipped or has changed does not count.
-fn with_locks(mut node: Node, mut tables: TablesToLock) -> Node {
-    lock_under_limits(&mut node, &mut tables);
-    if tables.is_empty() {
-        return node;
+    /// Locks the rows that a node gives.
+    ///
+    /// Those of a subquery with a LIMIT are locked under it, so that a row which is skipped or has changed does not count.
+    fn with_locks(&mut self, mut node: Node, mut tables: TablesToLock) -> Result<Node> {
+        self.lock_under_limits(&mut node, &mut tables)?;
+        if tables.is_empty() {
+            return Ok(node);
+        }
+        let locked = Vec::from_iter(tables.iter().map(|(table, ..)| table.first));
+        let recheck = self.recheck(&node, &locked)?;
+        Ok(node.then(Step::Lock(Lock {
+            tables,
+            recheck,
+            supplied: Vec::new(),
+            only_watches: false,
+            shown: Vec::new(),
+        })))
     }
-    let locked = Vec::from_iter(tables.iter().map(|(table, ..)| table.first));
-    let recheck = recheck(&node, &locked);
-    node.then(Step::Lock(Lock {
-        tables,
-        recheck,
-        supplied: Vec::new(),
-        only_watches: false,
-        shown: Vec::new(),
-    }))
+
+    /// Takes from `tables` those that it has dealt with.
+    fn lock_under_limits(&mut self, node: &mut Node, tables: &mut TablesToLock) -> Result<()> {
+        if matches!(node.step, Step::Limit(_)) {
+            let below = node.writes();
+            let own = tables
+                .extract_if(.., |(table, ..)| below.contains(&table.first))
+                .collect();
+            node.inputs[0] = self.with_locks(node.inputs[0].take(), own)?;
+        } else {
+            for input in &mut node.inputs {
+                self.lock_under_limits(input, tables)?;
+            }
+        }
+        for input in &node.inputs {
+            node.height = node.height.max(input.height + 1);
+        }
+        Ok(())
+    }
 }
 
 /// A plain query's `plan` that also tells the transaction which rows of some tables it returns. `None` if it returns none.
@@ -156,24 +178,6 @@ pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool, shown: Vec<Oid>) 
         shown,
     }));
     Some(plan)
-}
-
-/// Takes from `tables` those that it has dealt with.
-fn lock_under_limits(node: &mut Node, tables: &mut TablesToLock) {
-    if matches!(node.step, Step::Limit(_)) {
-        let below = node.writes();
-        let own = tables
-            .extract_if(.., |(table, ..)| below.contains(&table.first))
-            .collect();
-        node.inputs[0] = with_locks(node.inputs[0].take(), own);
-    } else {
-        for input in &mut node.inputs {
-            lock_under_limits(input, tables);
-        }
-    }
-    for input in &node.inputs {
-        node.height = node.height.max(input.height + 1);
-    }
 }
 
 /// Lists the tables under a node, each with the reason why its rows cannot be locked, if there is one.
@@ -226,72 +230,185 @@ pub(super) fn needs_own_plan(query: &Node) -> bool {
     }
 }
 
-/// The conditions and computations that led to a node's rows, in order. `locked` has the first slot of each locked table.
-pub fn recheck(node: &Node, locked: &[Slot]) -> Vec<Recheck> {
-    if node.stands_apart && !node.writes().iter().any(|slot| locked.contains(slot)) {
-        return Vec::new();
-    }
-    let tests = |conditions: &[Expr]| conditions.iter().cloned().map(Recheck::Test).collect();
-    let (inputs, own): (&[Node], Vec<Recheck>) = match &node.step {
-        Step::Filter(conditions) => (&node.inputs, tests(conditions)),
-        Step::Project(all) => (
-            &node.inputs,
-            all.iter()
-                .map(|(slot, expr)| Recheck::Compute(*slot, expr.clone()))
-                .collect(),
-        ),
-        Step::Join(join) if join.kind == JoinKind::Inner => (&node.inputs, tests(&join.conditions)),
-        Step::Join(join) if join.kind == JoinKind::Left => (
-            &node.inputs[..1],
-            vec![recheck_partner(&node.inputs[1], &join.conditions)],
-        ),
-        Step::Restart(_) | Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => {
-            (&node.inputs, Vec::new())
+/// How large a condition may grow by being rewritten for an earlier step of a recheck.
+const SUBSTITUTION_LIMIT: usize = 10_000;
+
+/// What a union must know of the steps that are rechecked after it.
+#[derive(Default)]
+struct Later {
+    /// Their conditions, as far as those can be tested already.
+    conditions: Vec<Expr>,
+    /// On the right side of a left join: a test that fails if the join made the row up.
+    is_present: Option<Expr>,
+}
+
+impl Later {
+    /// Goes back over one more step.
+    fn include(&mut self, step: &Recheck) {
+        match step {
+            Recheck::Test(condition) => self.conditions.insert(0, condition.clone()),
+            Recheck::Compute(slot, expr) => self.conditions.retain_mut(|condition| {
+                if reads_any(condition, |read| read == *slot) {
+                    if condition.size() * expr.size() > SUBSTITUTION_LIMIT {
+                        return false;
+                    }
+                    substitute(condition, &[(*slot, expr.clone())]);
+                }
+                true
+            }),
+            Recheck::Optional { slots, .. } | Recheck::Rerun { slots, .. } => self
+                .conditions
+                .retain(|condition| !reads_any(condition, |read| slots.contains(&read))),
         }
-        _ => (&[], Vec::new()),
-    };
-    let below = inputs.iter().flat_map(|input| recheck(input, locked));
-    below.chain(own).collect()
-}
-
-/// Whether the right row of a left join still matches. As in PostgreSQL, no other partner is looked for.
-fn recheck_partner(right: &Node, conditions: &[Expr]) -> Recheck {
-    let mut steps = Vec::new();
-    // The right side cannot be locked, so its own conditions can only have changed if it is lateral.
-    if !right.outer_reads([]).is_empty() {
-        add_presence_tests(right, &mut steps);
-        steps.extend(recheck(right, &[]));
-    }
-    steps.extend(conditions.iter().cloned().map(Recheck::Test));
-    Recheck::Optional {
-        steps,
-        slots: right.writes().into_iter().collect(),
     }
 }
 
-/// Tests that fail if the join made the row up, so that its computed columns stay NULL.
-fn add_presence_tests(node: &Node, steps: &mut Vec<Recheck>) {
-    let inputs = match &node.step {
-        Step::Scan(scan) => {
-            let operand = Box::new(Expr::column(scan.slots.row_id(), Type::UUID));
-            let kind = ExprKind::Is {
-                operand,
-                test: Test::NotNull,
+impl Binder<'_> {
+    /// The conditions and computations that led to a node's rows, in order. `locked` has the first slot of each locked table.
+    pub(super) fn recheck(&mut self, node: &Node, locked: &[Slot]) -> Result<Vec<Recheck>> {
+        self.recheck_before(&mut Later::default(), node, locked)
+    }
+
+    /// Works from the last step to the first, and includes each in `later`.
+    fn recheck_before(
+        &mut self,
+        later: &mut Later,
+        node: &Node,
+        locked: &[Slot],
+    ) -> Result<Vec<Recheck>> {
+        if node.stands_apart && !node.writes().iter().any(|slot| locked.contains(slot)) {
+            return Ok(Vec::new());
+        }
+        let tests = |conditions: &[Expr]| conditions.iter().cloned().map(Recheck::Test).collect();
+        let (inputs, mut steps): (&[Node], Vec<Recheck>) = match &node.step {
+            Step::Filter(conditions) => (&node.inputs, tests(conditions)),
+            Step::Project(all) => (
+                &node.inputs,
+                all.iter()
+                    .map(|(slot, expr)| Recheck::Compute(*slot, expr.clone()))
+                    .collect(),
+            ),
+            Step::Join(join) if join.kind == JoinKind::Inner => {
+                (&node.inputs, tests(&join.conditions))
+            }
+            Step::Join(join) if join.kind == JoinKind::Left => (
+                &node.inputs[..1],
+                vec![self.recheck_partner(&node.inputs[1], &join.conditions)?],
+            ),
+            Step::Append => (&[], self.recheck_union(node, later)?),
+            Step::Restart(_) | Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => {
+                (&node.inputs, Vec::new())
+            }
+            _ => (&[], Vec::new()),
+        };
+        for step in steps.iter().rev() {
+            later.include(step);
+        }
+        for input in inputs.iter().rev() {
+            let mut earlier = self.recheck_before(later, input, locked)?;
+            earlier.append(&mut steps);
+            steps = earlier;
+        }
+        Ok(steps)
+    }
+
+    /// Whether the right row of a left join still matches. As in PostgreSQL, another partner is looked for only in a union.
+    fn recheck_partner(&mut self, right: &Node, conditions: &[Expr]) -> Result<Recheck> {
+        let mut has_union = false;
+        right.walk(&mut |node| has_union |= matches!(node.step, Step::Append));
+        let mut steps = Vec::new();
+        // The right side cannot be locked, so otherwise its own conditions can only have changed if it is lateral.
+        if has_union || !right.outer_reads([]).is_empty() {
+            let mut later = Later {
+                conditions: conditions.to_vec(),
+                is_present: self.presence_marker(right).map(is_not_null),
             };
-            steps.push(Recheck::Test(Expr::new(kind, Type::BOOL)));
-            return;
+            add_presence_tests(right, later.is_present.as_ref(), &mut steps);
+            steps.extend(self.recheck_before(&mut later, right, &[])?);
         }
-        Step::Join(join) if join.kind == JoinKind::Inner => &node.inputs[..],
-        Step::Join(join) if join.kind == JoinKind::Left => &node.inputs[..1],
+        steps.extend(conditions.iter().cloned().map(Recheck::Test));
+        Ok(Recheck::Optional {
+            steps,
+            slots: right.writes().into_iter().collect(),
+        })
+    }
+
+    /// The column that `make_nullable` adds to a side of a join which has more than tables.
+    fn presence_marker(&self, side: &Node) -> Option<Expr> {
+        let Step::Project(columns) = &side.step else {
+            return None;
+        };
+        let (slot, expr) = columns.first()?;
+        let is_marker = self.slots[*slot].name.is_empty() && *expr == Expr::boolean(true);
+        is_marker.then(|| self.read(*slot))
+    }
+
+    /// Copies a UNION ALL into a subquery, with the later conditions on its columns, so that it can be run again.
+    fn recheck_union(&mut self, union: &Node, later: &Later) -> Result<Vec<Recheck>> {
+        // Every branch ends by writing the union's columns.
+        let slots = match &union.inputs[0].step {
+            Step::Project(columns) => columns.iter().map(|(slot, _)| *slot).collect(),
+            _ => Vec::new(),
+        };
+        let conditions = later.conditions.iter().filter(|condition| {
+            reads_any(condition, |read| slots.contains(&read))
+                && !is_volatile(condition, &self.subqueries)
+        });
+        let copy = union.clone().filter(conditions.cloned().collect());
+        if copy.outer_reads([]).is_empty() {
+            // No locked row can affect it.
+            return Ok(Vec::from_iter(later.is_present.clone().map(Recheck::Test)));
+        }
+        copy.walk(&mut |node| {
+            if let Step::Common(scan) = &node.step
+                && let Some(Some(table)) = self.common_tables.get_mut(scan.id)
+            {
+                table.is_rechecked = true;
+            }
+        });
+        let row = Expr::row(slots.iter().map(|slot| self.read(*slot)).collect());
+        let ty = row.ty.array()?;
+        Ok(vec![Recheck::Rerun {
+            rows: self.note_subquery(SubqueryKind::Array, copy, row, Vec::new(), ty),
+            slots,
+            is_present: later.is_present.clone().unwrap_or(Expr::boolean(true)),
+        }])
+    }
+}
+
+/// Tests that fail if the join made the row up, so that its computed columns stay NULL. `is_present` is the test for
+/// rows that come from no table.
+fn add_presence_tests(node: &Node, is_present: Option<&Expr>, steps: &mut Vec<Recheck>) {
+    let inputs = match &node.step {
+        _ if node.stands_apart => None,
+        Step::Scan(scan) => {
+            let row_id = Expr::column(scan.slots.row_id(), Type::UUID);
+            return steps.push(Recheck::Test(is_not_null(row_id)));
+        }
+        // These are run again, and may have a row now.
+        Step::Unit | Step::Append => return,
+        Step::Join(join) if join.kind == JoinKind::Inner => Some(&node.inputs[..]),
+        Step::Join(join) if join.kind == JoinKind::Left => Some(&node.inputs[..1]),
         Step::Filter(_)
         | Step::Project(_)
         | Step::Restart(_)
         | Step::Sort(_)
         | Step::Limit(_)
-        | Step::Lock(_) => &node.inputs[..],
-        _ => return,
+        | Step::Lock(_) => Some(&node.inputs[..]),
+        _ => None,
+    };
+    let Some(inputs) = inputs else {
+        return steps.extend(is_present.cloned().map(Recheck::Test));
     };
     for input in inputs {
-        add_presence_tests(input, steps);
+        add_presence_tests(input, is_present, steps);
     }
+}
+
+fn is_not_null(operand: Expr) -> Expr {
+    let kind = ExprKind::Is {
+        operand: Box::new(operand),
+        test: Test::NotNull,
+    };
+    Expr::new(kind, Type::BOOL)
 }

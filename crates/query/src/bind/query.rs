@@ -93,12 +93,20 @@ impl Binder<'_> {
                 .iter()
                 .try_for_each(|column| check_equality(&column.expr.ty))?;
         }
+        // PostgreSQL merges a UNION ALL into the query around it only if no branch needs a cast.
+        let stands_apart = operands.iter().any(|operand| {
+            let mut pairs = operand.columns.iter().zip(&columns);
+            pairs.any(|(own, shared)| !own.expr.ty.is_unknown() && !own.expr.ty.is(&shared.expr.ty))
+        });
         let mut inputs = Vec::new();
         for operand in operands {
             inputs.push(self.write_to(operand, &columns)?);
         }
         let node = match operator {
-            SetOperator::Union if all => Node::new(Step::Append, inputs),
+            SetOperator::Union if all => Node {
+                stands_apart,
+                ..Node::new(Step::Append, inputs)
+            },
             SetOperator::Union => {
                 let keys = columns.iter().map(|column| column.expr.clone()).collect();
                 Node::new(Step::Append, inputs).then(Step::Distinct {

@@ -169,7 +169,7 @@ impl Binder<'_> {
         ))
     }
 
-    fn note_subquery(
+    pub(super) fn note_subquery(
         &mut self,
         kind: SubqueryKind,
         node: Node,

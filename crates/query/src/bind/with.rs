@@ -125,6 +125,7 @@ impl Binder<'_> {
             node,
             slots: slots_of(&columns),
             inline,
+            is_rechecked: false,
         }));
         self.level().named_queries.push(NamedQuery {
             repeatable: is_repeatable.then(|| Rc::new(table.clone())),

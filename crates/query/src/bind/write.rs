@@ -5,7 +5,6 @@ use std::sync::Arc;
 use siding_syntax::ast::{self, MergeAction, QueryBody};
 use siding_values::{Coercion, Error, Expr, Result, Type, bail};
 
-use super::lock::recheck;
 use super::scope::Place;
 use super::target::{Target, unit};
 use super::{Binder, Output};
@@ -24,13 +23,8 @@ struct Parts {
 }
 
 impl Parts {
-    fn new(command: Command, input: Node, action: Action) -> Self {
+    fn new(command: Command, input: Node, action: Action, recheck: Vec<Recheck>) -> Self {
         let matched = command != Command::Insert;
-        let recheck = if matched {
-            recheck(&input, &[])
-        } else {
-            Vec::new()
-        };
         Self {
             command,
             input,
@@ -77,7 +71,7 @@ impl Binder<'_> {
             target,
             Parts {
                 on_conflict,
-                ..Parts::new(Command::Insert, input, action)
+                ..Parts::new(Command::Insert, input, action, Vec::new())
             },
             &insert.returning,
         )
@@ -142,9 +136,10 @@ impl Binder<'_> {
         let mut target = self.target(&update.table, Event::Update)?;
         let input = self.chosen_rows(&mut target, &update.from, &update.filter)?;
         let action = self.assignments(&target, &update.assignments)?;
+        let recheck = self.recheck(&input, &[])?;
         self.write(
             target,
-            Parts::new(Command::Update, input, action),
+            Parts::new(Command::Update, input, action, recheck),
             &update.returning,
         )
     }
@@ -152,9 +147,10 @@ impl Binder<'_> {
     pub(super) fn delete(&mut self, delete: &ast::Delete) -> Result<Output> {
         let mut target = self.target(&delete.table, Event::Delete)?;
         let input = self.chosen_rows(&mut target, &delete.using, &delete.filter)?;
+        let recheck = self.recheck(&input, &[])?;
         self.write(
             target,
-            Parts::new(Command::Delete, input, Action::Delete),
+            Parts::new(Command::Delete, input, Action::Delete, recheck),
             &delete.returning,
         )
     }

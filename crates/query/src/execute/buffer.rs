@@ -271,9 +271,24 @@ impl Overwritten {
     }
 
     pub fn put_back(&mut self, frame: &mut [Value]) {
-        while let Some((slot, value)) = self.0.pop() {
+        self.put_back_since(0, frame);
+    }
+
+    /// A point for [`Self::put_back_since`] to return to.
+    pub fn mark(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn put_back_since(&mut self, mark: usize, frame: &mut [Value]) {
+        for (slot, value) in self.0.drain(mark..).rev() {
             frame[slot] = value;
         }
+    }
+
+    /// Whether a slot now holds another value than it did at first.
+    pub fn has_changed(&self, frame: &[Value], slot: Slot) -> bool {
+        let first = self.0.iter().find(|(written, _)| *written == slot);
+        first.is_some_and(|(_, old)| !old.is_identical(&frame[slot]))
     }
 
     /// For an input that starts again, and so has no use for its last row.

@@ -6,7 +6,7 @@ use siding_values::{Result, Value};
 use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
-use crate::plan::{Lock, Node, Recheck, TableSlots};
+use crate::plan::{Lock, Node, Recheck, TableSlots, reads_any};
 
 pub struct LockRows<'p> {
     input: Input<'p>,
@@ -110,22 +110,67 @@ pub fn still_qualifies(
     frame: &mut [Value],
     overwritten: &mut Overwritten,
 ) -> Result<bool> {
-    for step in recheck {
+    passes(recheck, run, frame, overwritten, &mut |_, _| Ok(true))
+}
+
+/// The steps of a recheck that come after the right side of a left join.
+type Later<'a> = dyn FnMut(&mut [Value], &mut Overwritten) -> Result<bool> + 'a;
+
+/// Whether a row passes `steps` and then `later`. A union among them offers its rows in turn until one does.
+fn passes(
+    mut steps: &[Recheck],
+    run: &Run,
+    frame: &mut [Value],
+    overwritten: &mut Overwritten,
+    later: &mut Later,
+) -> Result<bool> {
+    while let Some((step, rest)) = steps.split_first() {
+        steps = rest;
         match step {
             Recheck::Test(condition) if !condition.test(frame, run)? => return Ok(false),
             Recheck::Test(_) => {}
-            Recheck::Optional { steps, slots } => {
-                if !still_qualifies(steps, run, frame, overwritten)? {
-                    for slot in slots {
-                        overwritten.set(frame, *slot, Value::Null);
-                    }
-                }
-            }
             Recheck::Compute(slot, expr) => {
                 let value = expr.eval_lazily(frame, run)?;
                 overwritten.set(frame, *slot, value);
             }
+            Recheck::Optional { steps, slots } => {
+                let mut has_partner = false;
+                let has_passed =
+                    passes(steps, run, frame, overwritten, &mut |frame, overwritten| {
+                        has_partner = true;
+                        passes(rest, run, frame, overwritten, later)
+                    })?;
+                if has_partner {
+                    return Ok(has_passed);
+                }
+                for slot in slots {
+                    overwritten.set(frame, *slot, Value::Null);
+                }
+            }
+            Recheck::Rerun {
+                rows,
+                slots,
+                is_present,
+            } => {
+                let has_changed = reads_any(rows, |slot| overwritten.has_changed(frame, slot));
+                if !has_changed && is_present.test(frame, run)? {
+                    continue;
+                }
+                let rows = rows.eval(frame, run)?;
+                let rows = rows.as_array().map_or(&[][..], |rows| rows.elements());
+                let mark = overwritten.mark();
+                for row in rows.iter().filter_map(Value::as_record) {
+                    for (slot, value) in slots.iter().zip(&row.values) {
+                        overwritten.set(frame, *slot, value.clone());
+                    }
+                    if passes(rest, run, frame, overwritten, later)? {
+                        return Ok(true);
+                    }
+                    overwritten.put_back_since(mark, frame);
+                }
+                return Ok(false);
+            }
         }
     }
-    Ok(true)
+    later(frame, overwritten)
 }

@@ -74,6 +74,14 @@ pub enum Recheck {
         steps: Vec<Recheck>,
         slots: Vec<Slot>,
     },
+    /// A UNION ALL, whose `rows` are an array of records. If what they depend on has changed, it is run again, as in
+    /// PostgreSQL, and the first row that passes the later steps goes to `slots`.
+    Rerun {
+        rows: Expr,
+        slots: Vec<Slot>,
+        /// False if a left join made the row up, so that there is none to keep.
+        is_present: Expr,
+    },
 }
 
 impl Action {
@@ -88,9 +96,24 @@ impl Action {
 }
 
 impl Recheck {
+    /// Whether a [`Self::Rerun`] here compares a slot with its old value.
+    pub fn needs_old_value_of(&self, slot: Slot) -> bool {
+        match self {
+            Self::Test(_) | Self::Compute(..) => false,
+            Self::Optional { steps, .. } => steps.iter().any(|step| step.needs_old_value_of(slot)),
+            Self::Rerun { rows, .. } => super::reads_any(rows, |read| read == slot),
+        }
+    }
+
     pub fn for_each_expression_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
         match self {
             Self::Test(expr) | Self::Compute(_, expr) => visit(expr),
+            Self::Rerun {
+                rows, is_present, ..
+            } => {
+                visit(rows);
+                visit(is_present);
+            }
             Self::Optional { steps, .. } => steps
                 .iter_mut()
                 .for_each(|step| step.for_each_expression_mut(visit)),
@@ -100,6 +123,12 @@ impl Recheck {
     pub fn for_each_expression<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
             Self::Test(expr) | Self::Compute(_, expr) => visit(expr),
+            Self::Rerun {
+                rows, is_present, ..
+            } => {
+                visit(rows);
+                visit(is_present);
+            }
             Self::Optional { steps, .. } => steps
                 .iter()
                 .for_each(|step| step.for_each_expression(visit)),

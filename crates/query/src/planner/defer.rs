@@ -344,6 +344,9 @@ impl Planner<'_> {
                 }
                 add_changing(&lock.recheck, column, &mut changing);
             }
+            if let Step::Write(write) = &node.step {
+                add_changing(&write.recheck, column, &mut changing);
+            }
         });
         reads_any(expr, |slot| changing.contains(&slot))
     }
@@ -415,6 +418,7 @@ fn add_changing(recheck: &[Recheck], column: Slot, changing: &mut Slots) {
                     changing.extend(slots);
                 }
             }
+            Recheck::Rerun { slots, .. } => changing.extend(slots),
             Recheck::Compute(..) | Recheck::Test(_) => {}
         }
     }

@@ -236,7 +236,8 @@ impl Planner<'_> {
         {
             for (slots, ..) in &lock.tables {
                 for (slot, column) in slots.columns().zip(&slots.table.columns) {
-                    if is_long(&column.data_type) && needed.remove(&slot) {
+                    let is_compared = lock.recheck.iter().any(|it| it.needs_old_value_of(slot));
+                    if is_long(&column.data_type) && !is_compared && needed.remove(&slot) {
                         lock.supplied.push(slot);
                     }
                 }

@@ -73,7 +73,11 @@ pub fn simplify(plan: &mut Plan, context: &dyn Context) {
 fn inline(node: &mut Node, tables: &mut [Option<CommonTable>]) {
     match &node.step {
         Step::Common(scan) => {
-            if let Some(table) = tables[scan.id].take_if(|table| table.inline) {
+            let table = match &tables[scan.id] {
+                Some(table) if table.inline && table.is_rechecked => Some(table.clone()),
+                _ => tables[scan.id].take_if(|table| table.inline),
+            };
+            if let Some(table) = table {
                 *node = table.node;
             }
         }
