@@ -133,6 +133,45 @@ def for_update_keeps_the_old_partner_from_a_lateral_union(f):
     f.expect(found == "2|2|south", f"row: {found} is not the job beside its new crew")
 
 
+@expected_failure
+@case("wrong", "SQL-173")
+def update_from_a_named_union_passes_a_changed_row_over(f):
+    """A UNION ALL in WITH is run again for a row that changed while it was waited for, as one in FROM is."""
+    node = f.add("node")
+    node.run(["CREATE TABLE crews (id int PRIMARY KEY, name text)", "INSERT INTO crews VALUES (1, 'north'), (2, 'south')",
+              "CREATE TABLE guests (LIKE crews)", "CREATE TABLE jobs (id int PRIMARY KEY, crew int, name text)", "INSERT INTO jobs VALUES (1, 1)"])
+    found = after_waiting(f, node, "UPDATE jobs SET crew = 2", """WITH c AS (TABLE crews UNION ALL TABLE guests)
+                                                                  UPDATE jobs SET name = c.name FROM c WHERE c.id = crew RETURNING jobs.name""")
+    f.expect(found == "south", f"rows: {found or 'none'}, not the job with its new crew's name")
+
+
+@expected_failure
+@case("wrong", "SQL-174")
+def polymorphic_function_has_no_variable_for_its_result(f):
+    """In PL/pgSQL, `$0` is a variable of a polymorphic function's result type."""
+    session(f, ("CREATE FUNCTION same(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN $0 := a; RETURN $0; END'", "CREATE FUNCTION"),
+            ("SELECT same(1)", "1"))
+
+
+@expected_failure
+@case("wrong", "SQL-175")
+def view_over_a_temporary_sequence_is_temporary(f):
+    """A view that only calls `nextval` on a temporary sequence is a permanent one."""
+    session(f, "CREATE TEMP SEQUENCE numbers", "CREATE VIEW next AS SELECT nextval('numbers')",
+            ("SELECT relpersistence FROM pg_class WHERE relname = 'next'", "p"))
+
+
+@expected_failure
+@case("wrong", "SQL-143")
+def cascade_spares_another_sessions_temporary_view(f):
+    """DROP ... CASCADE drops the temporary views of other sessions too."""
+    node = f.add("node")
+    with connect(node.port) as owner, connect(node.port) as other:
+        script(f, owner, "CREATE TABLE jobs (id int PRIMARY KEY)", "CREATE TEMP VIEW mine AS TABLE jobs")
+        script(f, other, "DROP TABLE jobs CASCADE")
+        script(f, owner, ("CREATE TEMP VIEW mine AS SELECT 1", "CREATE VIEW"))
+
+
 STATUSES = ["CREATE TABLE statuses (id int PRIMARY KEY, name text)",
             "CREATE FUNCTION status_id(text) RETURNS int STABLE LANGUAGE sql AS 'SELECT id FROM statuses WHERE name = $1'"]
 FILL = "INSERT INTO statuses VALUES (1, 'open'), (2, 'closed')"
