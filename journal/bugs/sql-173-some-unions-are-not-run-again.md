@@ -1,7 +1,7 @@
 # SQL-173: some unions are not run again after a wait for a lock (open)
 
 **How it shows.** A row's join column changes while `FOR UPDATE`, `UPDATE` or `DELETE` waits for it. PostgreSQL finds its new partner in a `UNION ALL`, and [so does Siding](sql-145-lateral-union-keeps-its-old-row.md),
-unless the union is in WITH, or is tied to the row only through a later union, or only by a WHERE above its left join. The row then has no partner, as with a plain table. It is never given beside a wrong one.
+unless the union is in WITH, or is tied to the row only through a later union or a very large computed column, or only by a WHERE above its left join. The row then has no partner, as with a plain table. It is never given beside a wrong one.
 
 **Cause.** The recheck is made while the statement is bound. Only later is it known whether a query of WITH is inlined, and whether a left join is really an inner one. And a union is run with only those conditions that can be tested already.
 

@@ -231,7 +231,7 @@ pub(super) fn needs_own_plan(query: &Node) -> bool {
 }
 
 /// How large a condition may grow by being rewritten for an earlier step of a recheck.
-const SUBSTITUTION_LIMIT: usize = 10_000;
+const SUBSTITUTION_LIMIT: usize = 200;
 
 /// What a union must know of the steps that are rechecked after it.
 #[derive(Default)]
@@ -249,7 +249,7 @@ impl Later {
             Recheck::Test(condition) => self.conditions.insert(0, condition.clone()),
             Recheck::Compute(slot, expr) => self.conditions.retain_mut(|condition| {
                 if reads_any(condition, |read| read == *slot) {
-                    if condition.size() * expr.size() > SUBSTITUTION_LIMIT {
+                    if expr.size() > 1 && condition.size() * expr.size() > SUBSTITUTION_LIMIT {
                         return false;
                     }
                     substitute(condition, &[(*slot, expr.clone())]);
