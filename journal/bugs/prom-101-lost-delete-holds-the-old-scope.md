@@ -10,6 +10,10 @@ in the new one. That wait would be needless too. Its cause was not found: random
 In the three runs the transaction had also written a receipt in the new region, so to show the delete would have shown half of it, and the documents allow that wait. In the case it wrote nothing else.
 Either way it is the depot's own copy that makes two halves of a transaction in one scope.
 
-**No fix has been tried.** It was found too late. What might do is to copy a delete to the old scopes only once a second node has the original, or to let a copy that lacks its original pass unapplied.
+**An attempt, which was not kept.** A depot's commit did not copy its delete to the old scopes. The next node to merge the original did, or a merge that touched the row or moved its parent, or the collector.
+That passed 2,400 simulations and ended the wait where another node holds the row's new scope. But the case still failed as it is written, since with no such node the depot must forward the delete itself in the end.
+And until the copy is made, the old scope still has the row's values. By reading, a tablet that then moves the parent drags a deleted child back for a while. That is worse than a wait which `siding.release` ends.
+
+To let a copy that lacks its original pass unapplied has not been tried.
 
 **Test.** The case `lost_delete_holds_a_tablet_of_the_rows_old_scope` is expected to fail. `scripts/promises --without lost_deletes` steps round it.
