@@ -19,3 +19,6 @@ quicker index met no error and no wrong sum. The test now adds 400 costly rows t
 **Second reading.** The added sync (af501349) keeps the update between the copy and the drop, which is what the case is about. It still fails on 737ac3f, with nothing listed.
 
 **The simulation** ran out of file descriptors once it had 14 kinds, since each ran 16 fleets at once in one process. At most 48 now run together. No seed, workload or check has changed.
+
+**`transcript::claimed_keys`** failed about once in 150 runs on a busy machine, with two depots' fingerprints differing. They were compared after the links were cut, and a depot's own background upkeep can write just then:
+with a pause of 7 s before the comparison, it failed at once, and no other transcript did. The transcripts now sync again if the depots differ, at most twice. The comparison is the same.

@@ -125,16 +125,33 @@ fn run_on_a_fleet(script: &str) {
     };
     let mut yard = Yard::new(["depot2", "tablet", "tablet4"].into_iter().filter(is_named));
     run(script, &mut yard);
-    yard.sync_all();
+    assert_depots_agree(&yard);
     yard.nodes.values().for_each(assert_sound);
-    assert_identical(
-        &Vec::from_iter(
-            ["depot", "depot2"]
-                .iter()
-                .filter_map(|name| yard.nodes.get(name)),
-        ),
-        &[],
-    );
+}
+
+/// A depot also writes by itself, when it reviews its orphans a few seconds after a change. If it does so just after the
+/// links are cut, the other depot cannot have that write. Each of the two may do so once, so there are three tries.
+fn assert_depots_agree(yard: &Yard) {
+    let Some(other) = yard.nodes.get("depot2") else {
+        return yard.sync_all();
+    };
+    let state_of = |depot: &Node| {
+        [
+            depot.rows("SELECT siding.fingerprint()"),
+            depot.rows("SELECT * FROM siding.conflicts"),
+        ]
+    };
+    let sync_and_read = || {
+        yard.sync_all();
+        (state_of(&yard.nodes["depot"]), state_of(other))
+    };
+    let mut states = sync_and_read();
+    for _ in 0..2 {
+        if states.0 != states.1 {
+            states = sync_and_read();
+        }
+    }
+    assert_eq!(states.0, states.1, "depot and depot2");
 }
 
 fn lines(client: &mut Client, sql: &str) -> Vec<String> {
