@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use crate::repair::losses::LOSSES;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::{
-    ColumnId, Document, Dot, DotSet, LiveSet, Location, Publication, Result, RowId, RowKey,
+    ColumnId, Document, Dot, DotSet, Error, LiveSet, Location, Publication, Result, RowId, RowKey,
     ScopeId, Seq, Snapshot, Store,
 };
 
@@ -168,21 +168,52 @@ impl Store {
         repaired: BTreeSet<ScopeId>,
         before: &Snapshot,
     ) -> Result<()> {
-        let (snapshot, mut places) = (self.snapshot(), CollectedPlaces::default());
+        let snapshot = self.snapshot();
         for scope in repaired {
             let items_of = |snapshot: &Snapshot| snapshot.summary(scope, Dot::MIN..=Dot::MAX);
             if items_of(before)? != items_of(&snapshot)? {
                 scopes.insert(scope);
             }
         }
+        self.survey_scopes(scopes)
+    }
+
+    fn survey_scopes(&self, scopes: BTreeSet<ScopeId>) -> Result<()> {
+        if scopes.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.survey_turn.lock();
+        let (snapshot, mut places) = (self.snapshot(), CollectedPlaces::default());
         for scope in scopes {
             places.survey(&snapshot, scope)?;
         }
-        if !places.is_empty() {
-            let engine = &self.shared.engine;
-            engine.collection_note.lock().add(&engine.folder, places);
+        let engine = &self.shared.engine;
+        if !engine.collection_note.lock().add(&engine.folder, places) {
+            return Err(Error::Io("rows/COLLECTED cannot be written".into()));
         }
         Ok(())
+    }
+
+    /// At a start, surveys every scope if the last run ended between a repair and its survey.
+    pub(crate) fn survey_after_crash(&self) -> Result<()> {
+        let engine = &self.shared.engine;
+        if !engine.collection_note.lock().resume_repair(&engine.folder) {
+            return Ok(());
+        }
+        self.survey_scopes(BTreeSet::from_iter(self.snapshot().scopes()?))?;
+        self.end_repair();
+        Ok(())
+    }
+
+    /// From now until [`Store::end_repair`], a salvage would not go by the surveys.
+    pub(crate) fn begin_repair(&self) -> Result<()> {
+        let engine = &self.shared.engine;
+        engine.collection_note.lock().begin_repair(&engine.folder)
+    }
+
+    pub(crate) fn end_repair(&self) {
+        let engine = &self.shared.engine;
+        engine.collection_note.lock().end_repair(&engine.folder);
     }
 
     /// Writes anew each column of `scope` from which `shrink` takes anything.

@@ -13,6 +13,8 @@
 //! peer's live set has removed, nor those of a record that was lost. Either shows as a horizon beyond all that was noted before it.
 //!
 //! For those that a peer has collected there is the [`Survey`]. It is taken whenever this node learns of such a collection.
+//! A repair can fill places that a survey has found vacant. So the empty file `rows/UNSURVEYED` is there from before a repair is
+//! merged until its survey is on disk. A start that finds it surveys anew, and a salvage that finds it goes without the surveys.
 //!
 //! Nothing else could supply the note again, so `rows/SPARE-COLLECTED` has the same bytes. Records are numbered, and the file
 //! that can be read to the higher number counts. A start mends the other from it.
@@ -30,6 +32,7 @@ use crate::rocks::log_files::read_around_bad_sectors;
 use crate::{Document, Dot, DotSet, Result, ScopeId, ScopeSet, Seq, Snapshot, WriterId};
 
 const FILES: [&str; 2] = ["COLLECTED", "SPARE-COLLECTED"];
+const UNSURVEYED: &str = "UNSURVEYED";
 /// The records are joined into one when they have added this much, and as much as the last such one took.
 const GROWTH_BYTES_MIN: u64 = 16 << 10;
 
@@ -139,7 +142,18 @@ impl CollectedPlaces {
         Self::read_numbered(rows).1
     }
 
-    /// The same, with the number of its last record.
+    /// The same, without the surveys if a repair may have outdated them.
+    pub(crate) fn read_for_salvage(rows: &Path) -> Self {
+        let mut note = Self::read(rows);
+        if rows.join(UNSURVEYED).exists() {
+            for entry in note.0.values_mut() {
+                entry.survey = None;
+            }
+        }
+        note
+    }
+
+    /// [`Self::read`], with the number of its last record.
     fn read_numbered(rows: &Path) -> (u64, Self) {
         let [first, spare] = FILES.map(|name| Self::read_file(&rows.join(name)));
         if spare.0 > first.0 { spare } else { first }
@@ -287,12 +301,40 @@ pub(crate) struct CollectionNote {
     /// How many bytes may yet be appended. It starts at none, since a crash may have left half a record.
     room: u64,
     last_number: u64,
+    /// The repairs that have begun and not ended. One whose survey has failed never ends, which leaves it to the next start.
+    unsurveyed_repairs: usize,
 }
 
 impl CollectionNote {
-    pub(crate) fn add(&mut self, folder: &Folder, places: CollectedPlaces) {
+    /// Marks the surveys as outdated, until each repair that has begun has ended.
+    pub(crate) fn begin_repair(&mut self, folder: &Folder) -> Result<()> {
+        if self.unsurveyed_repairs == 0 {
+            File::create(folder.rows().join(UNSURVEYED))?;
+            File::open(folder.rows())?.sync_all()?;
+        }
+        self.unsurveyed_repairs += 1;
+        Ok(())
+    }
+
+    /// At a start, takes over a repair that the last run did not end. Tells whether there is one.
+    pub(crate) fn resume_repair(&mut self, folder: &Folder) -> bool {
+        let is_marked = folder.rows().join(UNSURVEYED).exists();
+        self.unsurveyed_repairs += usize::from(is_marked);
+        is_marked
+    }
+
+    pub(crate) fn end_repair(&mut self, folder: &Folder) {
+        self.unsurveyed_repairs -= 1;
+        if self.unsurveyed_repairs == 0 {
+            // If it stays, or a power cut brings it back, the next start surveys for nothing.
+            _ = fs::remove_file(folder.rows().join(UNSURVEYED));
+        }
+    }
+
+    /// Tells whether `places` are on disk.
+    pub(crate) fn add(&mut self, folder: &Folder, places: CollectedPlaces) -> bool {
         if places.is_empty() {
-            return;
+            return true;
         }
         if self.room == 0 {
             return self.write_anew(&folder.rows(), places);
@@ -300,11 +342,13 @@ impl CollectionNote {
         self.last_number += 1;
         let record = places.into_record(self.last_number);
         let appended = FILES.map(|name| append(&folder.rows().join(name), &record));
-        self.room = if appended.iter().all(Result::is_ok) {
+        let is_written = appended.iter().all(Result::is_ok);
+        self.room = if is_written {
             self.room.saturating_sub(record.len() as u64)
         } else {
             0
         };
+        is_written
     }
 
     /// Makes the two files alike again, if one has been damaged.
@@ -315,8 +359,8 @@ impl CollectionNote {
         }
     }
 
-    /// Joins the note and `places` into one record.
-    fn write_anew(&mut self, rows: &Path, places: CollectedPlaces) {
+    /// Joins the note and `places` into one record. Tells whether that is on disk.
+    fn write_anew(&mut self, rows: &Path, places: CollectedPlaces) -> bool {
         let (number, mut note) = CollectedPlaces::read_numbered(rows);
         for (lane, entry) in places.0 {
             note.0.entry(lane).or_default().follow_with(entry);
@@ -324,11 +368,13 @@ impl CollectionNote {
         self.last_number = number + 1;
         let record = note.into_record(self.last_number);
         let replaced = FILES.map(|name| replace(rows, name, &record));
-        self.room = if replaced.iter().all(Result::is_ok) {
+        let is_written = replaced.iter().all(Result::is_ok);
+        self.room = if is_written {
             GROWTH_BYTES_MIN.max(record.len() as u64)
         } else {
             0
         };
+        is_written
     }
 }
 

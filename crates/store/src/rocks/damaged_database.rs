@@ -68,7 +68,7 @@ impl DamagedDatabase {
             knows_its_tables: false,
             may_lack_tables: false,
             traceless_from: None,
-            collected: CollectedPlaces::read(rows),
+            collected: CollectedPlaces::read_for_salvage(rows),
         };
         database.read_tables(rows)?;
         database.read_logs(rows)?;
