@@ -2157,6 +2157,22 @@ def top_up_hides_what_the_first_copy_missed(f):
 
 
 @expected_failure
+@case("loss", "SCHEMA-163")
+def top_up_through_a_self_join_hides_what_the_first_copy_missed(f):
+    """The same, where the second pass takes the values that are there from a join of the table with itself."""
+    top_up = "UPDATE {0} t SET depth = coalesce(o.depth, t.mm) FROM {0} o WHERE o.id = t.id"
+    expect_listed_unless_copied(f, [("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", top_up, "ALTER TABLE {0} DROP mm")], [])
+
+
+@expected_failure
+@case("loss", "SCHEMA-164")
+def temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed(f):
+    """A session copies a table. A later transaction copies it again, to a temporary table, and drops it."""
+    end = "CREATE TEMP TABLE scratch (LIKE {0} INCLUDING ALL); INSERT INTO scratch TABLE {0}; DROP TABLE {0}"
+    expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", end)], [])
+
+
+@expected_failure
 @case("loss", "SCHEMA-1")
 def drop_destroys_what_an_unknown_copy_missed(f):
     """A client reads a table, writes the rows to an older one in small transactions, and drops the first. A tablet's update arrives before the drop."""
@@ -2719,6 +2735,19 @@ def dropped_function_takes_its_successors_calls(f):
     for node in nodes:
         got = [answer(node, "SELECT speed_limit(1), load_limit(1)"), answer(node, "TABLE limits")]
         f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-165")
+def new_default_calls_a_dropped_function(f):
+    """The same, and then a table is created whose default calls that name. It must call the successor."""
+    create = "CREATE FUNCTION speed_limit({}) RETURNS int LANGUAGE sql AS 'SELECT {}'"
+    node, *_ = apart(f, [create.format("int", 60)], ["CREATE VIEW limits AS SELECT speed_limit(1)"], ["DROP FUNCTION speed_limit", create.format("bigint", 20)])
+    f.settle()
+    f.require(node.one("SELECT speed_limit(1)") == 20, "set-up: a query does not call the successor")
+    node.rows("CREATE TABLE sections (mph int DEFAULT speed_limit(1))")
+    got = answer(node, "INSERT INTO sections DEFAULT VALUES RETURNING mph")
+    f.expect(got == [("20",)], f"stays-replaced: the default gives {got}")
 
 
 @case("wrong", "SCHEMA-134")

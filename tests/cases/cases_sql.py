@@ -892,3 +892,22 @@ def cubes_escape_the_memory_limit(f):
     cube = f"CUBE ({','.join('abcdefghijkl')})"
     stays_small(f, "queries", " UNION ALL ".join([f"SELECT 1 FROM t GROUP BY {cube}"] * 1000), table)
     stays_small(f, "sets", f"SELECT 1 FROM t GROUP BY GROUPING SETS ({', '.join([cube] * 10000)})", table)
+
+
+@expected_failure
+@case("wrong", "SQL-163")
+def drop_does_not_wait_for_the_drop_of_its_view(f):
+    """Another session has dropped a table's only view, and has yet to commit. DROP TABLE must wait for that, and then succeed."""
+    node = f.add("node")
+    node.run(["CREATE TABLE jobs (id int)", "CREATE VIEW all_jobs AS TABLE jobs"])
+    with connect(node.port) as first, connect(node.port) as second:
+        script(f, first, "BEGIN", "DROP VIEW all_jobs")
+        waits = f"SELECT cardinality(pg_blocking_pids({second.info.backend_pid})) > 0"
+        found = []
+        thread = threading.Thread(target=lambda: found.append(outcome(second, "DROP TABLE jobs")))
+        thread.start()
+        has_begun = until(lambda: found or node.one(waits), 60)
+        script(f, first, "COMMIT")
+        thread.join()
+    f.require(has_begun, "set-up: the DROP neither waited nor ended")
+    f.expect(found == ["DROP TABLE"], f"waits: it gives {found[0]}")
