@@ -22,3 +22,9 @@ quicker index met no error and no wrong sum. The test now adds 400 costly rows t
 
 **`transcript::claimed_keys`** failed about once in 150 runs on a busy machine, with two depots' fingerprints differing. They were compared after the links were cut, and a depot's own background upkeep can write just then:
 with a pause of 7 s before the comparison, it failed at once, and no other transcript did. The transcripts now sync again if the depots differ, at most twice. The comparison is the same.
+
+**Second reading of the transcripts (7fe53e80).** The two queries and the check of every node are as before, and a lasting difference still fails. But it is weaker than it need be: it tries again after any difference,
+so a sync that ends too early now passes if the second or third makes up for it, in every transcript with two depots. It should try again only if a depot has committed something of its own since the sync began.
+
+**Second reading of the limit on fleets (103d40f7).** It is as strict: every seed still runs with the same checks, and a turn is given back after a panic too.
+Forty-eight fleets still take about 4,800 file descriptors, so a limit of 1,024 is too low.

@@ -13,3 +13,6 @@ A union whose branches need a cast stands apart, as in PostgreSQL.
 
 **Cost.** A statement that locks or writes rows joined to a union plans it twice. A changed row that had several partners gets the first new one in the place of each, as in PostgreSQL.
 PostgreSQL does that even if the change is in an unrelated column. Siding then keeps the partners.
+
+**Second reading (2b90e485).** The case is stricter. Its steps are the same, and it takes only the new crew, where it also took NULL.
+It still requires that the query has waited.

@@ -26,3 +26,6 @@ The greeting has two new refusals. Nothing counts as delivered to any node that 
 
 If the one that offers has lost heads, as with a file or a record of its log, its trial lists a loss of unknown rows. That stays until it is dismissed, although the other may have had every row.
 Attacks on this fix found STORE-130, 131, 132 and 134.
+
+**Second reading (f5db9471).** The checks are stricter: no node may show part of the rows meanwhile, both must have salvaged, and nothing may stay listed. The old 30 s was only how long an expected failure waited.
+But 300 s is looser than it need be. The four cases mend in 5 to 6 s, so a mending that works only after several attempts of 45 s would pass. The case prints the time, and does not check it.

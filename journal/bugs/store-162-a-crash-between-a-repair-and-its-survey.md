@@ -15,3 +15,6 @@ Surveys now take turns, too, since one that had begun before a repair could be w
 
 **Cost.** Each repair makes a file and syncs a folder, and fails if it cannot. A start after a crash in a repair reads the keys of all items in the scopes that have been collected in.
 A salvage that finds the mark cannot tell what a peer has collected from what is lost, as before there were surveys: it may keep a deleted row, and list a loss for it.
+
+**Second reading (cb4d717f).** The tests are stricter: the same verdict, from the files as they really are during the merge, with one more moment for the crash and two checks that the mark goes.
+The crash is still made by putting files back, so nothing shows that the mark is synced before the merge.

@@ -31,3 +31,6 @@ A mate can then wait until `siding.release`, which `release_ends_the_wait_for_pl
 A whole fix has the node tell its peers which places it has given up. That must count before the batch that brings it is applied, as only the membership does, and would let a thief add statements without end. It was not built.
 
 **What was left of STORE-50** is [STORE-63](store-63-a-copy-that-stays-behind.md).
+
+**Second reading (f82f3203).** Nothing is weaker. The test that lost its mark has the same body, the older cases take the same steps, and what is left has its own expected failure.
+The case of the release shows only that the mate waits 5 s without it, so it would also pass if the wait ended by itself within the next minute.

@@ -9,3 +9,6 @@
 **Test.** `first_large_commit_is_compacted_into_hundreds_of_files`.
 
 **Cost.** None.
+
+**Second reading (c0163bdf).** The case is stricter: it keeps the limit of 80 files, requires the compaction, without which it used to pass, and checks the files' mean size.
+If only the added inserts make a compaction due, the size has been raised by then with or without the fix, so such a run proves nothing and still passes.

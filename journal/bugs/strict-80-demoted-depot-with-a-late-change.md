@@ -10,3 +10,6 @@ meanwhile stayed on it. A depot that keeps its rights is not affected: the chang
 **Test.** `demoted_depot_cannot_deliver_past_a_late_change`.
 
 **What is left.** [STRICT-100](strict-100-move-waits-beside-refused-work.md).
+
+**Second reading (4484122b).** The check is the same. The wait went from 10 s to the 60 s of the cases beside it; the 10 s was only how long an expected failure waited.
+The bug kept the rows back for good, so the longer wait does not hide it. The whole case takes about 7 s.

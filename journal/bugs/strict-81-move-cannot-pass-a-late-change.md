@@ -14,3 +14,6 @@ The receiver checks the batch as it does any other. So a mate's work passes too,
 **Cost.** While a change is refused, the sender reads what the peer lacks once in each round, and its rows may cross the link once more. No format changed.
 
 **What is left.** [STRICT-100](strict-100-move-waits-beside-refused-work.md).
+
+**Second reading (4484122b).** The check is the same, and the wait went from 10 s to 60 s, as in [STRICT-80](strict-80-demoted-depot-with-a-late-change.md).
+That does not hide the bug, which kept the move back for good. The whole case takes about 7 s.

@@ -13,3 +13,6 @@ And when it handed another scope over, its repair named all the scopes that were
 **Test.** `a_tablet_hands_nothing_over_that_its_regional_depot_only_passes_on` has a seed for each.
 
 **Cost.** The terms of a round grow by a byte.
+
+**Second reading (6b77d3c3).** No older test is weaker. The ledger only gains a kind of transaction, and with no regional depot set, the membership's two new methods answer as the trait's defaults did.
+The model reads the depot's heads directly, so the new simulations never meet a statement that is late or stale.
