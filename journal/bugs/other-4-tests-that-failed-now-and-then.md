@@ -28,3 +28,5 @@ so a sync that ends too early now passes if the second or third makes up for it,
 
 **Second reading of the limit on fleets (103d40f7).** It is as strict: every seed still runs with the same checks, and a turn is given back after a panic too.
 Forty-eight fleets still take about 4,800 file descriptors, so a limit of 1,024 is too low.
+
+Since that reading only `claimed_keys` is given the further tries. Every other transcript must agree after one sync, as before.

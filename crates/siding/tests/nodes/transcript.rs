@@ -125,13 +125,16 @@ fn run_on_a_fleet(script: &str) {
     };
     let mut yard = Yard::new(["depot2", "tablet", "tablet4"].into_iter().filter(is_named));
     run(script, &mut yard);
-    assert_depots_agree(&yard);
+    assert_depots_agree(&yard, script.contains(UPKEEP_MAY_FOLLOW));
     yard.nodes.values().for_each(assert_sound);
 }
 
+/// The comment with which a script says that it leaves the depots something to write.
+const UPKEEP_MAY_FOLLOW: &str = "-- The depots may still see to these orphans by themselves.";
+
 /// A depot also writes by itself, when it reviews its orphans a few seconds after a change. If it does so just after the
-/// links are cut, the other depot cannot have that write. Each of the two may do so once, so there are three tries.
-fn assert_depots_agree(yard: &Yard) {
+/// links are cut, the other depot cannot have that write. Each of the two may do so once, so such a script has three tries.
+fn assert_depots_agree(yard: &Yard, upkeep_may_follow: bool) {
     let Some(other) = yard.nodes.get("depot2") else {
         return yard.sync_all();
     };
@@ -147,7 +150,7 @@ fn assert_depots_agree(yard: &Yard) {
     };
     let mut states = sync_and_read();
     for _ in 0..2 {
-        if states.0 != states.1 {
+        if upkeep_may_follow && states.0 != states.1 {
             states = sync_and_read();
         }
     }

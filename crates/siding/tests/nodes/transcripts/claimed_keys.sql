@@ -110,3 +110,4 @@ SELECT array_agg(id ORDER BY id) FROM readings;
 -- @depot2
 SELECT array_agg(id ORDER BY id) FROM orphans;
 --> {2,8,50,60}
+-- The depots may still see to these orphans by themselves.
