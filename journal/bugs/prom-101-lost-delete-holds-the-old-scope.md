@@ -5,6 +5,7 @@ the row, are then held back until `siding.release`, with all of their work that 
 
 It failed seeds 2010 and 5019 of `record.py`, and fault seed 710001 with 20 nodes. In 5019 two tablets could not deliver over 200,000 rows. In 710001 the lost depot's merges in the old region also needed a place of its own merges
 in the new one. That wait would be needless too. Its cause was not found: random moves, updates and deletes of one row without children did not bring it about.
+Seeds 6012 and 6015 of `record.py` failed later, with a delete 1.3 s and 0.7 s before its depot was restored.
 
 **Cause.** A commit copies a delete and its erasures to the row's old scopes, and those copies need the client's scope (`store/src/write/placer.rs`). [PROM-4](prom-4-forwarding-counted-as-a-half.md) ended only the need in the other direction.
 In the three runs the transaction had also written a receipt in the new region, so to show the delete would have shown half of it, and the documents allow that wait. In the case it wrote nothing else.

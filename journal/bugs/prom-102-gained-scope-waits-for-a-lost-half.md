@@ -9,6 +9,9 @@ where `siding.release` also covers what a tablet has told it, and with that wide
 Seed 31008552 ends alike, and gives a second lead. There the awaited position is in no head's needs, only among the redoable ones, and the tablet names a mate as the sender whose batch waits for it.
 So the depot's batch may be counting on that mate's held one.
 
+Seed 9800022 of the mixture fits that lead, and no node's scopes change in it. The lost halves were released, and the depot had redone the copy. A tablet still held both its mate's batch and the depot's,
+for a position that was only redoable, in a scope that the mate lacks. With the wider release it passes too, but takes a second one.
+
 **No fix has been tried.** It was found too late.
 
 **Test.** `a_tablet_gains_scopes_although_half_of_a_move_was_lost_with_its_depot` replays that seed, and is expected to fail. Any change in the order of events can make it pass without a fix.
