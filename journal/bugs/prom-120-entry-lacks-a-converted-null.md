@@ -9,4 +9,4 @@ But where the second row's entry has `a/b`, the first has NULL and not `/b`. All
 
 **No fix has been tried.** It was found too late.
 
-**Test.** None yet but `siding-lab migrations --seed 800070 --runs 1`.
+**Test.** `entry_lacks_a_converted_null` replays seed 800070 of `siding-lab migrations`, and is expected to fail.

@@ -8,4 +8,4 @@ The row is listed as `schema`, with the dropped value. The run found no value wr
 
 **No fix has been tried.** It was found too late.
 
-**Test.** None yet but `siding-lab migrations --seed 800546 --runs 1`, and the same with 800574.
+**Test.** `seen_update_of_a_dropped_input_is_listed` replays seed 800546 of `siding-lab migrations`, and is expected to fail. Seed 800574 fails alike.

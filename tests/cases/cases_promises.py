@@ -1021,3 +1021,25 @@ def undone_delete_has_seen_nothing(f):
         conn.execute("COMMIT")
     found = {table for table, in depot.rows("SELECT table_name::text FROM siding.conflicts")}
     f.expect(found == {table for table, sql in steps.items() if sql in unseen}, f"listed-unless-seen: {sorted(found)}")
+
+
+def expect_random_migration_to_pass(f, seed):
+    lab = os.path.join(os.path.dirname(__file__), "../../target/release/siding-lab")
+    run = subprocess.run([lab, "migrations", "--seed", str(seed), "--runs", "1"], capture_output=True, text=True, timeout=300)
+    f.expect(run.returncode == 0, f"migration: {(run.stdout + run.stderr)[-600:]}")
+
+
+@expected_failure
+@by_hand("it replays a seed of siding-lab, which chooses its own ports")
+@case("promise", "PROM-120")
+def entry_lacks_a_converted_null(f):
+    """D26: two depots rewrite a column, one of them twice. A listed row must have what the other made of an inserted NULL."""
+    expect_random_migration_to_pass(f, 800070)
+
+
+@expected_failure
+@by_hand("it replays a seed of siding-lab, which chooses its own ports")
+@case("promise", "PROM-121")
+def seen_update_of_a_dropped_input_is_listed(f):
+    """D26: two depots rewrite a column from another, which is updated, synced and dropped. Nothing must be listed."""
+    expect_random_migration_to_pass(f, 800546)
