@@ -41,3 +41,6 @@ None was kept. The last two refuse commits that work today, and still stick, wit
 That means cutting each commit's files at the bounds of the last level, or choosing the steps ourselves with `CompactFiles`, which the Rust binding lacks. Neither has been tried.
 
 The small files made [STORE-51](store-51-a-large-first-commit-made-thousands-of-files.md) worse.
+
+**A case that had passed for fixed is not.** `compaction_goes_on_when_a_running_node_outgrows_its_disk` failed in a full run of the tests, with 2 MB free and every update refused. With ten copies running at once, it failed
+2 of 5 times on af501349 and 4 of 5 on aef5bd82. That is too few to say whether it has got worse, and the cause was not traced. The case is unchanged, but is now run by hand, until this is fixed.
