@@ -1,10 +1,13 @@
-# SCHEMA-163: a top-up through a self-join passes for a new copy (open)
+# SCHEMA-163: a top-up through a self-join passed for a new copy
 
-**How it shows.** A depot copies a column, receives an update, runs `UPDATE readings t SET depth = coalesce(o.depth, t.mm) FROM readings o WHERE o.id = t.id`, and drops `mm`. The update is neither copied nor listed.
+**How it showed.** A depot copied a column, received an update, ran `UPDATE readings t SET depth = coalesce(o.depth, t.mm) FROM readings o WHERE o.id = t.id`, and dropped `mm`. The update was neither copied nor listed.
+So it was if the first copy's values came through a subquery, a function, an upsert's join or a union, or went to a second column or table. A `TRUNCATE` took any top-up for a new copy.
 
-**Cause.** What is left of [SCHEMA-136](schema-136-top-up-passes-for-a-new-copy.md). An UPDATE counts as copying anew if it sets the target without reading it, and only reads of the row being updated are looked at
-(`add_update` in `query/src/copying.rs`). Here the old value comes through the join.
+**Cause.** What was left of [SCHEMA-136](schema-136-top-up-passes-for-a-new-copy.md). Only an UPDATE's reads of its own row were looked at.
 
-**Not fixed.** No fix was tried, for lack of time. A column should not count as renewed if it is among the origins of its own new value, by whatever way.
+**Fix.** A copy that takes any values from the target of an earlier one is not whole, so it supersedes and replaces none (`is_top_up` in `tables/src/transaction/copies.rs`). `TRUNCATE` and `DELETE` no longer have a rule of their own
+for what supersedes a copy, and use that of `DROP`.
 
-**Test.** `top_up_through_a_self_join_hides_what_the_first_copy_missed`, which is expected to fail.
+**Tests.** `top_up_through_a_self_join_hides_what_the_first_copy_missed`, and the case after it.
+
+**Cost.** The commit of a whole copy that has other inputs reads the records of the table's copies. A migration that joins a table to a report made from it does not supersede that report, so its `DROP` lists what the report lacks.

@@ -1,10 +1,13 @@
-# SCHEMA-164: a temporary copy in the dropping transaction supersedes a migration's copy (open)
+# SCHEMA-164: a temporary copy in the dropping transaction superseded a migration's copy
 
-**How it shows.** A session copies a table with `CREATE TABLE ... AS`, and an update arrives. One transaction then copies the table again, to a temporary one, and drops it. The update is not listed, and goes with the session.
+**How it showed.** A session copied a table with `CREATE TABLE ... AS`, and an update arrived. One transaction then copied the table again, to a temporary one, and dropped or emptied it. The update was not listed, and went with the session.
+So it was with a staging table that the transaction made and dropped, or emptied after the `DROP`.
 
-**Cause.** What is left of [SCHEMA-135](schema-135-temporary-copy-supersedes.md). A temporary copy stands as well as a lasting one with no index, and the dropping transaction's own copy wins a tie
-(`supersedes` and `standing` in `tables/src/transaction/copy_records.rs`).
+**Cause.** What was left of [SCHEMA-135](schema-135-temporary-copy-supersedes.md) and [SCHEMA-160](schema-160-copy-that-goes-with-the-drop.md). The `DROP` itself chose the copies to go by, when it could not know what would become of them.
 
-**Not fixed.** No fix was tried, for lack of time. A temporary copy should stand below every lasting one. A rebuild that passes through a temporary table in one transaction must then still list nothing that it has kept.
+**Fix.** The commit chooses (`copies_at_commit` in `tables/src/transaction/copies.rs`). A copy supersedes no other if it is then temporary, emptied or gone, unless the transaction has copied all of its rows and columns on to a lasting table.
+So a rebuild by way of a temporary table lists nothing, and a statement need no longer say which tables it drops together.
 
-**Test.** `temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed`, which is expected to fail.
+**Tests.** `temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed`, and the case after it.
+
+**Cost.** After a backup, a rebuild by way of a temporary table lists what the backup lacks if it leaves rows or columns out in its second step, or takes that step in a later transaction.

@@ -2156,7 +2156,6 @@ def top_up_hides_what_the_first_copy_missed(f):
     expect_listed_unless_copied(f, missed, copied)
 
 
-@expected_failure
 @case("loss", "SCHEMA-163")
 def top_up_through_a_self_join_hides_what_the_first_copy_missed(f):
     """The same, where the second pass takes the values that are there from a join of the table with itself."""
@@ -2164,12 +2163,52 @@ def top_up_through_a_self_join_hides_what_the_first_copy_missed(f):
     expect_listed_unless_copied(f, [("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", top_up, "ALTER TABLE {0} DROP mm")], [])
 
 
-@expected_failure
+@case("loss", "SCHEMA-163")
+def copy_made_from_an_earlier_one_hides_what_that_missed(f):
+    """The second pass takes the first one's values by way of a join, a union, a function or a third table, or writes them to another place."""
+    table, column = "CREATE TABLE new_{0} (LIKE {0} INCLUDING ALL); INSERT INTO new_{0} TABLE {0}", "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm"
+    drop_table, drop_column = "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
+    upsert = "INSERT INTO new_{0} SELECT id, coalesce(n.mm, t.mm), t.note FROM {0} t LEFT JOIN new_{0} n USING (id) ON CONFLICT (id) DO UPDATE SET mm = excluded.mm, note = excluded.note"
+    union = "CREATE TABLE newer_{0} (LIKE {0} INCLUDING ALL); INSERT INTO newer_{0} TABLE new_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM new_{0})"
+    function = "CREATE FUNCTION depth_{0}(key int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT depth FROM {0} WHERE id = key); END'"
+    missed = [(table, upsert, drop_table), (table, f"{union}; {drop_table}"),
+              (table, "UPDATE new_{0} n SET mm = coalesce(n.mm, t.mm), note = coalesce(n.note, t.note) FROM {0} t WHERE t.id = n.id; " + drop_table),
+              (table, "INSERT INTO new_{0} TABLE {0} ON CONFLICT DO NOTHING; UPDATE new_{0} SET note = 'migrated'; TRUNCATE {0}"),
+              (column, "UPDATE {0} t SET depth = coalesce((SELECT depth FROM {0} WHERE id = t.id), mm)", drop_column),
+              (column, function, "UPDATE {0} SET depth = coalesce(depth_{0}(id), mm)", drop_column),
+              (column, "ALTER TABLE {0} ADD gap int; UPDATE {0} SET gap = coalesce(depth, mm); " + drop_column)]
+    copied = [(column, "UPDATE {0} t SET depth = o.mm FROM {0} o WHERE o.id = t.id", drop_column),
+              (column, "UPDATE {0} SET depth = mm * u.factor FROM (VALUES (10)) u (factor)", drop_column)]
+    expect_listed_unless_copied(f, missed, copied)
+
+
 @case("loss", "SCHEMA-164")
 def temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed(f):
     """A session copies a table. A later transaction copies it again, to a temporary table, and drops it."""
     end = "CREATE TEMP TABLE scratch (LIKE {0} INCLUDING ALL); INSERT INTO scratch TABLE {0}; DROP TABLE {0}"
     expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", end)], [])
+
+
+@case("loss", "SCHEMA-164")
+def copy_that_does_not_outlast_the_removal_hides_what_a_migration_missed(f):
+    """The same for TRUNCATE and DELETE, and for a staging table that goes later in the transaction. One that is copied on keeps the update."""
+    first, temporary = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TEMP TABLE staged_{0} AS TABLE {0}; "
+    staging = "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}; "
+    rebuild = "DROP TABLE {0}; CREATE TABLE {0} AS TABLE staged_{0}; DROP TABLE staged_{0}"
+    missed = [(first, temporary + "TRUNCATE {0}"), (first, temporary + "DELETE FROM {0}"), (first, staging + "DROP TABLE staged_{0}, {0}"),
+              (first, staging, "DROP TABLE {0}; TRUNCATE staged_{0}"), (first, staging, "DROP TABLE {0}; DROP TABLE staged_{0}"),
+              (first, temporary + "DROP TABLE {0}; CREATE TABLE {0} AS SELECT id, note FROM staged_{0}"),
+              (first + "; CREATE TABLE newer_{0} AS TABLE new_{0}; DROP TABLE new_{0}", temporary, "DROP TABLE {0}")]
+    copied = [(first, temporary + rebuild), (first, staging, rebuild), (first, temporary + "TRUNCATE {0}; INSERT INTO {0} TABLE staged_{0}"),
+              (first, temporary + "CREATE TABLE newer_{0} AS TABLE {0}; DROP TABLE {0}")]
+    expect_listed_unless_copied(f, missed, copied)
+
+
+@case("loss", "SCHEMA-200")
+def later_removal_erases_what_an_earlier_one_would_have_listed(f):
+    """A transaction drops a column that was copied, and then empties or rebuilds its table. What the copy has missed must still be listed."""
+    column, drop = "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", "ALTER TABLE {0} DROP mm; CREATE TABLE new_{0} AS TABLE {0}; "
+    expect_listed_unless_copied(f, [(column, drop + "DROP TABLE {0}"), (column, "UPDATE {0} SET note = ''", drop + "TRUNCATE {0}")], [])
 
 
 @expected_failure

@@ -20,6 +20,8 @@ struct Origins<'a> {
     aliases: BTreeMap<Slot, Slot>,
     /// The slots at which a trace ends without a result.
     dead_ends: BTreeSet<Slot>,
+    /// The slots of an upsert's `excluded`. They are named after its table's columns, but do not read those.
+    excluded: BTreeSet<Slot>,
     /// For each slot of a RETURNING list, the slots of the written row that it reads.
     returned: BTreeMap<Slot, Vec<Slot>>,
 }
@@ -29,6 +31,7 @@ impl<'a> Origins<'a> {
         let mut formulas = BTreeMap::<Slot, Vec<&Expr>>::new();
         let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
         let mut returned = BTreeMap::new();
+        let mut excluded = BTreeSet::new();
         let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
         plan.walk(&mut |node| match &node.step {
             Step::Project(assignments) => assignments.iter().for_each(|it| add(it.0, &it.1)),
@@ -78,8 +81,10 @@ impl<'a> Origins<'a> {
                     if let (Action::Insert(values), Some(conflict)) =
                         (&clause.action, &write.on_conflict)
                     {
-                        let excluded = (conflict.excluded..).zip(values);
-                        excluded.for_each(|(slot, value)| add(slot, value));
+                        for (slot, value) in (conflict.excluded..).zip(values) {
+                            add(slot, value);
+                            excluded.insert(slot);
+                        }
                     }
                 }
             }
@@ -90,6 +95,7 @@ impl<'a> Origins<'a> {
             formulas,
             aliases,
             dead_ends,
+            excluded,
             returned,
         }
     }
@@ -129,6 +135,7 @@ impl<'a> Origins<'a> {
             {
                 if let Some((table, position)) = &self.plan.slots[slot].source
                     && let Some(column) = table.columns.get(*position)
+                    && !self.excluded.contains(&slot)
                 {
                     found.insert((column.oid, table.oid));
                     if !table.is_mere_key(*position) {

@@ -489,7 +489,6 @@ impl Runner {
     fn remove(&self, catalog: &Catalog, doomed: &[Target]) -> Result<()> {
         let all = BTreeSet::from_iter(doomed);
         let goes = |oid| all.contains(&Target::Object(oid));
-        let objects = Vec::from_iter(doomed.iter().map(|it| it.oid()).filter(|it| goes(*it)));
         for &target in doomed.iter().rev() {
             match (target, catalog.definition(target.oid())) {
                 (_, Some(definition)) if whole(&definition).is_some_and(goes) => {}
@@ -507,7 +506,7 @@ impl Runner {
                     self.transaction.drop_with_functions(oid, &functions)?
                 }
                 (Target::Object(oid), _) if self.catalog().definition(oid).is_some() => {
-                    self.transaction.drop_among(oid, &objects)?
+                    self.transaction.drop_object(oid)?
                 }
                 _ => {}
             }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use siding_values::{Context, Expr, Result, Volatility, bail, cell};
 
 use super::commit::{Sweep, SweepKind};
-use super::copy_records::EarlierCopies;
+use super::copy_records::Removal;
 use super::define::lock_that_admits_readers;
 use super::{Transaction, conversions};
 use crate::catalog::{Catalog, Column, Definition, Fill, Oid, Storage, Table};
@@ -137,30 +137,31 @@ impl Transaction {
         if column.generated.is_none() {
             self.require_all_rows(table)?;
         }
-        let copy = self.copies_before_drop(column.oid, table.oid, &[])?;
+        let removal = self.drop_after_copies(column.oid, table)?;
         self.sweep_at_commit(
             table,
             &self.latest(),
             SweepKind::EraseDropped(position),
-            copy,
+            removal,
         );
         Ok(())
     }
 
     /// Has the commit do this to the rows of `rows`, leaving out the late writes among them.
-    /// `copy` is what an earlier transaction had seen when it copied them.
+    /// There is a `removal` if an earlier transaction has copied them.
     pub(super) fn sweep_at_commit(
         &self,
         table: &Arc<Table>,
         rows: &Snapshot,
         kind: SweepKind,
-        copy: Option<EarlierCopies>,
+        removal: Option<Removal>,
     ) {
-        let was_used = copy.is_some() || self.reader.first_uses.lock().contains_key(&table.oid);
+        let was_used = self.reader.first_uses.lock().contains_key(&table.oid);
         let sweep = Sweep {
             table: Arc::clone(table),
             seen: rows.stored.clone(),
-            late: self.writes_after_copy(table.oid, copy, &rows.stored),
+            late: self.late_writes(table.oid, &rows.stored),
+            removal,
             was_used,
             kind,
         };

@@ -38,7 +38,7 @@ pub(super) struct CopyRecord {
     pub objects: BTreeSet<Oid>,
     /// Those of them that a statement has certainly written there. The others were only shown to a client or a function.
     pub traced: BTreeSet<Oid>,
-    /// Whether one transaction wrote as many rows as the table had.
+    /// Whether one transaction wrote as many rows as the table had, and took no values from an earlier copy.
     pub is_whole: bool,
     /// Whether the copying statements themselves wrote that many anew, and did not just top up an earlier copy.
     pub is_fresh: bool,
@@ -50,9 +50,9 @@ pub(super) struct CopyRecord {
     /// The node that made it, unless this one did.
     #[serde(skip)]
     pub other_depot: Option<NodeId>,
-    /// Whether its target has no rows after a DROP, like a staging table that has done its work.
+    /// Whether its values do not outlast a removal, like those in a temporary table, or in a staging table that is emptied.
     #[serde(skip)]
-    pub is_emptied: bool,
+    pub is_transient: bool,
 }
 
 /// The earlier transactions' copies that a removal goes by. A write is late if one of them lacks it.
@@ -106,10 +106,12 @@ enum Standing {
     Successor,
 }
 
-/// A DROP of `object`, which is `table` or one of its columns.
-pub(super) struct Removal<'a> {
-    pub catalog: &'a Catalog,
-    pub table: &'a Table,
+/// A DROP of `object`, which is `table` or one of its columns, or else a TRUNCATE or a DELETE of the table's rows.
+#[derive(Clone)]
+pub(super) struct Removal {
+    /// The schema just before it.
+    pub catalog: Arc<Catalog>,
+    pub table: Arc<Table>,
     pub object: Oid,
     /// The copies of the table that earlier transactions have made.
     pub earlier: Vec<CopyRecord>,
@@ -167,21 +169,18 @@ impl CopyRecord {
     /// Between two that stand alike, nothing tells the migration from the backup. So both count, unless one was made by
     /// the dropping transaction.
     fn supersedes(&self, other: &Self, removal: &Removal, is_own: bool) -> bool {
-        if !self.is_whole {
+        if !self.is_whole || self.is_transient {
             return false;
         }
         if self.target == other.target {
             return self.is_fresh && (is_own || self.first_at > other.first_at);
-        }
-        if self.is_emptied {
-            return false;
         }
         let (standing, others) = (removal.standing(self), removal.standing(other));
         standing > others || is_own && standing == others && standing != Standing::Gone
     }
 }
 
-impl Removal<'_> {
+impl Removal {
     /// The copies that matter, if there are any.
     pub fn copies(&self) -> Option<EarlierCopies> {
         let mut all = self.earlier.iter().chain(&self.own);
@@ -237,7 +236,7 @@ impl Removal<'_> {
     }
 
     fn standing(&self, copy: &CopyRecord) -> Standing {
-        let Some(home) = table_of(self.catalog, copy.target) else {
+        let Some(home) = table_of(&self.catalog, copy.target) else {
             return Standing::Gone;
         };
         if home.oid == self.object || copy.target == self.object {

@@ -349,20 +349,11 @@ impl Transaction {
     /// Drops an object. A table takes its rows and parts with it, and a constraint its index. The caller first drops
     /// whatever else depends on it.
     pub fn drop_object(&self, oid: Oid) -> Result<()> {
-        self.drop_among(oid, &[])
-    }
-
-    /// The same for one of the objects that a statement drops. A copy in another of them is no successor.
-    pub fn drop_among(&self, oid: Oid, all: &[Oid]) -> Result<()> {
-        self.drop_definition(oid, all, &[])
+        self.drop_with_functions(oid, &[])
     }
 
     /// The same for an extension, which brings the built-in functions that have these names.
     pub fn drop_with_functions(&self, oid: Oid, functions: &[&str]) -> Result<()> {
-        self.drop_definition(oid, &[], functions)
-    }
-
-    fn drop_definition(&self, oid: Oid, among: &[Oid], functions: &[&str]) -> Result<()> {
         let Some(definition) = self.catalog().definition(oid) else {
             return Ok(());
         };
@@ -373,10 +364,12 @@ impl Transaction {
             _ if catalog.definition(oid).is_none() => return Ok(()),
             Definition::Table(_) => {
                 // The rows that it did not delete would all be listed as late writes.
+                let mut removal = None;
                 if let Some(table) = catalog.table(oid) {
                     self.require_all_rows(table)?;
+                    removal = self.drop_after_copies(oid, table)?;
                 }
-                self.remove_rows(oid, self.copies_before_drop(oid, oid, among)?)?;
+                self.remove_rows(oid, removal)?;
             }
             Definition::Column(column) => self.prepare_to_drop(&catalog, column)?,
             Definition::Constraint(constraint) => {
