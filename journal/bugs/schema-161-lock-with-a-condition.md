@@ -4,7 +4,7 @@
 
 **Cause.** Since [SCHEMA-130](schema-130-lock-by-key-hides-a-late-write.md) a lock makes up for an export if it reads the columns that have changed. A column in its condition counted as read, although the client never got its value.
 
-**Fix.** Only the columns in the statement's result count for that (`note_shown_columns` in `query/src/bind/lock.rs`).
+**Fix.** Only the columns in the statement's result count for that (`shown_rows` in `query/src/copying/showing.rs`).
 
 **Test.** `lock_with_a_condition_hides_what_an_export_missed`.
 

@@ -2348,12 +2348,37 @@ def returning_hides_what_a_copy_missed_of_other_rows(f):
     expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
 
 
-@expected_failure
 @case("loss", "SCHEMA-162")
 def returning_that_keeps_nothing_hides_what_an_export_missed(f):
     """RETURNING names the columns, but the client gets only a count or a test of them."""
     deletes = ["WITH gone AS (DELETE FROM {0} RETURNING *) SELECT count(*) FROM gone", "DELETE FROM {0} RETURNING mm IS NULL, note"]
     expect_listed_unless_seen(f, [("BEGIN; TABLE {0}", delete) for delete in deletes], [])
+
+
+@case("loss", "SCHEMA-162")
+def returning_makes_up_only_for_what_reaches_the_client_or_a_table(f):
+    """The rows that a DELETE returns are hashed, filtered or passed over on their way. A part of a value is enough only if the export had no more."""
+    export, gone = "BEGIN; TABLE {0}", "WITH gone AS (DELETE FROM {0} RETURNING *) "
+    store = "INSERT INTO archive SELECT id + (SELECT max(id) FROM archive), {} FROM gone".format
+    unseen = ["DELETE FROM {0} RETURNING md5({0}::text)", gone + "SELECT 1", gone + "SELECT * FROM gone WHERE mm < 100", gone + "TABLE gone OFFSET 2",
+              gone + "SELECT id, sum(mm), max(note) FROM gone GROUP BY id", gone + store("note"), gone + "INSERT INTO archive SELECT 0, gone::text FROM gone ON CONFLICT DO NOTHING"]
+    seen = [gone + "TABLE gone ORDER BY mm", gone + "SELECT json_agg(gone) FROM gone", gone + store("gone::text"), "DELETE FROM {0} RETURNING to_jsonb({0})",
+            "DELETE FROM {0} RETURNING coalesce(mm, 0)::bigint, note"]
+    in_cm, copy = "BEGIN; SELECT id, mm / 10 FROM {0}", "CREATE TABLE old_{0} AS TABLE {0}"
+    others = [(in_cm, "DELETE FROM {0} RETURNING mm % 2"), (copy, "DELETE FROM {0} RETURNING mm IS NULL, note"),
+              (copy, f"BEGIN; DELETE FROM {{0}} WHERE id = 9 RETURNING *; {gone} SELECT count(*) FROM gone")]
+    expect_listed_unless_seen(f, [(export, it) for it in unseen] + others, [(export, it) for it in seen] + [(in_cm, "DELETE FROM {0} RETURNING mm / 10")])
+
+
+@case("loss", "SCHEMA-201")
+def query_that_keeps_nothing_hides_what_an_export_missed(f):
+    """The same for a later query or lock, which gives a hash, another row's values, or only a key after an export that had locked the rows."""
+    export, delete = "BEGIN; TABLE {0}", "; DELETE FROM {0}"
+    unseen = ["SELECT md5(r::text) FROM {0} r", "SELECT mm IS NULL, note FROM {0} FOR UPDATE", "WITH old AS (SELECT * FROM {0} FOR UPDATE) SELECT * FROM old WHERE mm < 100",
+              "SELECT * FROM {0} OFFSET 2 FOR UPDATE", "SELECT b.* FROM {0} a LEFT JOIN {0} b ON b.id = a.id + 2"]
+    seen = ["SELECT to_json(r) FROM {0} r", "SELECT * FROM {0} ORDER BY mm LIMIT 2 FOR UPDATE SKIP LOCKED", "SELECT json_agg(r) FROM (SELECT * FROM {0} FOR UPDATE) r"]
+    locked = [("BEGIN; SELECT * FROM {0} FOR UPDATE", f"SELECT id FROM {{0}} WHERE mm > 0 {lock}{delete}") for lock in ("", "FOR UPDATE")]
+    expect_listed_unless_seen(f, [(export, it + delete) for it in unseen] + locked, [(export, it + delete) for it in seen])
 
 
 @case("loss", "SCHEMA-132")

@@ -299,16 +299,15 @@ impl<'a> Binder<'a> {
             common_tables,
             slots,
             hoisted: Vec::new(),
+            shown: Default::default(),
         };
-        let mut bound = Bound {
+        Ok(Bound {
             plan,
             columns,
             parameter_types,
             catalog: self.catalog,
             uses: self.uses,
-        };
-        lock::note_shown_columns(&mut bound);
-        Ok(bound)
+        })
     }
 
     fn count_copies(&self, count: usize) -> Result<()> {

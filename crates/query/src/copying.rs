@@ -2,20 +2,28 @@
 //!
 //! A migration's later steps need to know, so that they erase nothing which arrived after the copy.
 
+mod showing;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use siding_tables::{Copying, Flow, Oid, Showing, Table, TableLock};
+use siding_tables::{Copying, Flow, Form, Oid, Showing, Table, TableLock};
 use siding_values::{Expr, ExprKind};
 
 use crate::Command;
 use crate::bind::Bound;
 use crate::plan::{Action, Plan, Slot, Step, SubqueryKind, Write, WriteTarget};
 
+pub use showing::KEEPING_FUNCTIONS;
+use showing::form_of_arguments;
+pub(crate) use showing::{Trace, shown_rows};
+
 /// Traces values back to the columns that they are made of. What only chooses rows is not among those.
 struct Origins<'a> {
     plan: &'a Plan,
     /// What each computed slot is computed from.
     formulas: BTreeMap<Slot, Vec<&'a Expr>>,
+    /// For the slot of an aggregate or a window function, the form in which it has its formulas' values.
+    forms: BTreeMap<Slot, Form>,
     /// The slots that each slot of a WITH query's reader takes its values from.
     aliases: BTreeMap<Slot, Slot>,
     /// The slots at which a trace ends without a result.
@@ -30,7 +38,7 @@ impl<'a> Origins<'a> {
     fn new(plan: &'a Plan) -> Self {
         let mut formulas = BTreeMap::<Slot, Vec<&Expr>>::new();
         let (mut aliases, mut dead_ends) = (BTreeMap::new(), BTreeSet::new());
-        let mut returned = BTreeMap::new();
+        let (mut returned, mut forms) = (BTreeMap::new(), BTreeMap::new());
         let mut excluded = BTreeSet::new();
         let mut add = |slot: Slot, formula| formulas.entry(slot).or_default().push(formula);
         plan.walk(&mut |node| match &node.step {
@@ -54,12 +62,15 @@ impl<'a> Origins<'a> {
             Step::Aggregate(groups) => {
                 groups.keys.iter().for_each(|it| add(it.0, &it.1));
                 for call in &groups.calls {
+                    let form = form_of_arguments(&call.aggregate.function, call.filter.is_some());
+                    forms.insert(call.slot, form);
                     let arguments = &call.aggregate.arguments;
                     arguments.iter().for_each(|it| add(call.slot, it));
                 }
             }
             Step::Window(window) => {
                 for call in &window.calls {
+                    forms.insert(call.slot, form_of_arguments(&call.function.function, true));
                     let arguments = &call.function.arguments;
                     arguments.iter().for_each(|it| add(call.slot, it));
                 }
@@ -93,6 +104,7 @@ impl<'a> Origins<'a> {
         Self {
             plan,
             formulas,
+            forms,
             aliases,
             dead_ends,
             excluded,
@@ -212,22 +224,9 @@ fn of_reads(bound: &Bound) -> Copying {
     copying
 }
 
-/// The values that the statement's result shows. `None` for a query that only finds rows, an insert or an update.
+/// The values that a query's result shows. `None` for one that only finds rows, and for a write.
 pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
     match &bound.plan.root.step {
-        Step::Write(write) if write.command == Command::Delete => {
-            let table = bound.catalog.table(write.target.oid())?;
-            let returned = origins_of_result(bound);
-            let is_read = |position: usize, column: Oid| {
-                table.is_mere_key(position) || returned.contains(&(column, table.oid))
-            };
-            let columns = table.columns.iter().enumerate();
-            let unread = columns.filter(|(position, column)| !is_read(*position, column.oid));
-            Some(Showing::Deleted {
-                table: table.oid,
-                unread: unread.map(|(_, column)| column.oid).collect(),
-            })
-        }
         Step::Write(_) => None,
         _ if has_only_keys(bound) => None,
         _ => {
@@ -236,9 +235,10 @@ pub(crate) fn shown(bound: &Bound) -> Option<Showing> {
             let read = locks.filter(|(table, mode)| {
                 *mode <= TableLock::RowShare && origins.contains(&(*table, *table))
             });
-            Some(Showing::Queried {
+            Some(Showing {
                 tables: read.map(|(table, _)| *table).collect(),
                 columns: origins.iter().map(|(column, _)| *column).collect(),
+                forms: Trace::of_result(&bound.plan).columns(&bound.plan),
             })
         }
     }

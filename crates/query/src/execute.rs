@@ -287,7 +287,7 @@ impl<'p> Shared<'p> {
                 slots,
                 memory,
             )),
-            Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock, node)),
+            Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock)),
             Step::Write(write) => Box::new(write::WriteRows::new(
                 input(0),
                 write,

@@ -12,9 +12,10 @@ mod grouping;
 mod slots;
 mod write;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_tables::{RowLock, Table, Wait};
+use siding_tables::{Form, RowLock, Table, Wait};
 use siding_values::key::Order;
 use siding_values::{Expr, Text, Type};
 
@@ -52,11 +53,21 @@ pub struct Plan {
     pub slots: Arc<Vec<SlotInfo>>,
     /// Parts of conditions that are the same for all rows. They stand there as parameters, from [`FIRST_HOISTED`] on.
     pub hoisted: Vec<Expr>,
+    /// What the caller gets of the rows that it locks, watches or deletes.
+    pub shown: ShownRows,
 }
+
+/// By a table's first slot, the positions of some of its columns, each with a form in which it is shown.
+pub type ShownRows = BTreeMap<Slot, Vec<(usize, Form)>>;
 
 pub const FIRST_HOISTED: usize = 1 << 20;
 
 impl Plan {
+    /// What is [shown](Self::shown) of the table whose slots start at `first`.
+    pub fn shown_of(&self, first: Slot) -> &[(usize, Form)] {
+        self.shown.get(&first).map_or(&[], Vec::as_slice)
+    }
+
     /// Visits the nodes of the statement itself, of its subqueries and of its WITH clauses.
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
         let subqueries = self
@@ -323,8 +334,6 @@ pub struct Lock {
     pub supplied: Vec<Slot>,
     /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
     pub only_watches: bool,
-    /// The columns whose values are in the statement's result.
-    pub shown: Vec<siding_tables::Oid>,
 }
 
 /// A query within an expression. It runs in a frame of its own.
@@ -426,18 +435,5 @@ impl Node {
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
         visit(self);
         self.inputs.iter().for_each(|input| input.walk(visit));
-    }
-
-    /// The positions of the columns that anything reads from the table below whose slots start at `first`.
-    pub fn columns_read(&self, first: Slot) -> Vec<usize> {
-        let mut positions = Vec::new();
-        self.walk(&mut |node| {
-            if let Step::Scan(scan) | Step::Fetch(scan) = &node.step
-                && scan.slots.first == first
-            {
-                positions.extend(&scan.wanted);
-            }
-        });
-        positions
     }
 }

@@ -167,6 +167,7 @@ impl Prepared {
 
     fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
         simplify(&mut bound.plan, host);
+        bound.plan.shown = copying::shown_rows(&bound.plan);
         Self {
             copying: copying::of_writes(&bound),
             showing: copying::shown(&bound),
@@ -320,12 +321,13 @@ impl Prepared {
         if is_current && let Some(showing) = &self.showing {
             transaction.note_showing(showing);
         }
+        let may_show_values = self.showing.is_some() || self.command() == Command::Delete;
         if is_current && let Some(copying) = &self.copying {
             transaction.note_copying(copying);
             if transaction.may_be_migrating() {
                 transaction.note_query(&copying::inputs(&self.bound));
             }
-        } else if is_current && self.showing.is_some() && transaction.may_be_migrating() {
+        } else if is_current && may_show_values && transaction.may_be_migrating() {
             transaction.note_query(&Vec::from_iter(copying::origins_of_result(&self.bound)));
         }
         Ok(is_current)
@@ -394,9 +396,7 @@ impl Prepared {
         if !tables.any(|(table, _)| is_watched(*table)) || self.writes_or_locks() {
             return None;
         }
-        let origins = copying::origins_of_result(&self.bound);
-        let shown = origins.into_iter().map(|(column, _)| column).collect();
-        let plan = watching(&self.bound.plan, is_watched, shown)?;
+        let plan = watching(&self.bound.plan, is_watched)?;
         let context = WithParameters {
             host,
             parameters,

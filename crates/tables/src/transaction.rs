@@ -39,7 +39,7 @@ pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
 pub(crate) use copies::{CopiedVectors, SessionCopies, cell_for_overwritten};
-pub use copies::{Copying, Flow, Showing};
+pub use copies::{Copying, Flow, Form, Showing};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};

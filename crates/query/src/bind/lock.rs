@@ -4,8 +4,8 @@ use siding_syntax::ast::{self, LockWait};
 use siding_tables::{Oid, RowLock, TableLock, Wait};
 use siding_values::{Expr, ExprKind, Result, Test, Text, Type, bail, error};
 
-use super::{Binder, Bound, at, is_volatile};
-use crate::copying::origins_of_result;
+use super::{Binder, at, is_volatile};
+use crate::copying::Trace;
 use crate::plan::{
     JoinKind, Lock, Node, Plan, Recheck, Slot, Step, SubqueryKind, TableSlots, reads_any,
     substitute,
@@ -127,7 +127,6 @@ impl Binder<'_> {
             recheck,
             supplied: Vec::new(),
             only_watches: false,
-            shown: Vec::new(),
         })))
     }
 
@@ -151,35 +150,8 @@ impl Binder<'_> {
     }
 }
 
-/// Tells each of a statement's locks what is [shown](Lock::shown).
-pub(super) fn note_shown_columns(bound: &mut Bound) {
-    let mut has_locks = false;
-    bound
-        .plan
-        .walk(&mut |node| has_locks |= matches!(node.step, Step::Lock(_)));
-    if !has_locks {
-        return;
-    }
-    let origins = origins_of_result(bound);
-    let plan = &mut bound.plan;
-    let mut nodes = vec![&mut plan.root];
-    nodes.extend(plan.subqueries.iter_mut().flatten().map(|it| &mut it.node));
-    nodes.extend(
-        plan.common_tables
-            .iter_mut()
-            .flatten()
-            .map(|it| &mut it.node),
-    );
-    while let Some(node) = nodes.pop() {
-        if let Step::Lock(lock) = &mut node.step {
-            lock.shown = origins.iter().map(|(column, _)| *column).collect();
-        }
-        nodes.extend(&mut node.inputs);
-    }
-}
-
 /// A plain query's `plan` that also tells the transaction which rows of some tables it returns. `None` if it returns none.
-pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool, shown: Vec<Oid>) -> Option<Plan> {
+pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool) -> Option<Plan> {
     let (mut tables, mut nodes) = (Vec::new(), vec![&plan.root]);
     while let Some(node) = nodes.pop() {
         match &node.step {
@@ -197,13 +169,16 @@ pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool, shown: Vec<Oid>) 
     if tables.is_empty() {
         return None;
     }
+    let result = Trace::of_result(plan);
     let mut plan = plan.clone();
+    for (table, ..) in &tables {
+        result.add_row(table, &mut plan.shown);
+    }
     plan.root = plan.root.then(Step::Lock(Lock {
         tables,
         recheck: Vec::new(),
         supplied: Vec::new(),
         only_watches: true,
-        shown,
     }));
     Some(plan)
 }

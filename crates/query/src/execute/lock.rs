@@ -6,27 +6,19 @@ use siding_values::{Result, Value};
 use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
-use crate::plan::{Lock, Node, Recheck, TableSlots, reads_any};
+use crate::plan::{Lock, Recheck, TableSlots, reads_any};
 
 pub struct LockRows<'p> {
     input: Input<'p>,
     lock: &'p Lock,
-    /// For each of the lock's tables, the columns that the statement reads.
-    read: Vec<Vec<usize>>,
     overwritten: Overwritten,
 }
 
 impl<'p> LockRows<'p> {
-    pub fn new(input: Input<'p>, lock: &'p Lock, node: &Node) -> Self {
-        let read = lock.tables.iter().map(|(slots, ..)| {
-            let mut read = node.columns_read(slots.first);
-            read.extend(supplied_positions(lock, slots));
-            read
-        });
+    pub fn new(input: Input<'p>, lock: &'p Lock) -> Self {
         Self {
             input,
             lock,
-            read: read.collect(),
             overwritten: Overwritten::default(),
         }
     }
@@ -34,31 +26,26 @@ impl<'p> LockRows<'p> {
     /// Locks the rows that make up the current row, and says whether it is still wanted.
     fn lock_current(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let mut has_changed = false;
-        for ((slots, mode, wait), read) in self.lock.tables.iter().zip(&self.read) {
+        for (slots, mode, wait) in &self.lock.tables {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else {
                 continue;
             };
             let transaction = run.session().transaction();
+            let shown = run.shared.plan.shown_of(slots.first);
             if self.lock.only_watches {
-                transaction.see_in(
-                    &run.shared.snapshot,
-                    &slots.table,
-                    id,
-                    read,
-                    &self.lock.shown,
-                )?;
+                transaction.see_in(&run.shared.snapshot, &slots.table, id, shown)?;
                 continue;
             }
             match transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)? {
                 Locked::Same(mut row) => {
-                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
+                    transaction.keep_as_seen(&row, shown)?;
                     for position in supplied_positions(self.lock, slots) {
                         let value = std::mem::take(&mut row.values[position]);
                         self.overwritten.set(frame, slots.first + position, value);
                     }
                 }
                 Locked::Changed(row) => {
-                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
+                    transaction.keep_as_seen(&row, shown)?;
                     self.overwritten.set_row(frame, slots.first, row.values);
                     has_changed = true;
                 }

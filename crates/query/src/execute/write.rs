@@ -20,8 +20,6 @@ pub struct WriteRows<'p> {
     write: &'p Write,
     /// Whether this is the statement itself, whose rows the command tag counts.
     is_main: bool,
-    /// The columns that RETURNING shows of a row that is deleted.
-    returned: Vec<usize>,
     /// Whether working out a row's new values can write rows too.
     values_may_write: bool,
     /// By [`Event`], for those that the clauses have.
@@ -57,16 +55,10 @@ fn effects<'a>(run: &Run<'a, '_>) -> RefMut<'a, Effects> {
 
 impl<'p> WriteRows<'p> {
     pub fn new(input: Input<'p>, write: &'p Write, is_main: bool) -> Self {
-        let mut returned = Vec::new();
-        if write.command == Command::Delete {
-            let slots = write.returning.iter().flat_map(|(_, expr)| expr.columns());
-            returned.extend(slots.filter_map(|slot| slot.checked_sub(write.first)));
-        }
         Self {
             input,
             write,
             is_main,
-            returned,
             values_may_write: write.all_clauses().any(may_write_meanwhile),
             writers: [None, None, None],
             row: Vec::new(),
@@ -207,10 +199,12 @@ impl<'p> WriteRows<'p> {
                 let writer = self.writer(Event::Delete);
                 let is_done = match &old {
                     Old::Stored(old) => {
-                        run.session()
-                            .transaction()
-                            .see_returned(old, &self.returned)?;
-                        effects(run).delete(run.session(), &writer, old)?
+                        let is_deleted = effects(run).delete(run.session(), &writer, old)?;
+                        if is_deleted {
+                            let returned = run.shared.plan.shown_of(self.write.first);
+                            run.session().transaction().see_returned(old, returned)?;
+                        }
+                        is_deleted
                     }
                     Old::Shown(old) => writer.instead(run.session(), Some(old), &mut Vec::new())?,
                 };

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use siding_query::KEEPING_FUNCTIONS;
 use siding_syntax::ast;
 use siding_syntax::visit::{Visitor, walk_expression};
 use siding_values::Field;
@@ -13,21 +14,6 @@ use super::program::{Action, Names, Slot, Source, Sql, find};
 
 /// The slot of `OLD` in a trigger function.
 pub const OLD: Slot = 1;
-
-/// The functions whose result has all of their arguments' values. Another may give only a length, a hash or a part.
-const KEEPING_FUNCTIONS: [&str; 11] = [
-    "to_json",
-    "to_jsonb",
-    "row_to_json",
-    "json_build_object",
-    "jsonb_build_object",
-    "json_build_array",
-    "jsonb_build_array",
-    "concat",
-    "concat_ws",
-    "quote_literal",
-    "quote_nullable",
-];
 
 /// The positions of the fields of `OLD` that a step which has just run has passed on.
 pub fn fields_passed_on(action: &Action, fields: &[Field]) -> BTreeSet<usize> {
