@@ -2381,6 +2381,18 @@ def query_that_keeps_nothing_hides_what_an_export_missed(f):
     expect_listed_unless_seen(f, [(export, it + delete) for it in unseen] + locked, [(export, it + delete) for it in seen])
 
 
+@case("loss", "SCHEMA-202")
+def rows_that_are_thrown_away_hide_what_an_export_missed(f):
+    """The same where nobody gets the later query's rows, or where it is undone together with the copy that was made of them."""
+    export, delete = "BEGIN; TABLE {0}", "; DELETE FROM {0}"
+    copy = "FOR r IN TABLE {0} LOOP INSERT INTO archive SELECT max(id) + 1, r::text FROM archive; END LOOP"
+    unseen = ["DO $$ BEGIN PERFORM * FROM {0} FOR UPDATE; END $$", "EXPLAIN ANALYZE DELETE FROM {0} RETURNING *", "DECLARE c CURSOR FOR TABLE {0}; MOVE ALL c",
+              f"DO $$ DECLARE r record; BEGIN {copy}; RAISE 'undone'; EXCEPTION WHEN OTHERS THEN NULL; END $$", "SAVEPOINT s; SELECT * FROM {0} FOR UPDATE; ROLLBACK TO s"]
+    seen = ["DECLARE c CURSOR FOR TABLE {0}; MOVE 0 c; FETCH ALL c", "SAVEPOINT s; TABLE {0}; RELEASE s; SAVEPOINT t; ROLLBACK TO t",
+            "DO $$ BEGIN WITH gone AS (DELETE FROM {0} RETURNING *) INSERT INTO archive SELECT id + 100, gone::text FROM gone; END $$"]
+    expect_listed_unless_seen(f, [(export, it + delete) for it in unseen], [(export, it + delete) for it in seen])
+
+
 @case("loss", "SCHEMA-132")
 def trigger_that_keeps_nothing_hides_what_an_export_missed(f):
     """A delete's trigger mentions the old row, but its values go nowhere: a message that is not sent, a hash, a fallback, or an upsert's unused half."""

@@ -63,11 +63,6 @@ pub type ShownRows = BTreeMap<Slot, Vec<(usize, Form)>>;
 pub const FIRST_HOISTED: usize = 1 << 20;
 
 impl Plan {
-    /// What is [shown](Self::shown) of the table whose slots start at `first`.
-    pub fn shown_of(&self, first: Slot) -> &[(usize, Form)] {
-        self.shown.get(&first).map_or(&[], Vec::as_slice)
-    }
-
     /// Visits the nodes of the statement itself, of its subqueries and of its WITH clauses.
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
         let subqueries = self

@@ -505,6 +505,7 @@ impl Prepared {
                 parameters,
                 measurements.clone(),
             );
+            execution.set_discarding(true);
             let (outcome, passed) = siding_tables::count_stored_keys(|| -> Result<()> {
                 while execution.next(host, &mut row)? {}
                 Ok(())
@@ -551,6 +552,12 @@ impl Rows {
             .with_dependent_mut(|_, execution| execution.next(host, &mut self.row))?;
         require_computed(&self.row)?;
         Ok(found.then_some(&self.row))
+    }
+
+    /// Says whether the next rows are thrown away, so that nobody sees their values.
+    pub fn set_discarding(&mut self, is_discarding: bool) {
+        self.running
+            .with_dependent_mut(|_, execution| execution.set_discarding(is_discarding));
     }
 
     /// For `WHERE CURRENT OF`: the `_row_id` of the row of a table that the last row came from. `None` unless the query

@@ -373,7 +373,10 @@ impl Runner {
             }
             Ok(())
         };
-        cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit)?;
+        cursor.results.set_discarding(discard);
+        let outcome = cursor.fetch(self, direction, portal.scroll != Some(false), &mut visit);
+        cursor.results.set_discarding(false);
+        outcome?;
         Ok(match discard {
             true => Results::done(format!("MOVE {count}")),
             false => Results::listed(

@@ -31,7 +31,7 @@ impl<'p> LockRows<'p> {
                 continue;
             };
             let transaction = run.session().transaction();
-            let shown = run.shared.plan.shown_of(slots.first);
+            let shown = run.shown_of(slots.first);
             if self.lock.only_watches {
                 transaction.see_in(&run.shared.snapshot, &slots.table, id, shown)?;
                 continue;

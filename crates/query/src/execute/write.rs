@@ -201,7 +201,7 @@ impl<'p> WriteRows<'p> {
                     Old::Stored(old) => {
                         let is_deleted = effects(run).delete(run.session(), &writer, old)?;
                         if is_deleted {
-                            let returned = run.shared.plan.shown_of(self.write.first);
+                            let returned = run.shown_of(self.write.first);
                             run.session().transaction().see_returned(old, returned)?;
                         }
                         is_deleted
