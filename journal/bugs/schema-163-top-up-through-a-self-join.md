@@ -8,6 +8,8 @@ So it was if the first copy's values came through a subquery, a function, an ups
 **Fix.** A copy that takes any values from the target of an earlier one is not whole, so it supersedes and replaces none (`is_top_up` in `tables/src/transaction/copies.rs`). `TRUNCATE` and `DELETE` no longer have a rule of their own
 for what supersedes a copy, and use that of `DROP`.
 
+A new table may have a column and its earlier copy side by side, but not blended into one value.
+
 **Tests.** `top_up_through_a_self_join_hides_what_the_first_copy_missed`, and the case after it.
 
 **Cost.** The commit of a whole copy that has other inputs reads the records of the table's copies. A migration that joins a table to a report made from it does not supersede that report, so its `DROP` lists what the report lacks.

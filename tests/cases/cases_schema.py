@@ -2176,8 +2176,9 @@ def copy_made_from_an_earlier_one_hides_what_that_missed(f):
               (table, "INSERT INTO new_{0} TABLE {0} ON CONFLICT DO NOTHING; UPDATE new_{0} SET note = 'migrated'; TRUNCATE {0}"),
               (column, "UPDATE {0} t SET depth = coalesce((SELECT depth FROM {0} WHERE id = t.id), mm)", drop_column),
               (column, function, "UPDATE {0} SET depth = coalesce(depth_{0}(id), mm)", drop_column),
-              (column, "ALTER TABLE {0} ADD gap int; UPDATE {0} SET gap = coalesce(depth, mm); " + drop_column)]
-    copied = [(column, "UPDATE {0} t SET depth = o.mm FROM {0} o WHERE o.id = t.id", drop_column),
+              (column, "ALTER TABLE {0} ADD gap int; UPDATE {0} SET gap = coalesce(depth, mm); " + drop_column),
+              (column, "CREATE TABLE new_{0} AS SELECT id, coalesce(depth, mm) AS mm FROM {0}; " + drop_table)]
+    copied = [(column, "CREATE TABLE new_{0} AS TABLE {0}; " + drop_table), (column, "UPDATE {0} t SET depth = o.mm FROM {0} o WHERE o.id = t.id", drop_column),
               (column, "UPDATE {0} SET depth = mm * u.factor FROM (VALUES (10)) u (factor)", drop_column)]
     expect_listed_unless_copied(f, missed, copied)
 

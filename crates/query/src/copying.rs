@@ -112,6 +112,19 @@ impl<'a> Origins<'a> {
         }
     }
 
+    /// The columns that go into one of `values` together with another column.
+    fn blended(&self, values: &'a [Expr]) -> Vec<Oid> {
+        let mut blended = Vec::new();
+        for value in values {
+            let mut columns = self.of([value]);
+            columns.retain(|(column, table)| column != table);
+            if columns.len() > 1 {
+                blended.extend(columns.iter().map(|(column, _)| column));
+            }
+        }
+        blended
+    }
+
     /// The columns that `values` are made of, and their tables, in the form of [`Copying::sources`].
     /// A table of which only the key is taken is left out.
     fn of(&self, values: impl IntoIterator<Item = &'a Expr>) -> BTreeSet<(Oid, Oid)> {
@@ -172,6 +185,7 @@ pub(crate) fn of_result(bound: &Bound, target: Oid) -> Copying {
     }
     Copying {
         copied: Flow::all(copied, target).collect(),
+        blended: Origins::new(&bound.plan).blended(&bound.plan.outputs),
         ..of_reads(bound)
     }
 }
@@ -277,6 +291,7 @@ pub(crate) fn of_writes(bound: &Bound) -> Option<Copying> {
                     Action::Insert(values) => {
                         let flows = Flow::all(origins.of(values), write.target.oid());
                         copying.copied.extend(flows);
+                        copying.blended.extend(origins.blended(values));
                     }
                     Action::Update { columns, .. } => {
                         for (position, value) in columns {
