@@ -3066,6 +3066,22 @@ def one_statement_uses_a_table_that_made_way_and_a_new_column(f):
             f.require(got == [("60", "3")], f"one-snapshot: {tables} gave {got}")
 
 
+@case("wrong", "SCHEMA-203")
+def composite_type_shares_its_name_with_an_index_or_a_sequence(f):
+    """A composite type is a relation too. One node must refuse it such a name, and it must yield if two depots have used one."""
+    types = ["CREATE TYPE span AS (n int)", "CREATE TYPE gauge AS (n int)", "CREATE TABLE jobs (span span DEFAULT ROW(1)::span, gauge gauge)"]
+    nodes = apart(f, ["CREATE TABLE notes (body text)"], types, ["CREATE SEQUENCE span", "CREATE INDEX gauge ON notes (body)"])
+    f.sync()
+    for node in nodes:
+        got = answer(node, "SELECT relname, relkind FROM pg_class WHERE relname IN ('span', 'gauge') ORDER BY 1")
+        f.expect(got == [("gauge", "i"), ("span", "S")], f"one-name: {node.name} has {got}")
+        f.expect((got := answer(node, "INSERT INTO jobs DEFAULT VALUES RETURNING (span).n")) == [("1",)], f"usable: {node.name} gives {got}")
+    with connect(nodes[0].port) as conn:
+        conn.execute("CREATE TYPE sites_pkey AS (n int); CREATE TABLE sites (id int PRIMARY KEY)")
+        got = [ask(conn, sql) for sql in ("CREATE SEQUENCE sites_pkey", "CREATE TYPE sites_pkey1 AS (n int)")]
+        f.expect(got == ["ERROR 42P07"] * 2, f"as-postgresql: {got}")
+
+
 @case("wrong", "SCHEMA-172")
 def kept_type_shares_its_name_with_a_table(f):
     """One depot drops a type and gives its name to a table, while another uses the type. A dump could not restore both under one name."""

@@ -57,6 +57,7 @@ impl Runner {
                 .tables()
                 .filter(|other| other.schema == table.schema);
             catalog.relation_named(table.schema, name).is_some()
+                || catalog.has_composite_named(table.schema, name)
                 || neighbours.any(|other| {
                     other
                         .constraints

@@ -2,7 +2,8 @@
 //!
 //! The rules hide nothing that holds rows:
 //!
-//! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix. A type yields to a table or a view.
+//! - Of objects with one name, the lowest OID keeps it, and the others get their OID as a suffix. A type yields to a table or a view,
+//!   and a composite type to any relation.
 //! - A dropped schema stays for as long as something is in it, and a dropped function, sequence, type or extension for as
 //!   long as a default or a check that its dropper did not know uses it. See `kept`.
 //! - A column whose type was dropped keeps the type, and an enum all of its labels.
@@ -11,6 +12,7 @@
 //! The result depends on the definitions alone. Tables that a change cannot have touched are shared with the previous
 //! catalog, which saves time and tells `derive` at a glance that they are the same.
 
+use std::cell::LazyCell;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use siding_values::{Constant, DomainType, EnumType, Field, TypeName, cell};
@@ -24,6 +26,29 @@ const DOMAIN_DEPTH_MAX: usize = 8;
 pub(super) fn new_version() -> u64 {
     static VERSIONS: AtomicU64 = AtomicU64::new(1);
     VERSIONS.fetch_add(1, Ordering::Relaxed)
+}
+
+/// The schema and the name of each.
+fn indexes_and_sequences<'a>(
+    objects: &'a Objects,
+    kept: &[&'a Definition],
+) -> BTreeSet<(Oid, &'a str)> {
+    let mut names = BTreeSet::new();
+    for heading in objects
+        .roots()
+        .chain(kept.iter().copied())
+        .map(Definition::heading)
+    {
+        if heading.kind == ObjectKind::Sequence {
+            names.insert((heading.parent, heading.name));
+        }
+        for part in objects.parts(heading.oid).filter_map(|it| it.live()) {
+            if let Definition::Index(index) = part {
+                names.insert((heading.parent, index.name.as_str()));
+            }
+        }
+    }
+    names
 }
 
 impl Catalog {
@@ -155,12 +180,16 @@ impl Catalog {
                 row_types.insert((heading.parent, heading.name));
             }
         }
+        let other_relations = LazyCell::new(|| indexes_and_sequences(objects, kept));
         for definition in objects.roots().chain(kept.iter().copied()) {
             let heading = definition.heading();
             let mut name = || {
                 let names = self.type_names.entry(heading.parent).or_default();
                 let name = free_name(heading.name, heading.oid, |name| {
-                    names.contains_key(name) || row_types.contains(&(heading.parent, name))
+                    names.contains_key(name)
+                        || row_types.contains(&(heading.parent, name))
+                        || heading.kind == ObjectKind::Composite
+                            && other_relations.contains(&(heading.parent, name))
                 });
                 names.insert(name.clone(), heading.oid);
                 name

@@ -443,26 +443,36 @@ impl Catalog {
         })
     }
 
+    /// A composite type is a relation too, so no index or sequence may have its name.
+    pub fn has_composite_named(&self, schema: Oid, name: &str) -> bool {
+        matches!(self.type_named(schema, name), Some(UserType::Composite(_)))
+    }
+
     /// `parent` is what the name must be unique in.
     fn name_clash(&self, definition: &Definition, parent: Oid) -> Option<Error> {
         let name = definition.heading().name;
         let owner = self.relation(parent).map_or("", Relation::name);
         let relation = || self.relation_named(parent, name);
         let type_clash = || error!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
-        let relation_clash =
-            || relation().map(|_| error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"));
+        let duplicate = || error!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
+        let relation_clash = || relation().map(|_| duplicate());
         match definition {
             Definition::Schema(_) => self
                 .schema_named(name)
                 .map(|_| error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists")),
-            Definition::Index(_) | Definition::Sequence(_) => relation_clash(),
+            Definition::Index(_) | Definition::Sequence(_) => {
+                relation_clash().or_else(|| self.has_composite_named(parent, name).then(duplicate))
+            }
             Definition::Table(_) | Definition::View(_) => {
                 relation_clash().or_else(|| self.type_named(parent, name).map(|_| type_clash()))
             }
             Definition::Enum(_) | Definition::Domain(_) | Definition::Composite(_) => {
                 let has_row_type =
                     matches!(relation(), Some(Relation::Table(_) | Relation::View(_)));
-                (has_row_type || self.type_named(parent, name).is_some()).then(type_clash)
+                if has_row_type || self.type_named(parent, name).is_some() {
+                    return Some(type_clash());
+                }
+                relation_clash().filter(|_| matches!(definition, Definition::Composite(_)))
             }
             Definition::Column(_) => {
                 let position = self.table(parent)?.position(name);
