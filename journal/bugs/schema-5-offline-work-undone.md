@@ -26,4 +26,5 @@ as well, nothing remembers that, and the late delete is listed needlessly.
 The same goes for a table that has ever been emptied and filled again, by a depot or a tablet. Whoever collects a marked row keeps one death record for its table and scope (SCHEMA-72).
 The tests are the cases whose names begin with `restored_tablets_delete`, and `late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed`.
 
-**What is left.** The late node must meet a live set itself: nothing is listed if it hands its delete to a depot and never syncs again. No fix for that has been tried.
+**A node that never catches up.** Nothing was listed if the late node handed its delete over and was lost before it had the live set. Whoever has collected the row now marks such a delete as it arrives
+(`is_late_delete_of_copied_row`). The test is `restored_tablets_delete_is_undone_if_it_never_catches_up`. It costs one look-up for each delete of a row that the receiver does not have.

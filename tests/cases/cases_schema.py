@@ -1626,6 +1626,23 @@ def restored_tablets_delete_is_undone_by_a_collected_rebuild(f, rebuild="CREATE 
 
 
 @case("loss", "SCHEMA-5")
+def restored_tablets_delete_is_undone_if_it_never_catches_up(f):
+    """The same where the tablet delivers its delete, and is lost while a large batch is still on its way to it."""
+    depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY)", "INSERT INTO readings VALUES (1)", "CREATE TABLE notes (body text)", flags=("--collect-every-ms", "200"))
+    tablet.stop(), shutil.copytree(tablet.dir, f.dir / "copy"), tablet.start()
+    depot.run(["BEGIN; CREATE TABLE rebuilt AS TABLE readings; DROP TABLE readings; COMMIT"])
+    f.sync()
+    f.require(until(lambda: not depot.rows("TABLE siding.collection"), 60), "set-up: nothing was collected")
+    tablet.stop(), tablet.cut(), shutil.rmtree(tablet.dir), shutil.copytree(f.dir / "copy", tablet.dir), tablet.start()
+    depot.rows("CREATE TABLE bulk AS SELECT gen_random_uuid() FROM generate_series(1, 400000)")
+    tablet.run(["BEGIN; DELETE FROM readings; INSERT INTO notes VALUES ('deleted'); COMMIT"])
+    tablet.heal(Profile(0.256, 20, 0))
+    f.require(until(lambda: depot.rows("TABLE notes"), 120), "set-up: the delete did not arrive")
+    tablet.stop()
+    arrives(f, depot, "SELECT row_data ->> 'id', row_data ->> '_deleted' FROM siding.conflicts", [("1", "true")])
+
+
+@case("loss", "SCHEMA-5")
 def late_delete_of_a_collected_row_is_listed_everywhere_until_dismissed(f):
     """The same in a scoped table, for a row that has moved and one that has not. Rows that the tablet leaves alone are not listed."""
     depot, tablet = f.pair("CREATE TABLE readings (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('readings', 'region')",
