@@ -16,3 +16,4 @@ such a column loses goes to a cell of its own, and is listed as `schema` until i
 The commit fails with 40001 if the late value is a large one, or if that column of the row is listed in this way already.
 
 **What is left.** An UPDATE with constants or parameters, or in a later transaction, is an ordinary write, and the later of two writes of a column wins.
+The node cannot tell a migration from an operator who restores values from a backup on purpose, and PostgreSQL overwrites in both. `update_from_an_earlier_transactions_copy_undoes_a_late_update` is expected to fail.

@@ -36,4 +36,5 @@ A child is taken for its writer's own row's only in the second case, or if it ha
 It costs a cell for each child that is written before its parent or in sight of twins, and a tablet about 15 µs more for each child with no cell that a cascade reaches.
 
 **What is left.** A child in doubt, such as one that was written in sight of both twins, follows a new key of the last twin, and is that one's from then on.
+Nothing says which twin its writer meant, and no fix has been tried. `child_in_doubt_follows_the_last_twin` is expected to fail.
 The children of a twin that is renumbered with no cascade point to the other twin, as documented, and are listed only when that one goes.

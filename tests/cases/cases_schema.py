@@ -2222,6 +2222,24 @@ def copy_that_does_not_outlast_the_removal_hides_what_a_migration_missed(f):
     expect_listed_unless_copied(f, missed, copied)
 
 
+@expected_failure
+@case("loss", "SCHEMA-204")
+def second_copy_that_has_lost_the_update_hides_what_a_migration_missed(f):
+    """A second copy has a key and a row for each row. But it has since lost the updated row or column, or never had more than a test of that."""
+    first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
+    report = "CREATE TABLE staged_{0} AS SELECT id, mm > 0 AS is_worn, note FROM {0}; CREATE INDEX ON staged_{0} (id)"
+    seconds = [(staging, "DELETE FROM staged_{0} WHERE id < 5"), (staging, "ALTER TABLE staged_{0} DROP mm"), (report,)]
+    expect_listed_unless_copied(f, [(first, *second, "DROP TABLE {0}") for second in seconds], [])
+
+
+@expected_failure
+@case("loss", "SCHEMA-50")
+def update_from_an_earlier_transactions_copy_undoes_a_late_update(f):
+    """One transaction copies a table, and a later one writes a column back from that copy."""
+    write_back = "UPDATE {0} t SET mm = s.mm * 10 FROM scratch_{0} s WHERE s.id = t.id"
+    expect_listed_unless_copied(f, [("CREATE TABLE scratch_{0} AS TABLE {0}", write_back)], [])
+
+
 @case("loss", "SCHEMA-200")
 def later_removal_erases_what_an_earlier_one_would_have_listed(f):
     """A transaction drops a column that was copied, and then empties or rebuilds its table. What the copy has missed must still be listed."""
@@ -2547,6 +2565,18 @@ def renumbered_twin_keeps_its_children_in_every_order(f):
         north.run([f"BEGIN; {'; '.join(steps)}; COMMIT"] if form[0] == "together" else steps)
         kept = north.rows(f"TABLE remarks{n}"), north.one(f"SELECT count(*) FROM siding.conflicts WHERE table_name::text = 'remarks{n}'")
         f.expect(kept == ([(7,)], 1), f"kept-and-listed: {form} gives {kept}")
+
+
+@expected_failure
+@case("loss", "SCHEMA-7")
+def child_in_doubt_follows_the_last_twin(f):
+    """A remark is written in sight of two defects with its key. Both are renumbered, and the second is then deleted. The remark may be the first one's."""
+    north, _ = apart(f, ["CREATE TABLE defects (id int PRIMARY KEY, note text)", "CREATE TABLE remarks (defect int)", CASCADE],
+                     *([f"INSERT INTO defects VALUES (7, '{name}')"] for name in ("north", "south")))
+    f.sync()
+    north.run(["INSERT INTO remarks VALUES (7)", "UPDATE defects SET id = 8 WHERE note = 'north'", "UPDATE defects SET id = 9 WHERE note = 'south'",
+               "DELETE FROM defects WHERE note = 'south'"])
+    f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
 
 
 @case("held", "SCHEMA-7")
