@@ -29,7 +29,7 @@ pub struct Options {
     /// How many nodes hold one scope each.
     #[arg(long, value_name = "N", default_value_t = 2)]
     tablets: u16,
-    /// The tablets' links: perfect, poor, awful, flapping, yard or backbone.
+    /// The tablets' links: perfect, poor, awful, flapping, patchy, dire, yard or backbone.
     #[arg(long, value_name = "PROFILE", default_value = "perfect")]
     link: Profile,
     /// How many scopes the tablets are dealt out over.
