@@ -31,7 +31,7 @@ reached the trigger, was rewritten at once, and was then merged again with each 
 - *One file for each publish* is one tier too, but takes one thread five seconds to write. Reasoned, not tried.
 - *A low priority for compaction* gave 4 s in an earlier trial. But a compaction thread takes RocksDB's mutex, and commits would wait for it
   to be given a core again. Not built.
-- **A rush** (`rush.rs`): while large merges follow one another, the trigger is raised to the files of twelve publishes, and it comes down
+- **A rush** (`store/src/rocks/deferred_compaction.rs`): while large merges follow one another, the trigger is raised to the files of twelve publishes, and it comes down
   three seconds after the last.
 
 What a rush costs: the work is not gone, only less of it is repeated, and **the rest is done after the clock has stopped**. Reads look at

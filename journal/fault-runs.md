@@ -79,7 +79,7 @@ At first all were in what happens after a disk goes wrong. Kills, power cuts, pa
 
 - **Salvage lost acknowledged commits that were whole in the log** (5 of the first 5 runs with 20 nodes). RocksDB reads all of its files
   together, and the one block of a small table, or any table's footer, spans nearly every key. So every scan failed, and the salvage reported
-  no rows and no loss. The store's own tests had always spoilt the largest file. Each file is now also read by itself (`wreck.rs`).
+  no rows and no loss. The store's own tests had always spoilt the largest file. Each file is now also read by itself (now `store/src/rocks/damaged_database.rs`).
 - **A salvage left a mate held back for ever** (2 of 39 runs). The damaged tablet had given its mate one scope's part of a transaction.
   Salvage then announced both parts under a new writer, so the places that the mate's part needed never came, and no depot would take
   anything more from the mate. Salvaged cells now keep their places and bring their heads.
@@ -229,7 +229,7 @@ seed that passes shows little. So the causes of 21184 and 9511 were each confirm
 | 2021735 | A transaction passed a held batch without one whose value it had overwritten. The row had moved in between. | Fixed in `d14aba6`, and among CI's seeds. |
 | 20142 | The `serial` ran dry, as in 10410. | Fixed in `580554c`. None of the 262 runs since has run dry. |
 | 9511 | Collection waited for an emptied tablet's old key. The tablet had joined again through a depot whose clock was a day slow. Our first guess was its salvage, in the middle of a roll call. | Fixed after the last check: the key that has heard of the other counts as the newer. |
-| 40142 | The strict node was still collecting when its 60 s were up. | The collector rested for twice as long as its last step had taken. That is [fixed](collection.md#resting), and fits what was seen, but the run's logs were not at hand to prove it. A run of seed 7021 on an overloaded machine had once ended alike, with one depot that kept tombstones and waited for nobody. That may have been the same, which was not confirmed. |
+| 40142 | The strict node was still collecting when its 60 s were up. | The collector rested for twice as long as its last step had taken. That is [fixed](collection.md#reading-only-what-can-go), and fits what was seen, but the run's logs were not at hand to prove it. A run of seed 7021 on an overloaded machine had once ended alike, with one depot that kept tombstones and waited for nobody. That may have been the same, which was not confirmed. |
 | 4020589 | Work that passed a held batch paused after each chunk. | [Fixed](overtaking.md#a-backlog-that-passed-too-slowly), and among CI's seeds. |
 | 80378 | A regional depot dropped a column, which listed the values of the scopes that it lacked. | [It is now refused](schema-changes.md#a-drop-needs-every-row). |
 
@@ -301,11 +301,11 @@ The first row is from before the fault run had photographs, and the runs made wh
 | 5000032, 5000350, 5000369 of `large_values` | A keeper never heard that another had an attachment, which had come before its row or before the asker's new scopes were known. | Fixed in `a6d8c6e`, and among CI's seeds. |
 | 53002, with a broken node | A query waited 30 s for an author that was gone, since its clone was connected. | Fixed in `fda6622`. |
 | 5000075 of the thief's runs | Once a moved row was collected, the ledger wanted all of the deleting transaction, though the node did not hold the scope of the delete. | The check was wrong, and asked more than before the collection. Changed in `8ee0c07`. |
-| 60703 | A tablet with a full disk had delivered everything, and `siding.reached_depot()` stayed false until it had room. Two of its attachments had been overwritten or deleted elsewhere, and it could not take that in. That is the likely cause. | **Open.** Nothing is lost, but the fault run can fail this way again. |
-| 70721 | A deleted site was listed as `update_delete` with a note that its deleter had seen. The deleter had been restored to a time between the two. | **Open**, and the cause is not shown. No row was wrong. |
-| 5100868, 7000208 of `large_values` | "Is lost" for an attachment of a deleted and collected row, to which a late cell still refers. | **Open.** The row's delete had freed it. The check was left as it is. |
-| 8002136 of `settled_late` | A node and the depot ended with different cells of a row that had moved and was deleted on both. | **Open**, and the cause is not known. |
-| 110353 of the migrations | A late value of a dropped enum column is listed under the label that it was written with, which has since been renamed. | **Open.** `94e6311` does the same. |
+| 60703 | A tablet with a full disk had delivered everything, and `siding.reached_depot()` stayed false until it had room. Two of its attachments had been overwritten or deleted elsewhere, and it could not take that in. That is the likely cause. | Fixed since: [KNOWN-7](bugs/known-7-full-tablet-never-reaches-depot.md). |
+| 70721 | A deleted site was listed as `update_delete` with a note that its deleter had seen. The deleter had been restored to a time between the two. | Fixed since, with a remainder: [KNOWN-6](bugs/known-6-seen-update-listed.md). |
+| 5100868, 7000208 of `large_values` | "Is lost" for an attachment of a deleted and collected row, to which a late cell still refers. | Fixed since: [KNOWN-9](bugs/known-9-listed-update-without-bytes.md) and [KNOWN-10](bugs/known-10-late-move-wants-a-freed-attachment.md). |
+| 8002136 of `settled_late` | A node and the depot ended with different cells of a row that had moved and was deleted on both. | Fixed since: [KNOWN-8](bugs/prom-6-old-cells-in-a-collected-fragment.md). |
+| 110353 of the migrations | A late value of a dropped enum column is listed under the label that it was written with, which has since been renamed. | Fixed since: [KNOWN-11](bugs/known-11-stale-label-in-listing.md). |
 
 On `ee50a82` the large runs had the first three seeds from 90700, 90720 and 90740, and the first two from 96001 and 96021. The small ones had the first ten from 91520 and 91540,
 nine from 91560 and 91580, and six from 95000 and 95020. The simulation's seeds began at 8000000.

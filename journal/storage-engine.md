@@ -60,6 +60,6 @@ a second.
 
 **The log is overwritten, not appended to.** PostgreSQL overwrites a file that already exists, and on the same disk its fsync took 0.1 ms
 against our commit's 0.85 ms. RocksDB can reuse its log files, but then a damaged record cannot be told from the end of the log (see
-[damage.md](damage.md)). Instead `runway.rs` appends zeros ahead of RocksDB's offset. On a busy machine, the median of 500 bytes and an
+[damage.md](damage.md)). Instead `store/src/rocks/wal_padding.rs` appends zeros ahead of RocksDB's offset. On a busy machine, the median of 500 bytes and an
 fsync was 250 to 810 µs appended and 160 to 220 µs overwritten. The log is written twice, and its length no longer says where it ends:
 the fault run's power cuts and one test of damage had both relied on that.

@@ -1,6 +1,6 @@
 # PROM-50: a snapshot casts values that its own node's migration had replaced
 
-**How it shows.** A REPEATABLE READ transaction has its snapshot, and has not read a table yet. Another session multiplies a `numeric` column by 1,000 and then changes
+**How it showed, before the fix.** A REPEATABLE READ transaction has its snapshot, and has not read a table yet. Another session multiplies a `numeric` column by 1,000 and then changes
 its type to `int`. The reader gets 1 for 1.435, which never was. PostgreSQL shows such a table as empty. 737ac3f has it too.
 
 **Cause.** The fix of PROM-15 counts a `USING` as a rewrite, and not a plain cast. So the cast is replayed on the snapshot's values, which it never saw.

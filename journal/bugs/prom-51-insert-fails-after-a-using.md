@@ -1,6 +1,6 @@
 # PROM-51: a plain INSERT fails with 40001 after its own node's USING
 
-**How it shows.** A REPEATABLE READ transaction has its snapshot. Another session converts a column with `USING`. An `INSERT ... VALUES` into that table then gives
+**How it showed, before the fix.** A REPEATABLE READ transaction has its snapshot. Another session converts a column with `USING`. An `INSERT ... VALUES` into that table then gives
 `40001`, with nothing changed. PostgreSQL and 737ac3f accept it. It came with the fix of PROM-15, which stays, since a wrong answer is worse.
 
 **Cause.** `Prepared::run` asks `require_readable` about every table that the statement locks, also one that it only inserts into.

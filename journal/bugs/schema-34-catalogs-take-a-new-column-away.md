@@ -1,6 +1,6 @@
 # SCHEMA-34: a snapshot that reads the catalogs after a rewrite loses its node's newer DDL
 
-**How it shows.** A REPEATABLE READ transaction has written nothing. Another session rewrites one table, and adds a column to a second or creates a third. Once the
+**How it showed, before the fix.** A REPEATABLE READ transaction has written nothing. Another session rewrites one table, and adds a column to a second or creates a third. Once the
 transaction has read the catalogs or the rewritten table, that column gives 42703 and the new table 42P01, even if it has just read them. PostgreSQL answers, and so does 737ac3f.
 No wrong row is given.
 

@@ -1,6 +1,6 @@
 # SCHEMA-50: an UPDATE from a copy erases a value that got past the lock, unlisted
 
-**How it shows.** One transaction copies a column, and later writes it back with an UPDATE. In between, a tablet delivers a row to that table and one to another.
+**How it showed, before the fix.** One transaction copies a column, and later writes it back with an UPDATE. In between, a tablet delivers a row to that table and one to another.
 If the transaction then calls a function of the user's, the UPDATE sees the late row, whose copy is NULL, and writes that over its value. Nothing is listed.
 A copy in another table likewise undoes a late update. 737ac3f has both, even without the function.
 

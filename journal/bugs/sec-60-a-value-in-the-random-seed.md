@@ -8,4 +8,4 @@
 
 **Test.** The case `trigger_of_a_tablet_leaves_no_value_in_the_random_seed`.
 
-**Cost.** None for code that sees only its author's rows. A view can still call it: see SEC-61.
+**Cost.** None for code that sees only its author's rows. A view could still call it, until the fix of SEC-61.

@@ -1,6 +1,6 @@
 # SQL-93: an upsert does not cascade to a child that it inserts
 
-**How it shows.** A table refers to itself with `ON UPDATE CASCADE`. One `INSERT ... ON CONFLICT DO UPDATE` changes a key, and then inserts a child of the old key.
+**How it showed, before the fix.** A table refers to itself with `ON UPDATE CASCADE`. One `INSERT ... ON CONFLICT DO UPDATE` changes a key, and then inserts a child of the old key.
 It fails with 23503, and changes nothing. PostgreSQL gives the child the new key.
 
 **Cause.** A parent's children are listed as it changes, and PostgreSQL looks for them at the end of the statement. The same went for a delete, for MERGE, and for writes in WITH.

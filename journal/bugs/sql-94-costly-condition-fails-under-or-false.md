@@ -1,6 +1,6 @@
 # SQL-94: a costly condition fails first under OR false
 
-**How it shows.** `WHERE v::int > 5 AND n = 0 OR false` fails with 22P02 on a row whose `n` is 1. PostgreSQL folds `OR false` away, tests the cheaper condition first, and answers.
+**How it showed, before the fix.** `WHERE v::int > 5 AND n = 0 OR false` fails with 22P02 on a row whose `n` is 1. PostgreSQL folds `OR false` away, tests the cheaper condition first, and answers.
 
 **Cause.** The fix of [SQL-79](sql-79-costly-condition-fails-first.md) looked only at the conditions that a top-level AND joins.
 

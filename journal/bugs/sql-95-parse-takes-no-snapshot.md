@@ -1,6 +1,6 @@
 # SQL-95: Parse takes no snapshot
 
-**How it shows.** A REPEATABLE READ transaction begins with the Parse of a query. Another session commits a row, and the transaction sees it. In PostgreSQL it does not.
+**How it showed, before the fix.** A REPEATABLE READ transaction begins with the Parse of a query. Another session commits a row, and the transaction sees it. In PostgreSQL it does not.
 The snapshot is only later than PostgreSQL's.
 
 **Cause.** The snapshot is taken when the first statement runs. PostgreSQL takes it to analyse that statement.

@@ -1,6 +1,6 @@
 # SQL-96: Parse waits where PostgreSQL does not
 
-**How it shows.** The Parse of a query waits for an open transaction that has run `ALTER TABLE ... SET STATISTICS`. That of an EXPLAIN or a DECLARE over a view waits for a lock on the view's table.
+**How it showed, before the fix.** The Parse of a query waits for an open transaction that has run `ALTER TABLE ... SET STATISTICS`. That of an EXPLAIN or a DECLARE over a view waits for a lock on the view's table.
 With a `lock_timeout` both fail with 55P03. PostgreSQL waits in neither.
 
 **Cause.** Every change of a table's definition took the lock that keeps readers out, whatever ALTER TABLE had taken first. So any query waited, and not only its Parse. And PostgreSQL expands a view

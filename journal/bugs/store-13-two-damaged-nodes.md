@@ -1,4 +1,4 @@
-# STORE-13: two nodes that were damaged at once waited for each other
+# STORE-13 and STORE-15: two nodes that were damaged at once waited for each other
 
 **How it showed.** Both depots of a fleet had a damaged list of files. Each set its database aside and waited for the other's copy, refusing logins, although every row could be read.
 An offline tablet with such damage waited in the same way until it met a peer.
