@@ -37,7 +37,7 @@ row crosses in 2 to 4 flights and under 2,000 bytes; a head that nobody guesses 
 
 At first all ready pieces went as one publication, which is the least work for the store. In `week-end` with 20 tablets that made one of 19
 tablets' weeks, which took 20 s, and no tablet was sent its mates' work meanwhile. A backlog now goes in portions of about a million rows, with
-the scopes taking turns (`backlog.rs`). The size is a guess.
+the scopes taking turns (`sync/src/apply/scheduler.rs`). The size is a guess.
 
 ## Can the simulation fail?
 
