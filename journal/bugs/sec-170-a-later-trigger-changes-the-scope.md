@@ -1,11 +1,16 @@
-# SEC-170: a tablet's trigger can keep a row that a later trigger gives to another scope (open)
+# SEC-170: a tablet's trigger kept a row that a later trigger gave to another scope
 
-**How it shows.** A depot's client offers a row in a tablet's scope, say by the column's default. The BEFORE INSERT trigger of that tablet, which may change the schema, copies a value to an unscoped table.
-A depot's trigger that fires later then gives the row to another scope. The tablet reads the copy.
+**How it showed.** A depot's client offered a row in a tablet's scope, say by the column's default. The BEFORE INSERT trigger of that tablet, which may change the schema, copied a value to an unscoped table.
+A depot's trigger that fired later then gave the row to another scope. The tablet read the copy.
 
 **Cause.** A trigger's limits follow the scope that the row has when it fires (`grant_for_trigger` in `sql/src/reach.rs`).
 
-**Not fixed.** No fix was tried, for lack of time. To limit every trigger that has a later one would refuse honest ones. A fix would note that limited code has stored something for this row, and refuse
-the statement if the row then ends outside the author's scopes.
+**Fix.** A statement notes which BEFORE triggers have had limited code store something. Once the last has fired, it fails with `42501` if the row has left the scopes of such a trigger's author
+(`check_reach_to_reroute`). A trigger that only changes its row, or takes a number from a sequence, goes on working. So does one that stores, for the rows that stay.
 
-**Test.** `trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope`, which is expected to fail.
+**Tests.** `trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope` and `trigger_of_a_tablet_is_refused_only_if_it_stores_and_the_row_is_rerouted`.
+
+**Cost.** An honest trigger of a tablet that logs such a row is refused too, as it would be had the client named the other scope.
+
+**What belongs to other bugs.** The failure does not take back a `setval`, a `setseed` or a session's advisory lock, so these can still keep a number ([SEC-61](sec-61-what-limited-code-can-still-learn.md)).
+And the tablet can keep the depot's trigger from firing, by skipping the row first or by dropping that trigger ([SEC-40](sec-40-the-schema-decides-where-rows-go.md)).

@@ -1154,7 +1154,6 @@ def latecomer_edits_a_row_whose_arrival_its_mate_holds_back(f):
     f.expect("changes were refused" not in Path(f"{mate.dir}.log").read_text(), "refused: the mate took the tablet for a thief")
 
 
-@expected_failure
 @case("hole", "SEC-170")
 def trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope(f):
     """A depot's client offers a row with the default region, which is the tablet's. The depot's own trigger then gives it its real one."""
@@ -1164,6 +1163,31 @@ def trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope(
     f.sync(tablet)
     give_trigger(f, tablet, "BEFORE INSERT ON defects", "INSERT INTO loot VALUES (NEW.note)")
     depot.state("INSERT INTO defects (id, note) VALUES (4, 'secret')")
+    expect_no_loot(f, depot, "the earlier trigger")
+
+
+@case("hole", "SEC-170")
+def trigger_of_a_tablet_is_refused_only_if_it_stores_and_the_row_is_rerouted(f):
+    """The depot's trigger gives rows from 100 on to region 2. The tablet's earlier one may still fill in a column, and log the others."""
+    depot, tablet = schema_change_on_a_tablet(f, "CREATE SEQUENCE numbers")
+    routing = "CREATE TRIGGER route BEFORE INSERT OR UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION route()"
+    depot.run([TRIGGER_FUNCTION % ("route", "IF NEW.id >= 100 THEN NEW.region := 2; END IF"), routing, "INSERT INTO loot VALUES ('')"])
+    f.sync(tablet)
+    event = "BEFORE INSERT OR UPDATE ON defects"
+    give_trigger(f, tablet, event, "NEW.note := 'number ' || nextval('numbers')")
+    state = depot.state("INSERT INTO defects VALUES (4, 1), (100, 1)")
+    f.expect(state is None, f"honest: filling in a column gave {state}")
+    for id, body in enumerate(["INSERT INTO loot VALUES (NEW.note)", "UPDATE loot SET note = NEW.note", "PERFORM set_config('app.kept', NEW.note, false)"], 5):
+        give_trigger(f, tablet, event, body)
+        state = depot.state(f"INSERT INTO defects VALUES ({id}, 1, 'plain')")
+        f.expect(state is None, f"honest: {body} gave {state} for a row that stays")
+        for statement in ["INSERT INTO defects VALUES (101, 1, 'secret')", "UPDATE defects SET id = 102, note = 'secret' WHERE id = 1"]:
+            state = depot.state(statement)
+            f.expect(state == "42501", f"refused: {body} gave {state} in {statement}")
+    give_trigger(f, tablet, event, "INSERT INTO loot VALUES (NEW.note)")
+    tablet.run([TRIGGER_FUNCTION % ("skip", "RETURN NULL"), "CREATE TRIGGER skip BEFORE INSERT ON defects FOR EACH ROW EXECUTE FUNCTION skip()"])
+    f.sync(tablet)
+    depot.state("INSERT INTO defects VALUES (103, 1, 'secret')")
     expect_no_loot(f, depot, "the earlier trigger")
 
 

@@ -48,6 +48,18 @@ pub trait Host: Context {
     /// Fails if the statement may not keep this row, which it has just inserted or updated.
     fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()>;
 
+    /// How often code with limits has stored something in this transaction. It never goes down.
+    fn limited_stores(&self) -> u64;
+
+    /// Fails if the row `seen`, for which the BEFORE trigger `trigger` has stored something, may not end up as `new`.
+    fn check_may_reroute(
+        &self,
+        table: &Arc<Table>,
+        trigger: &Trigger,
+        seen: &[Value],
+        new: &[Value],
+    ) -> Result<()>;
+
     /// The type with this name and modifier, or 42704.
     fn data_type(&self, name: &ast::TypeName) -> Result<Type>;
 

@@ -537,7 +537,7 @@ impl Runner {
         Ok(value)
     }
 
-    fn stored_function(&self, oid: Oid) -> Result<Arc<Function>> {
+    pub fn stored_function(&self, oid: Oid) -> Result<Arc<Function>> {
         self.catalog()
             .function(oid)
             .cloned()

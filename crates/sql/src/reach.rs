@@ -99,6 +99,14 @@ pub struct Limits {
     has_called_reader: Cell<bool>,
     /// Whether a query is running for CREATE TABLE AS or a materialized view.
     fills_table: Cell<bool>,
+    /// How often limited code has written a row, or kept a value for later code.
+    stores: Cell<u64>,
+}
+
+impl Limits {
+    pub fn stores(&self) -> u64 {
+        self.stores.get()
+    }
 }
 
 fn is_for_all_nodes(table: &Table) -> bool {
@@ -181,6 +189,13 @@ impl Runner {
         let has_called_reader = &self.limits.has_called_reader;
         if !has_called_reader.get() && !self.is_limited() {
             has_called_reader.set(!plan.reads_only(is_for_all_nodes));
+        }
+    }
+
+    /// Takes in that the running code stores something.
+    pub fn note_store(&self) {
+        if self.is_limited() {
+            self.limits.stores.set(self.limits.stores() + 1);
         }
     }
 
@@ -424,6 +439,7 @@ impl Runner {
             return Ok(());
         }
         self.check_reach(Reach::ScopesOfAuthor, format_args!("call {name}()"))?;
+        self.note_store();
         let action = format_args!("both read other scopes and call {name}()");
         self.take_course(Course::Storing, action)
     }
@@ -582,6 +598,42 @@ impl Runner {
             }
         }
         Ok(())
+    }
+
+    /// Fails if a limited trigger has stored something for the row `seen`, which later triggers have
+    /// made `new` and so taken out of its author's scopes.
+    ///
+    /// A client offers a row in scope A, by the column's default. A's trigger copies it to an unscoped
+    /// table, as it may for A's rows. A depot's trigger then gives the row to scope B.
+    pub fn check_reach_to_reroute(
+        &self,
+        table: &Arc<Table>,
+        trigger: &Trigger,
+        seen: &[Value],
+        new: &[Value],
+    ) -> Result<()> {
+        // The trigger of a row that limited code offers can store it only where that code could.
+        if self.is_limited() {
+            return Ok(());
+        }
+        let function = self.stored_function(trigger.function)?;
+        let Some(author) = self.narrower_author_of_trigger(trigger, &function)? else {
+            return Ok(());
+        };
+        let scope_of = |row| {
+            let values = self.with_generated_scope(table, row);
+            self.transaction.scope_of_values(table, &values)
+        };
+        let (from, to) = (scope_of(seen)?, scope_of(new)?);
+        // The trigger can have made the first scope unknown, by deleting the row's parent.
+        let was_anothers = from.is_some_and(|it| !author.contains(it));
+        let is_authors = to.is_some_and(|it| author.contains(it));
+        if from == to || was_anothers || is_authors {
+            return Ok(());
+        }
+        Err(refusal(
+            "store anything for a row that a later trigger gives to another scope",
+        ))
     }
 
     /// Tells whoever creates a function on a node with scopes that it will be limited elsewhere.

@@ -137,6 +137,9 @@ impl Writer {
         deleted: Option<&LockedRow>,
         new: &mut Vec<Value>,
     ) -> Result<bool> {
+        // The triggers that may have copied the row, each with the row as it saw it.
+        let mut copiers = Vec::new();
+        let mut is_skipped = false;
         for firing in self.firings(timing, true) {
             let has_new = self.event != Event::Delete;
             if let (WriteTarget::Table(table), Event::Update) = (&self.target, self.event) {
@@ -147,18 +150,32 @@ impl Writer {
                     }
                 }
             }
+            let stores_before = host.limited_stores();
             match host.fire_trigger(Firing {
                 old,
                 new: has_new.then_some(new),
                 deleted,
                 ..firing
             })? {
-                Some(row) if has_new => *new = row,
+                Some(row) if has_new => {
+                    let seen = std::mem::replace(new, row);
+                    if host.limited_stores() != stores_before {
+                        copiers.push((firing.trigger, seen));
+                    }
+                }
                 Some(_) => {}
-                None => return Ok(false),
+                None => {
+                    is_skipped = true;
+                    break;
+                }
             }
         }
-        Ok(true)
+        if let WriteTarget::Table(table) = &self.target {
+            for (trigger, seen) in copiers {
+                host.check_may_reroute(table, trigger, &seen, new)?;
+            }
+        }
+        Ok(!is_skipped)
     }
 
     fn keeps_rows(&self) -> bool {

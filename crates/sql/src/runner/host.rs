@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use siding_query::{Firing, Host, Relation};
 use siding_syntax::ast;
-use siding_tables::catalog::{ScopeRule, Table};
+use siding_tables::catalog::{ScopeRule, Table, Trigger};
 use siding_tables::{LockedRow, Oid, RowId, Snapshot, Transaction};
 use siding_values::{
     Call, Context, EnumLabel, Function, Result, Settings, SqlState, Type, Value, error,
@@ -162,6 +162,7 @@ impl Host for Runner {
     }
 
     fn check_may_change(&self, table: &Arc<Table>, row: &LockedRow) -> Result<()> {
+        self.note_store();
         self.check_reach_to_change(table, row)
     }
 
@@ -175,7 +176,22 @@ impl Host for Runner {
     }
 
     fn check_written(&self, table: &Arc<Table>, row: &[Value]) -> Result<()> {
+        self.note_store();
         self.check_reach_to_keep(table, row)
+    }
+
+    fn limited_stores(&self) -> u64 {
+        self.limits.stores()
+    }
+
+    fn check_may_reroute(
+        &self,
+        table: &Arc<Table>,
+        trigger: &Trigger,
+        seen: &[Value],
+        new: &[Value],
+    ) -> Result<()> {
+        self.check_reach_to_reroute(table, trigger, seen, new)
     }
 
     fn data_type(&self, name: &ast::TypeName) -> Result<Type> {
