@@ -1191,7 +1191,6 @@ def trigger_of_a_tablet_is_refused_only_if_it_stores_and_the_row_is_rerouted(f):
     expect_no_loot(f, depot, "the earlier trigger")
 
 
-@expected_failure
 @case("wrong", "SEC-171")
 def older_invite_overrides_the_scopes_of_a_revoked_node(f):
     """A revoked tablet is made a new invite, and is then given other scopes. That must either fail, or count when it joins."""
@@ -1205,3 +1204,25 @@ def older_invite_overrides_the_scopes_of_a_revoked_node(f):
     f.sync(tablet)
     scopes = depot.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'")
     f.expect(is_refused or scopes == ["2"], f"last-word: the tablet was last given scope 2, and has {scopes}")
+
+
+@case("wrong", "SEC-171")
+def unused_invite_stops_only_a_change_of_a_revoked_nodes_scopes(f):
+    """Its late work can still be accepted. Its scopes can be changed while no invite could undo that, and once it is back."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('defects', 'region')")
+    tablet.stop()
+    depot.rows("SELECT siding.revoke('tablet')")
+
+    def give(scope, wanted_state, wanted_scope):
+        state = depot.state(f"SELECT siding.set_scopes('tablet', ARRAY['{scope}'])")
+        scopes = depot.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'")
+        f.expect((state, scopes) == (wanted_state, [wanted_scope]), f"last-word: giving scope {scope} gave {state}, and left {scopes}")
+
+    give("2", None, "2")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    give("3", "22023", "2")
+    give("2", None, "2")
+    tablet.start()
+    f.sync(tablet)
+    depot.rows("SELECT siding.create_invite(ARRAY['1'])")
+    give("3", None, "3")

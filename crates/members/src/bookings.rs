@@ -42,6 +42,10 @@ pub(crate) fn usable_slot(offered: Slot, invite: &Document) -> Option<u16> {
     offered.number()
 }
 
+fn is_used(invite: &Document) -> bool {
+    invite.columns().any(|cell| Kind::Claim.has(cell.column))
+}
+
 fn is_open_wish(offered: Slot, invite: &Document) -> bool {
     matches!(offered, Slot::Wished(_)) && invite.cell(layout::CONFIRMED).is_none()
 }
@@ -53,6 +57,18 @@ impl Roster {
         Ok(Vec::from_iter(
             (0..SLOTS).filter(|slot| slots.may_be_in_use(*slot)),
         ))
+    }
+
+    /// Whether there is an invite that no node is known to have used. One that has expired counts,
+    /// since a member in the field may have let its holder in.
+    pub(crate) fn has_unused_invite(&self) -> Result<bool> {
+        for row in self.snapshot.rows(layout::INVITES).documents() {
+            let (_, invite) = row?;
+            if invite.cell(layout::BOOKING).is_some() && !is_used(&invite) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// `now` is in seconds since 1970.
@@ -74,7 +90,7 @@ impl Roster {
                 bookings.slots.note(slot, Use::Taken);
                 continue;
             }
-            let is_used = invite.columns().any(|cell| Kind::Claim.has(cell.column));
+            let is_used = is_used(&invite);
             if booking.expires_at < now && !is_used {
                 bookings.slots.note(slot, Use::Lapsed);
                 continue;

@@ -517,11 +517,16 @@ impl Membership {
     }
 
     /// Changes the scopes of the node that has this name. The node gains and drops them when it hears of it.
-    pub fn set_scopes(&self, name: &str, scopes: &Scopes) -> Result<()> {
+    /// Tells whether the node is in good standing. If not, the call only accepts its late work.
+    ///
+    /// A node that is shut out comes back with the scopes of a new invite, and an invite names nobody.
+    /// So a change is refused while there is an unused one, which would undo it.
+    pub fn set_scopes(&self, name: &str, scopes: &Scopes) -> Result<bool> {
         let _turn = self.turn.lock();
         let (roster, own) = self.administrator()?;
         Self::check_within(&own, scopes, Rights::NONE)?;
         let mut change = Change::default();
+        let mut is_standing = false;
         for node in roster.named_for_scopes(name)? {
             if node == own.node {
                 return Err(Error::Invalid(
@@ -534,6 +539,14 @@ impl Membership {
             };
             if objection.is_none() {
                 change.state(invite_row(claim.invite), Kind::Holder.column(&node), &node);
+                is_standing = true;
+            } else if roster.member(node)?.is_some_and(|it| it.scopes != *scopes)
+                && roster.has_unused_invite()?
+            {
+                return Err(Error::Invalid(
+                    "that node is shut out, and will hold what its new invite gives; change its scopes once it has \
+                     joined again. To accept its late work, give its key and the scopes that siding.nodes shows for it",
+                ));
             }
             let number = history
                 .latest_change(claim.invite)
@@ -545,7 +558,8 @@ impl Membership {
                 &rescoping,
             );
         }
-        self.commit(change)
+        self.commit(change)?;
+        Ok(is_standing)
     }
 
     /// Has all that the nodes with this name have lost, by revocation or a change of scopes, lapse at once.

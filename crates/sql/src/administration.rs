@@ -243,12 +243,19 @@ fn distrust(call: &Call) -> Result<Value> {
 }
 
 fn set_scopes(call: &Call, scopes: impl FnOnce() -> Result<Scopes>) -> Result<Value> {
-    let membership = administrator(call)?.engine().network.membership();
-    void(
-        membership
-            .set_scopes(call.text(0), &scopes()?)
-            .map_err(from_members),
-    )
+    let (runner, name) = (administrator(call)?, call.text(0));
+    let membership = runner.engine().network.membership();
+    let is_standing = membership
+        .set_scopes(name, &scopes()?)
+        .map_err(from_members)?;
+    if !is_standing {
+        let warning = error!(
+            WARNING,
+            "\"{name}\" is shut out, so this only accepts its late work"
+        );
+        runner.warn(warning.with_hint("If it joins again, it holds what its new invite gives."));
+    }
+    void(Ok(()))
 }
 
 fn release(call: &Call) -> Result<Value> {
