@@ -1635,3 +1635,17 @@ def import_takes_strings_that_look_like_a_dump(f):
     f.require(done.returncode == 0, f"imports: {done.stdout[-300:]} {done.stderr[-300:]}")
     found = answer(depot, """INSERT INTO "crew's" DEFAULT VALUES RETURNING *, three()""")
     f.expect(found == [(heading, clause, "3")], f"same-schema: {found}")
+
+
+@case("stuck", "PHOTO-200")
+def import_takes_a_schema_that_is_named_like_a_heading(f):
+    """The names of a partitioned table and of its schema both have a label of pg_dump's headings in them."""
+    depot = f.add("depot")
+    table = '"a; Type: b"."c; Type: d"'
+    with postgres() as (url, source):
+        source.execute(f'CREATE SCHEMA "a; Type: b"; CREATE TABLE {table} (id int) PARTITION BY LIST (id);'
+                       f"CREATE TABLE part PARTITION OF {table} DEFAULT; INSERT INTO {table} VALUES (1)")
+        done = run_import(f, url, depot)
+    f.require(done.returncode == 0, f"imports: {done.stdout[-300:]} {done.stderr[-300:]}")
+    found = answer(depot, f"TABLE {table}")
+    f.expect(found == [("1",)], f"same-rows: {found}")

@@ -11,6 +11,7 @@
 use siding_syntax::split_unquoted;
 
 const HEADING: &str = "\n--\n-- Name: ";
+const TYPE_LABEL: &str = "; Type: ";
 const END: &str = "\n--\n-- PostgreSQL database dump complete";
 
 #[derive(Clone, Copy)]
@@ -52,7 +53,13 @@ pub(crate) fn steps(dump: &str) -> Vec<Step> {
     let mut steps = Vec::new();
     for entry in split_unquoted(dump, HEADING).into_iter().skip(1) {
         let (heading, body) = entry.split_once('\n').unwrap_or((entry, ""));
-        let (name, rest) = heading.rsplit_once("; Type: ").unwrap_or((heading, ""));
+        // The object's name stands before the type and the schema's after it, and either may have that label in it.
+        let mut labels = heading.rmatch_indices(TYPE_LABEL).map(|(at, _)| at);
+        let (name, rest) = labels
+            .find(|at| heading[*at..].contains("; Schema: "))
+            .map_or((heading, ""), |at| {
+                (&heading[..at], &heading[at + TYPE_LABEL.len()..])
+            });
         let (kind, rest) = rest.split_once("; Schema: ").unwrap_or((rest, "-"));
         let object = object(
             kind,
