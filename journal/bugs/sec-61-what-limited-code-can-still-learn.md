@@ -17,4 +17,7 @@ marked as being in stored SQL. Now the volatile built-in ones are too, and `sets
 
 `code_of_a_tablet_guesses_a_unique_value_of_another_scope` and `depots_code_logs_an_error_in_which_a_tablets_trigger_put_a_secret` show the first two, and `trigger_of_a_tablet_leaves_a_secret_in_a_sequence` the last. They are expected to fail.
 
-Values that pass between the functions of two different nodes with scopes have not been tested, and probably leak too.
+None of the four has had a fix tried. The first follows from the schema. The others could be closed only by changing what honest code does: by hiding a limited trigger's error text from the depot's own handler,
+and by refusing `nextval` to every view and to the triggers of other scopes' rows.
+
+Values that passed between the functions of two different nodes with scopes leaked too. That is fixed as [SEC-200](sec-200-an-argument-from-another-tablets-function.md).

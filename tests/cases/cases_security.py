@@ -744,6 +744,30 @@ def function_of_a_tablet_stores_nothing_that_a_depots_function_has_read(f):
     f.expect(state is None, f"honest: it gave {state}")
 
 
+@case("hole", "SEC-200")
+def function_of_a_tablet_stores_nothing_that_another_tablets_function_has_read(f):
+    """A tablet of region 2 has written honest functions for its own rows. What region 1's own function reads may still be stored."""
+    reader = "CREATE FUNCTION %s(int) RETURNS text LANGUAGE sql AS 'SELECT note FROM defects WHERE id = $1'"
+    depot, tablet = schema_change_on_a_tablet(f, reader % "own_note", "CREATE FUNCTION stash(text) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES ($1)'",
+                                              "CREATE FUNCTION tell() RETURNS int LANGUAGE sql AS $$ INSERT INTO loot VALUES ('secret') RETURNING 1 $$")
+    other = f.add("other", [depot], (2,), start=False)
+    other.invite = depot.one("SELECT siding.create_invite(ARRAY['2'], may_change_schema => true)")
+    other.start()
+    f.sync(other)
+    other.run([reader % "note_of", """CREATE FUNCTION touch(int) RETURNS text LANGUAGE sql AS
+        'INSERT INTO defects VALUES ($1, 2) ON CONFLICT (id) DO UPDATE SET region = 2 RETURNING note'"""])
+    f.sync(other)
+    f.sync(tablet)
+    tablet.run(["CREATE VIEW report AS SELECT CASE note_of(2) WHEN 'secret' THEN tell() END"])
+    f.sync(tablet)
+    for statement in ["SELECT stash(note_of(2))", "SELECT stash(touch(2))", "TABLE report"]:
+        state = depot.state(statement)
+        f.expect(state == "42501", f"refused: {statement} gave {state}")
+    state = depot.state("SELECT note_of(2); SELECT stash('sent'); SELECT stash(own_note(1))")
+    f.expect(state is None, f"honest: it gave {state}")
+    expect_no_loot(f, depot, "another tablet's function")
+
+
 @case("hole", "SEC-113")
 def trigger_of_a_tablet_leaves_a_value_in_an_advisory_lock(f):
     """Its statement trigger would find the value by unlocking one key after another. A transaction's locks cannot be found so."""

@@ -15,6 +15,7 @@
 
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -97,6 +98,8 @@ pub struct Limits {
     was_refused_a_row: Cell<bool>,
     /// Whether code without limits has read a table with scopes since the client's statement began.
     has_called_reader: Cell<bool>,
+    /// The scopes whose rows limited code has been allowed to use in the same time. Another author may lack them.
+    scopes_used: RefCell<BTreeSet<ScopeId>>,
     /// Whether a query is running for CREATE TABLE AS or a materialized view.
     fills_table: Cell<bool>,
     /// How often limited code has written a row, or kept a value for later code.
@@ -177,9 +180,14 @@ impl Runner {
         self.depth.get() == 0 && matches!(&self.running.borrow()[..], [plan] if holds(plan))
     }
 
-    /// Whether the client's own statement is running, and has no value from a stored row with a scope.
-    fn has_only_clients_values(&self) -> bool {
-        !self.limits.has_read_others.get()
+    /// Whether the client's own statement is running, and has no value from a stored row with a scope,
+    /// but for those that limited code has read in the scopes of `grant`.
+    fn has_only_clients_values(&self, grant: &Grant) -> bool {
+        let scopes_used = self.limits.scopes_used.borrow();
+        scopes_used
+            .iter()
+            .all(|scope| grant.scopes.contains(*scope))
+            && !self.limits.has_read_others.get()
             && !self.limits.has_called_reader.get()
             && self.is_clients_statement(|plan| plan.reads_only(is_for_all_nodes))
     }
@@ -192,6 +200,12 @@ impl Runner {
         }
     }
 
+    /// Takes in that limited code has the values of a row with these scopes, and may return them.
+    fn note_use_of(&self, scopes: [Option<ScopeId>; 2]) {
+        let mut scopes_used = self.limits.scopes_used.borrow_mut();
+        scopes_used.extend(scopes.into_iter().flatten());
+    }
+
     /// Takes in that the running code stores something.
     pub fn note_store(&self) {
         if self.is_limited() {
@@ -201,10 +215,14 @@ impl Runner {
 
     /// To be called when a client's statement begins. A cursor that is under way may still hold what was read before.
     pub fn forget_reads(&self) {
-        let has_called_reader = &self.limits.has_called_reader;
-        if has_called_reader.get() {
-            let portals = self.session.portals.borrow();
-            has_called_reader.set(portals.values().any(|it| it.is_under_way()));
+        let mut scopes_used = self.limits.scopes_used.borrow_mut();
+        if !self.limits.has_called_reader.get() && scopes_used.is_empty() {
+            return;
+        }
+        let portals = self.session.portals.borrow();
+        if !portals.values().any(|it| it.is_under_way()) {
+            self.limits.has_called_reader.set(false);
+            scopes_used.clear();
         }
     }
 
@@ -298,7 +316,7 @@ impl Runner {
     fn may_hand_values_to(&self, grant: &Grant) -> bool {
         match self.running_grant() {
             Some(outer) => outer.scopes == grant.scopes,
-            None => self.has_only_clients_values(),
+            None => self.has_only_clients_values(grant),
         }
     }
 
@@ -312,7 +330,7 @@ impl Runner {
         let is_told_of_others = if call.values.is_empty() {
             is_for_any_row
                 && may_be_chosen_by_rows(&self.catalog(), function)
-                && !self.has_only_clients_values()
+                && !self.has_only_clients_values(&grant)
         } else {
             is_for_any_row || !self.may_hand_values_to(&grant)
         };
@@ -490,6 +508,7 @@ impl Runner {
         };
         let scopes = self.transaction.scopes_of_row(snapshot, table, id, row)?;
         if scopes.iter().all(|scope| grant.may_see(*scope)) {
+            self.note_use_of(scopes);
             return Ok(());
         }
         self.limits.has_read_others.set(true);
@@ -513,6 +532,8 @@ impl Runner {
         let is_relative = grant.relatives.contains(table, &row.values);
         let is_allowed = |scope| grant.may_change(scope) || (is_relative && grant.is_rows(scope));
         if scopes.into_iter().all(is_allowed) {
+            // An upsert finds its row without a scan, and can return it.
+            self.note_use_of(scopes);
             return Ok(());
         }
         Err(refusal(format_args!(
