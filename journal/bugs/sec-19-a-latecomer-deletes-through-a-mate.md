@@ -17,7 +17,7 @@ longer refuses an honest delete there, as it could before.
 **Cost.** A deleted row that was once unscoped and has moved again has one more cell in the global scope, of about 110 bytes for each step, which shows every
 node the id of its last scope. No format changed.
 
-**What is left.** Two ways remain. Neither can be closed while rows are not signed one by one and no honest tablet may be refused.
+**What is left.** Two ways remain. The first cannot be closed while rows are not signed one by one. For the second no fix has been built: those that we thought of would refuse or lose an honest tablet's work, which is no proof that all would.
 
 - The thief relays another node's new head, and puts the write among that node's rows. A depot or an older tablet that had not heard of the rule may really have
   made that write. It had no reason to sign it, so the two batches are the same, byte for byte.

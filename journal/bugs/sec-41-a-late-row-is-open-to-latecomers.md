@@ -16,3 +16,11 @@ comes from the writer's signed head, so a thief cannot raise it and have an hone
 say when it left. That takes a table with a scope parent whose own table was still unscoped. And an admission names only 256 writers of tablets, or a thief could swell all of them.
 `a_latecomer_cannot_fetch_a_late_child_that_was_dragged_to_its_scope` shows the first, and is expected to fail. The drag's place in the sync order would say when it was made, but a thief can
 send the same cell at a place of its own.
+
+No fix has been built for either, and neither is proved impossible. For the child, two were worked through against the code:
+
+- *Go by the drag's rank, which names the moves of its ancestors.* An admitter that has those and the child's insert need not have dragged it. A tablet that lacks the parent's scope cannot, and nor can a depot
+  whose parent still awaits its values. Either hands the child to the newcomer, whose honest edit would then be refused for good.
+- *Have an admission list the tables that have no row left in the global scope.* That would refuse nobody. But the store counts rows only by table, so it takes a new count, or a scan for each newcomer.
+
+The way round in docs/security.md, which gives the rows new ids, closes both kinds.

@@ -26,6 +26,6 @@ And two signed cells that a thief has put at one place on two nodes both spread,
 The allowance cannot be closed. A mate that has not heard sees the same batch from the thief as from an honest tablet that has used none of its allowance, and must take it. The mate's own work then rests on it.
 Each mate adds one allowance at most, and none once it has heard of the revocation.
 
-The two signed cells could be closed, but that was not built. An unsigned cell that is displaced gets a later version, and so replaces itself at the old place. A signed one cannot. To let a displaced copy win
+The two signed cells could be closed, but no fix has been tried. An unsigned cell that is displaced gets a later version, and so replaces itself at the old place. A signed one cannot. To let a displaced copy win
 the tie fails, since the thief chooses the old place and can make it the greater. The place would have to go to the lesser row on every node, which takes a merge that can move a stored cell which no change beats.
 Both nodes have all rows meanwhile, and give the same answers but for `siding.fingerprint`.

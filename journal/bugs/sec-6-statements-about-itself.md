@@ -16,3 +16,6 @@ statement must be signed by a member, even one that proves itself, so that someb
 **Cost, and what is left.** A batch with a new statement of its sender's has the membership read once, unless the sender may invite. Each node that has not
 heard of the thief's statements can take one allowance, and passes it on: to refuse that node would be to refuse its own work. Whoever has two tablets can pass
 one's statements on with the other.
+
+No fix has been tried for either, and neither has a test of its own. The first cannot be closed, for the reason that [SEC-5](sec-5-stored-and-never-sent.md) gives for heads. In the second, the depot gets the same batch from a
+stolen second tablet as from an honest mate that has not heard. Neither lets a tablet read or change a row.

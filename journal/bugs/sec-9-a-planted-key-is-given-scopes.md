@@ -18,7 +18,7 @@ asks for a key as well if a record is signed by the node itself, or by another k
 that meets a member which has never heard of it. The record is then just that of a tablet which was emptied and enrolled again, for which the name must stand
 for both keys. An invite names nobody, so no node can tell the two apart. `siding.nodes` lists both keys, and the call takes a key.
 
-That cannot be closed. In one history a tablet is emptied, and joins with a new invite under its name, while its old key stays silent for good. In the other the tablet is away for a week, and a thief
+No fix was built, since an invite would have to name its node. In one history a tablet is emptied, and joins with a new invite under its name, while its old key stays silent for good. In the other the tablet is away for a week, and a thief
 joins with that invite under that name. The depot has the same records in both until the tablet returns. In the first, `set_scopes` by name must reach the new key, and in the second it must not. To ask for a key
 whenever a name has two would refuse that call for every tablet that has ever been emptied.
 The case `holder_of_a_stolen_invite_takes_an_absent_tablets_name` shows it, and is expected to fail.

@@ -21,3 +21,6 @@ Whichever values it may choose, such a run may have chosen too. Randomness only 
 The clock is the one thing that differs between such runs. To start from the time would keep them apart only if a node took no values faster than time gives them, and a share would then have to last its whole life: one value in a few minutes.
 To jump at every start would hide a snapshot more often, but would send a tablet's keys backwards after its third restart.
 To give no value until a depot has been reached would be certain, but would have to apply after every start, since a snapshot looks like a crash. No tablet could then restart in the field.
+
+A second restore is the same, but that the copy knows what it is. It still cannot know where another copy of that backup has jumped to. Only to give no value until a depot has been reached would be certain,
+and a tablet that is restored in the field could then insert nothing. None of these was built.
