@@ -11,16 +11,10 @@ The others have only a pin, and pins are counted by a hash. While it fetched 80,
 
 **Cost.** Side by side, that case took 90 s against 87 s.
 
-**What is left.** Each value still has its pin, which by the sizes of the records is about 150 bytes. Applying the batch took another 35 MB for those 80,000. So `memory_grows_with_the_number_of_values`, which allows 5 MB
-for 11,000 values, still measures 15 MB and is expected to fail. It is run by hand. To do without pins, values would have to be kept by their records on disk. Those expire, and another batch can delete them,
-so a row could be applied without its photograph. That was not tried. A backlog from a tablet with more than about half a million values is still refused for its memory.
+**What is left.** Each value still has its pin, which by the sizes of the records is about 150 bytes, and applying the batch takes more. A backlog from a tablet with more than about half a million values is still refused for its memory.
 
-**What the open test measures.** We made the same first copies with values of 64 bytes, which stay in their rows. These are the tablet's peaks, from one run each:
+`memory_grows_with_the_number_of_values` is expected to fail, and is run by hand. It compares first copies of 1,000 and 40,000 large values with a control: as many rows whose values stay in them. It allows the values 5 MB.
+In three runs the large values added 53 to 57 MB and the control 26 to 32 MB, so a value costs about 0.7 kB. Its earlier form allowed 5 MB for 11,000 rows with their values, and the rows alone take more than twice that.
 
-| Rows | 1,000 | 12,000 | 24,000 |
-| --- | --- | --- | --- |
-| With large values | 63 MB | 81 MB | 104 MB |
-| Without | 53 MB | 65 MB | 81 MB |
-
-So the rows alone take 12 MB where the test allows 5, and it would fail even with no pins at all. The values add about 0.55 kB each, of which the pin is about a quarter.
-Doing without pins would risk photographs for that quarter, so they stay. Where the rest goes has not been found. A fix should be judged against this control.
+No fix of this remainder has been tried. The pins are about a quarter of it. To do without them, values would have to be kept by their records on disk. Those expire, and another batch can delete them,
+so a row could be applied without its photograph. Where the rest goes has not been found, nor whether it ends with the store's buffers.

@@ -1064,21 +1064,28 @@ def counting_conflicts_loads_every_large_value(f):
     f.expect((peak := depot.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
 
 
-@by_hand("it writes 900 MB, and compares peaks of memory")
+@by_hand("it writes 6 GB, and compares peaks of memory")
 @expected_failure
 @case("crash", "PHOTO-23")
 def memory_grows_with_the_number_of_values(f):
-    """A first copy keeps a record in memory for each of its ordinary values, so one of millions would not fit."""
+    """A first copy keeps a record in memory for each of its ordinary values, so one of millions would not fit.
+    The control has as many rows, whose values are too short for files. Peaks vary, so each is the least of three."""
     depot = f.add("depot")
     depot.run([TABLE, SCOPE])
-    for region, rows in [(1, 1000), (2, 12000)]:
-        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), 1030)::bytea FROM generate_series(1, {rows}) n")
-    peaks = []
-    for region in (1, 2):
-        tablet = f.add(f"tablet{region}", [depot], (region,))
-        f.sync(tablet, seconds=100)
-        peaks.append(tablet.usage()[1])
-    f.expect(peaks[1] - peaks[0] < 5, f"memory: {peaks[0]:.0f} MB with 1,000 values, and {peaks[1]:.0f} MB with 12,000")
+
+    def peak_of_first_copy(region, rows, repeats):
+        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), {repeats})::bytea FROM generate_series(1, {rows}) n")
+        peaks = []
+        for turn in range(3):
+            tablet = f.add(f"tablet{region}-{turn}", [depot], (region,), wait=False)
+            f.sync(tablet.ready(), seconds=300)
+            peaks.append(tablet.usage()[1])
+            tablet.stop()
+        return min(peaks)
+
+    control = peak_of_first_copy(1, 40000, 2) - peak_of_first_copy(2, 1000, 2)
+    growth = peak_of_first_copy(3, 40000, 1030) - peak_of_first_copy(4, 1000, 1030)
+    f.expect(growth - control < 5, f"memory: 39,000 more rows took {growth:.0f} MB with large values, and {control:.0f} MB without")
 
 
 @by_hand("it measures memory, and writes over a gigabyte")
