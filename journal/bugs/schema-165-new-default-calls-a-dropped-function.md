@@ -1,12 +1,17 @@
-# SCHEMA-165: a new default calls a dropped function (open)
+# SCHEMA-165: a new default called a dropped function
 
 This came with the fix of [SCHEMA-110](schema-110-column-of-a-dropped-type.md), by which a view keeps a dropped function. The case passes on 737ac3f.
 
-**How it shows.** One depot drops `speed_limit(int)` and creates `speed_limit(bigint)`, while another uses the first in a view. A query then calls the successor.
-But a table that is created afterwards with `DEFAULT speed_limit(1)` fills its rows from the dropped function.
+**How it showed.** One depot dropped `speed_limit(int)` and created `speed_limit(bigint)`, while another used the first in a view. A query then called the successor.
+But a table that was created afterwards with `DEFAULT speed_limit(1)` filled its rows from the dropped function. So did a new CHECK, index, generated column, domain, parameter's default and `USING`,
+and the body of a function that was written out in one of those.
 
-**Cause.** What is left of [SCHEMA-133](schema-133-dropped-function-takes-calls.md). Dropped functions are passed over only outside stored expressions (`resolve_call` in `query/src/bind/call.rs`), and a default counts as one also when it is first bound.
+**Cause.** What was left of [SCHEMA-133](schema-133-dropped-function-takes-calls.md). Dropped functions were passed over only outside stored expressions, and each of these counted as one also when it was first bound.
 
-**Not fixed.** No fix was tried, for lack of time. They should be passed over too when an expression is first bound, and has no record yet of the functions that it uses.
+**Fix.** A new expression now chooses its functions as a query does (`bind_new_expression`). That alone would not do, since a default is stored as text and bound at each use, and one from before the drop must keep the dropped function.
+So a call that would go to the dropped function is stored with casts to the successor's types, and if need be with the successor's defaults written out (`sql/src/ddl/successors.rs`). A dump then restores it rightly too.
 
-**Test.** `new_default_calls_a_dropped_function`, which is expected to fail.
+**Tests.** `new_default_calls_a_dropped_function` and `new_expressions_call_a_dropped_function`.
+
+**Cost.** Only while a dropped function is kept. Defaults that were written out do not follow a later change of the successor's. No text can choose a successor that takes the same values as `anyelement` or as a variadic list,
+so storing such a call fails with 42725 until one of the two is renamed. `ALTER TYPE` binds the column's checks and indexes anew, as in PostgreSQL, and they then call the successor.

@@ -2737,7 +2737,6 @@ def dropped_function_takes_its_successors_calls(f):
         f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-165")
 def new_default_calls_a_dropped_function(f):
     """The same, and then a table is created whose default calls that name. It must call the successor."""
@@ -2748,6 +2747,36 @@ def new_default_calls_a_dropped_function(f):
     node.rows("CREATE TABLE sections (mph int DEFAULT speed_limit(1))")
     got = answer(node, "INSERT INTO sections DEFAULT VALUES RETURNING mph")
     f.expect(got == [("20",)], f"stays-replaced: the default gives {got}")
+
+
+@case("wrong", "SCHEMA-165")
+def new_expressions_call_a_dropped_function(f):
+    """So must all else that is written after the drop, on both depots. A default that was written meanwhile keeps the dropped function."""
+    def create(name, parameters, mph):
+        return f"CREATE FUNCTION {name}({parameters}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {mph}'"
+    successors = {"wider": "n bigint", "longer": "n int, m int DEFAULT 0", "spread": "VARIADIC n bigint[]", "generic": "n anyelement"}
+    nodes = apart(f, [create(name, "n int", 60) for name in successors],
+                  ["CREATE VIEW limits AS SELECT wider(1), longer(1), spread(1), generic(1)", "CREATE TABLE earlier (mph int DEFAULT wider(1))"],
+                  [f"DROP FUNCTION {', '.join(successors)}", *[create(name, parameters, 20) for name, parameters in successors.items()]])
+    f.settle()
+    checks = []
+    for n, call in enumerate(["wider({})", "wider(n => {})", "wider(wider({}))", "longer({})", "longer(n => {})"]):
+        one, column = call.format(1), call.format("id")
+        nodes[0].run([f"CREATE DOMAIN speed{n} AS int DEFAULT {one} CHECK (VALUE = {one})", create(f"outer{n}", "id int", column),
+                      f"CREATE FUNCTION bound{n}(id int) RETURNS int IMMUTABLE RETURN {column}", create(f"given{n}", f"mph int DEFAULT {one}", "mph"),
+                      f"CREATE TABLE t{n} (id int CHECK ({column} = 20), a int DEFAULT {one}, b speed{n}, c int GENERATED ALWAYS AS ({column}) STORED,"
+                      f" d int GENERATED ALWAYS AS (outer{n}(id)) STORED, e int GENERATED ALWAYS AS (bound{n}(id)) STORED, converted int)",
+                      f"CREATE INDEX ON t{n} ((1 / ({column} - 60)))", f"INSERT INTO t{n} (id) VALUES (1)",
+                      f"ALTER TABLE t{n} ALTER converted TYPE int USING {column}, ADD added int DEFAULT {one}",
+                      f"CREATE VIEW v{n} AS SELECT a, b, c, d, e, converted, added, {column} AS called, given{n}() FROM t{n}"])
+        checks += [(f"INSERT INTO t{n} (id, converted) VALUES (2, 20) RETURNING a", [("20",)]), (f"SELECT DISTINCT * FROM v{n}", [("20",) * 9])]
+    nodes[0].rows("CREATE TABLE later (mph int DEFAULT spread(1))")
+    checks += [("INSERT INTO later DEFAULT VALUES RETURNING mph", [("20",)]), ("INSERT INTO earlier DEFAULT VALUES RETURNING mph", [("60",)]), ("TABLE limits", [("60",) * 4])]
+    for node in nodes:
+        f.settle()
+        for sql, wanted in checks:
+            f.expect((got := answer(node, sql)) == wanted, f"stays-replaced: {sql} on {node.name} gives {got}")
+    f.expect((state := nodes[0].state("CREATE TABLE unclear (mph int DEFAULT generic(1))")) == "42725", f"refused: {state}")
 
 
 @case("wrong", "SCHEMA-134")

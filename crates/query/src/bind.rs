@@ -116,6 +116,8 @@ pub struct Binder<'a> {
     used: Option<&'a [Oid]>,
     /// Whether a default, a check or another stored expression is being bound.
     is_in_stored_expression: bool,
+    /// Whether that has only just been written, so that no dropped function is kept for its sake.
+    is_new_expression: bool,
     uses: Uses,
     /// What is left of [`COPY_ALLOWANCE`].
     copies_left: Cell<usize>,
@@ -172,6 +174,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             views: Vec::new(),
             is_in_stored_expression: false,
+            is_new_expression: false,
             used: parameters.used.as_deref(),
             uses: Uses::default(),
             copies_left: Cell::new(COPY_ALLOWANCE),
@@ -232,6 +235,12 @@ impl<'a> Binder<'a> {
         self.levels.push(Level::default());
         self.level().items.push(Item::new(relation, columns));
         self.expression_in(Place::stored(place), expr)
+    }
+
+    /// Has [`Self::bind_stored`] choose its functions as a query does.
+    pub fn for_new_expression(mut self) -> Self {
+        self.is_new_expression = true;
+        self
     }
 
     fn statement(&mut self, statement: &ast::DataStatement) -> Result<Output> {

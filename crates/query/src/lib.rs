@@ -28,6 +28,7 @@ pub use memory::{Memory, MemoryPool, Reservation};
 pub use row_log::RowLog;
 pub use statement::{
     Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression,
+    bind_new_expression,
 };
 
 /// The stack that must be left whenever a query or an expression is entered, for all that does not look again.

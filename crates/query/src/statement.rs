@@ -578,3 +578,20 @@ pub fn bind_expression(
 ) -> Result<Expr> {
     Binder::new(host, &Parameters::default()).bind_stored(expression, relation, columns, place)
 }
+
+/// The same for an expression that is not stored yet. Like a query, it calls a dropped function only if no other can take the call.
+/// For `used`, see [`Parameters::used`].
+pub fn bind_new_expression(
+    host: &dyn Host,
+    expression: &ast::Expr,
+    (relation, columns): (&str, &[Field]),
+    place: &'static str,
+    used: Option<Vec<Oid>>,
+) -> Result<Expr> {
+    let parameters = Parameters {
+        used,
+        ..Parameters::default()
+    };
+    let binder = Binder::new(host, &parameters).for_new_expression();
+    binder.bind_stored(expression, relation, columns, place)
+}

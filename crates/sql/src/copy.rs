@@ -195,12 +195,12 @@ impl<'a> Import<'a> {
             .collect();
         let names: Vec<String> = fields.iter().map(|field| field.name.clone()).collect();
         let bind = |filter| {
-            let bound = siding_query::bind_expression(
+            let bound = siding_query::bind_new_expression(
                 runner,
                 filter,
-                &table.name,
-                &fields,
+                (&table.name, &fields),
                 "COPY FROM WHERE conditions",
+                None,
             )?;
             bound.require(&Type::BOOL, "WHERE", runner)
         };

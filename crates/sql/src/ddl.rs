@@ -21,6 +21,7 @@ mod rename;
 mod routine;
 mod sequence;
 mod storage;
+mod successors;
 mod table;
 mod text_casts;
 mod types;

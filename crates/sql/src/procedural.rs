@@ -86,7 +86,7 @@ pub fn is_output(parameter: &Parameter) -> bool {
     )
 }
 
-fn is_input(parameter: &Parameter) -> bool {
+pub(crate) fn is_input(parameter: &Parameter) -> bool {
     !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
 }
 

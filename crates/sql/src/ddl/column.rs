@@ -404,12 +404,12 @@ impl Runner {
             );
         }
         let mut source = match using {
-            Some(expr) => siding_query::bind_expression(
+            Some(expr) => siding_query::bind_new_expression(
                 self,
                 expr,
-                &table.name,
-                &fields(table),
+                (&table.name, &fields(table)),
                 "transform expressions",
+                None,
             )?,
             None => Expr::column(position, old.data_type.clone()),
         };

@@ -269,6 +269,7 @@ impl Runner {
                 self, expr, relation, columns, place,
             )?)
         };
+        let expr = &self.past_dropped_functions(expr, (relation, columns))?;
         let (bound, mut expr) = (bind(expr)?, self.pinned(expr, bind));
         Unqualify(relation).expression(&mut expr);
         Ok(Expression {
@@ -358,6 +359,7 @@ impl Runner {
         ty: &Type,
     ) -> Result<Option<String>> {
         let Some(expr) = expr else { return Ok(None) };
+        let expr = &self.past_dropped_functions(expr, ("", &[]))?;
         let bound = self.bind_default(expr, column, ty)?;
         Ok(match expr {
             ast::Expr::Literal(Literal::Null, _) if ty.as_domain().is_none() => None,

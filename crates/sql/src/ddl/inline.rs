@@ -183,9 +183,12 @@ impl Runner {
             })
             .collect();
         NameParameters(&columns).expression(&mut written);
+        // The body must call the same functions as it does when it is run.
+        let bound_body = stored.routine.bound_body.as_ref();
+        let used = bound_body.map(|body| body.depends_on.clone());
+        let scope = (&*stored.name, &*columns);
         let bound =
-            siding_query::bind_expression(self, &written, &stored.name, &columns, "this function")
-                .ok()?;
+            siding_query::bind_new_expression(self, &written, scope, "this function", used).ok()?;
         let mut body = bound.assign_to(&stored.name, &call.ty, self).ok()?;
         self.inline_within(&mut body, Some(allowance));
         if body.volatility() != Volatility::Immutable {

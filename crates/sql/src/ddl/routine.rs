@@ -249,6 +249,7 @@ impl Runner {
             )
         };
         let default = written.default.as_ref().map(|expr| -> Result<_> {
+            let expr = &self.past_dropped_functions(expr, ("", &[]))?;
             let by_oid = self.object_by_oid(&bind(expr)?);
             Ok(by_oid
                 .unwrap_or_else(|| self.pinned(expr, bind))
