@@ -1029,7 +1029,6 @@ def expect_random_migration_to_pass(f, seed):
     f.expect(run.returncode == 0, f"migration: {(run.stdout + run.stderr)[-600:]}")
 
 
-@expected_failure
 @by_hand("it replays a seed of siding-lab, which chooses its own ports")
 @case("promise", "PROM-120")
 def entry_lacks_a_converted_null(f):

@@ -2779,6 +2779,18 @@ def new_expressions_call_a_dropped_function(f):
     f.expect((state := nodes[0].state("CREATE TABLE unclear (mph int DEFAULT generic(1))")) == "42725", f"refused: {state}")
 
 
+@case("wrong", "PROM-120")
+def entry_shows_what_a_using_made_of_a_null(f):
+    """Two depots rewrite a column, and one does so again without the other's rows. Their entries must have the values that those rows last showed."""
+    rewrite = "ALTER TABLE notes ALTER a TYPE text USING concat(a, '/', b)"
+    nodes = apart(f, ["CREATE TABLE notes (id int PRIMARY KEY, a text, b text)"], ["INSERT INTO notes VALUES (1, NULL, 'b'), (2, 'a', 'b')", rewrite],
+                  [rewrite, "ALTER TABLE notes ALTER a TYPE text USING a || left(random()::text, 0)"])
+    f.settle()
+    for node in nodes:
+        got = answer(node, "SELECT row_data->>'a', written_by, written_at > now() - interval '1 day' FROM siding.conflicts ORDER BY row_data->>'id'")
+        f.expect(got == [("/b", nodes[0].name, "t"), ("a/b", nodes[0].name, "t")], f"listed-with-values: {node.name} has {got}")
+
+
 @case("wrong", "SCHEMA-134")
 def second_creation_takes_a_changed_functions_rights(f):
     """A superuser's function may change the fleet on every depot. That must hold when its change has beaten another depot's creation."""

@@ -12,9 +12,10 @@ use siding_values::{BlobSource, Context, Json, LargeValue, NoSession, Result, Ty
 
 use super::checks::Hearing;
 use super::flaws::{self, Flaw, Loss};
+use super::upkeep::FILLED_AT;
 use super::verify::{Suspect, index_of};
 use super::{Conflict, timestamp};
-use crate::catalog::{Catalog, Definition, Oid, PUBLIC_SCHEMA, Table};
+use crate::catalog::{Catalog, Column, Definition, Oid, PUBLIC_SCHEMA, Table};
 use crate::choices::Choice;
 use crate::errors::{from_members, from_store, vanished};
 use crate::layout::{LazyRow, RowBuffers};
@@ -210,12 +211,14 @@ impl<'a> Describer<'a> {
         }
         // Each late cell, with the bytes that stand in for it if the row lacks it.
         let mut late = Vec::new();
+        let mut converted = Vec::new();
         let mut is_disputed = false;
         for flaw in flaws {
             match flaw {
                 Flaw::Unfit(position) | Flaw::BehindFence(position) => {
-                    let storage = &table.columns[position].storage;
-                    late.push((storage.cell, storage.missing_cell()));
+                    let column = &table.columns[position];
+                    late.push((column.storage.cell, column.storage.missing_cell()));
+                    converted.extend(converted_defaults(column, &subject.document));
                 }
                 Flaw::Overruled(position) => {
                     late.push((Choice::of(&table.columns, position).chosen, None))
@@ -231,7 +234,11 @@ impl<'a> Describer<'a> {
         // Of two cells of one column, the later write is shown.
         late.sort_by_key(|(cell, _)| subject.document.cell(*cell).map(|it| it.version));
         let owned = |(cell, missing): &(ColumnId, Option<&[u8]>)| (*cell, missing.map(Vec::from));
-        subject.shown = Shown::LateCells(late.iter().map(owned).collect());
+        // These are nobody's writes. So any late cell is shown over them, and they give the entry no author.
+        converted.sort_by_key(|cell| cell.version);
+        let converted = converted.iter().map(|cell| (cell.column, None));
+        let shown = converted.chain(late.iter().map(owned)).collect();
+        subject.shown = Shown::LateCells(shown);
         let late = Vec::from_iter(late.iter().map(|(cell, _)| *cell));
         self.add("schema", &subject, None, &late)
     }
@@ -609,6 +616,18 @@ impl<'a> Describer<'a> {
             _ => table.name.clone(),
         })
     }
+}
+
+/// What earlier rewrites have made of a column's default or inserted NULL, if the last rewrite has missed the row.
+fn converted_defaults<'d>(column: &Column, document: &'d Document) -> Vec<&'d Cell> {
+    if document.value(column.storage.cell).is_some() {
+        return Vec::new();
+    }
+    let cells = column.storage.history.cells(column.oid);
+    let cells = cells.filter_map(|(cell, _)| document.cell(cell));
+    cells
+        .filter(|cell| !cell.erased && cell.version.time == FILLED_AT)
+        .collect()
 }
 
 /// Stands for a large value by its length and hash.
