@@ -22,5 +22,11 @@ each that was written before the fleet had a second node.
 straight from a mate, one whose parent came after it or is in a scope that its writer never had, and one whose key two rows had. Without a depot's word the tablet holds the same rows whether the child is its parent's or an unseen twin's,
 so it cannot be right in both histories, and it takes the side that loses nothing. `tablet_cascade_spares_a_mates_child_that_no_depot_has_had` is expected to fail.
 
-The tablet could go by the depot's rule where the child's writer has had only scopes that the tablet has, and take the child whatever its age. That was considered, and not built. A mate writes an order for defect 7 of
-region 1, that defect moves to region 2, and region 1 gets another defect 7. A depot has both rows and can ask which was meant. A tablet that has only the second would delete the first one's order, unlisted.
+**A fix that was tried, and undone.** The tablet went by the depot's rule where the child's writer has had only scopes that the tablet has, and took the child whatever its age (`may_have_unseen_parent` in `twins.rs`).
+The open case then passed, as did the other cases of SCHEMA-7 and SCHEMA-71. But two new ones lost an order, unlisted. In both, a mate writes an order for defect 7, and then the tablet makes and deletes a defect 7 of its own.
+
+- In `tablet_cascade_spares_a_mates_child_of_a_twin_that_has_moved`, the first defect 7 has moved to another region meanwhile.
+- In `tablet_cascade_spares_a_mates_child_of_another_regions_twin`, it was always in another region. The mate knew of no foreign key, so nothing kept it from naming that defect.
+
+No narrower rule can mend the second. Leave the other region's defect out, and the order is the tablet's defect's and should go with it. The tablet holds nothing of that region, so it has the same rows in both histories.
+Both cases stay as controls.

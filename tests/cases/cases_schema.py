@@ -2621,9 +2621,9 @@ def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
     f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
 
 
-def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
+def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot, at_first=(), on_tablet=()):
     """What is left of an order that comes straight from a mate which has missed the foreign key, once the tablet has deleted its defects."""
-    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", *at_first)
     mate = f.add("mate", [depot], mates_scopes, start=False)
     mate.sync_port = fleet.free_port()
     mate.enrol()
@@ -2632,6 +2632,7 @@ def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
     mate.run([*on_mate, "INSERT INTO orders VALUES (7)"])
     depot.run([*on_depot, ORDERS_KEY])
     f.require(tablet.sync(), "set-up: the key did not arrive")
+    tablet.run(on_tablet)
     tablet.stop()
     tablet.links = {mate.name: Link(f.emu, mate.sync_port, LAN)}
     tablet.start()
@@ -2645,6 +2646,20 @@ def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
 def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
     """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
     f.expect(not cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "cascades: the order is left")
+
+
+@case("held", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_of_a_twin_that_has_moved(f):
+    """The mate has only ever had the tablet's region. But its order is for an earlier defect 7, which has since moved away."""
+    steps = {"at_first": ["INSERT INTO defects VALUES (7, 1)"], "on_tablet": ["INSERT INTO defects VALUES (7, 1)"]}
+    f.expect(cascade_meets_a_mates_order(f, (1,), [], ["UPDATE defects SET region = 2"], **steps), "kept: the order is gone")
+
+
+@case("held", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_of_another_regions_twin(f):
+    """The same where the earlier defect was always another region's, so that the tablet has no trace of it."""
+    steps = {"at_first": ["INSERT INTO defects VALUES (7, 2)"], "on_tablet": ["INSERT INTO defects VALUES (7, 1)"]}
+    f.expect(cascade_meets_a_mates_order(f, (1,), [], [], **steps), "kept: the order is gone")
 
 
 @case("loss", "SCHEMA-7")
