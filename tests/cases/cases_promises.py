@@ -1036,9 +1036,9 @@ def entry_lacks_a_converted_null(f):
     expect_random_migration_to_pass(f, 800070)
 
 
-@expected_failure
 @by_hand("it replays a seed of siding-lab, which chooses its own ports")
 @case("promise", "PROM-121")
 def seen_update_of_a_dropped_input_is_listed(f):
-    """D26: two depots rewrite a column from another, which is updated, synced and dropped. Nothing must be listed."""
+    """D26: two depots rewrite a column from another, which is updated, synced and dropped. The rewrite lacks that update, so the drop lists it."""
     expect_random_migration_to_pass(f, 800546)
+    expect_random_migration_to_pass(f, 800574)

@@ -3,7 +3,8 @@
 //!
 //! A late write must end as it does in PostgreSQL. It may be listed with its value instead only where
 //! `ledger.rs` has a reason: PostgreSQL could not convert it either, its column was dropped, the
-//! conversion cannot be run again, or its parent's key was changed.
+//! conversion cannot be run again, or its parent's key was changed. So must a write that came after a rewrite had read its
+//! column, once that is dropped.
 //!
 //! A run has a few rounds. In each, the depots sync, some tablets sync and then write, and one or two
 //! nodes run some steps of a migration under random settings. So a write can be several rounds late.
@@ -246,9 +247,9 @@ impl Run {
             let item = self.choose_item(&format!("region = {region} AND id % 3 > 0"))?;
             let sql = match (self.random.random_range(0..20), item) {
                 (0, Some(item)) => self.delete_item(item)?,
-                (1..10, Some(item)) => self.update_item(item, region)?,
+                (1..10, Some(item)) => self.update_item(item, name, region)?,
                 (10..15, _) => self.insert_visit(region)?,
-                _ => self.insert_item(region)?,
+                _ => self.insert_item(name, region)?,
             };
             made.extend(sql);
         }
@@ -274,7 +275,7 @@ impl Run {
     }
 
     /// This and the like make a write in PostgreSQL, and give its SQL unless it failed there.
-    fn insert_item(&mut self, region: i32) -> Result<Option<String>> {
+    fn insert_item(&mut self, tablet: Name, region: i32) -> Result<Option<String>> {
         let id = self.new_id();
         let columns = self.schema.writable();
         let values = Vec::from_iter(columns.iter().map(|it| self.literal(*it))).join(", ");
@@ -289,11 +290,14 @@ impl Run {
         for column in columns {
             let written = self.note_write(id, column, region)?;
             written.is_blank = written.is_null;
+            if !written.is_blank {
+                self.ledger.note_change((id, column), tablet);
+            }
         }
         Ok(Some(sql))
     }
 
-    fn update_item(&mut self, id: i32, region: i32) -> Result<Option<String>> {
+    fn update_item(&mut self, id: i32, tablet: Name, region: i32) -> Result<Option<String>> {
         let column = *self
             .schema
             .writable()
@@ -309,6 +313,7 @@ impl Run {
         }
         if rows(&mut self.oracle, &query)? != before {
             self.note_write(id, column, region)?;
+            self.ledger.note_change((id, column), tablet);
         }
         Ok(Some(sql))
     }
@@ -415,9 +420,15 @@ impl Run {
         let value = self.schema.literal(column, false, &mut self.random);
         let name = &self.schema.columns[column].name;
         let sql = format!("UPDATE items SET {name} = {value} WHERE id = {item}");
+        let query = format!("SELECT {name} FROM items WHERE id = {item}");
+        let before = rows(&mut self.oracle, &query)?;
         if attempt(&mut self.oracle, &sql)?.is_none() {
             self.script.push(format!("{depot}: {sql}"));
             self.nodes.rows(depot, &sql)?;
+            if rows(&mut self.oracle, &query)? != before {
+                self.copy_value((item, column))?;
+                self.ledger.note_change((item, column), depot);
+            }
         }
         Ok(())
     }

@@ -28,6 +28,16 @@ pub struct CellWrite {
     pub is_blank: bool,
 }
 
+/// A write of a column that a rewrite had read before, by another node than one that ran it.
+///
+/// The rewrite's result lacks the value. So that would be lost with its column, and the drop lists it instead.
+#[derive(Clone, Copy, PartialEq)]
+enum Uncopied {
+    MustBeListed,
+    /// The writer has run the rewrite too, or a later rewrite has read the value. It depends on which of them the drop goes by.
+    MayBeListed,
+}
+
 #[derive(Default)]
 pub struct Ledger {
     pub inserts: BTreeMap<i32, Write>,
@@ -45,6 +55,11 @@ pub struct Ledger {
     pub may_come_back: BTreeSet<Cell>,
     /// The rows that need not be listed, because a step has taken away the reason for it.
     pub forgiven: BTreeSet<i32>,
+    /// For each column that rewrites of others have read, the nodes that ran them.
+    copiers: BTreeMap<usize, BTreeSet<Name>>,
+    uncopied: BTreeMap<Cell, Uncopied>,
+    /// The rows in which a drop has met such a write. They may be listed, but none of their values may differ.
+    pub dropped_uncopied: BTreeSet<i32>,
     /// As `excused` and `forgiven`, for visits.
     pub excused_visits: BTreeSet<i32>,
     pub forgiven_visits: BTreeSet<i32>,
@@ -77,6 +92,19 @@ impl Ledger {
 
     pub fn is_excused(&self, row: i32) -> bool {
         self.excused.iter().any(|(excused, _)| *excused == row)
+    }
+
+    /// Notes that `writer` has given a cell a new value.
+    pub fn note_change(&mut self, cell @ (_, column): Cell, writer: Name) {
+        self.uncopied.remove(&cell);
+        let Some(copiers) = self.copiers.get(&column) else {
+            return;
+        };
+        if !copiers.contains(writer) {
+            self.uncopied.insert(cell, Uncopied::MustBeListed);
+        } else if copiers.len() > 1 {
+            self.uncopied.insert(cell, Uncopied::MayBeListed);
+        }
     }
 
     /// PostgreSQL could not take this cell through a step.
@@ -122,6 +150,12 @@ impl Ledger {
     }
 
     fn note_rewrite(&mut self, column: usize, input: Option<usize>, runners: &[Name]) {
+        if let Some(input) = input {
+            self.copiers.entry(input).or_default().extend(runners);
+            for (_, write) in self.uncopied.iter_mut().filter(|((_, it), _)| *it == input) {
+                *write = Uncopied::MayBeListed;
+            }
+        }
         for (row, insert) in &self.inserts {
             if insert.is_late_for_any(runners) {
                 self.excused.insert((*row, column));
@@ -158,6 +192,12 @@ impl Ledger {
                 cells.push(*cell);
             }
         }
+        // A depot's own writes are late for no step.
+        for cell @ (_, written) in self.uncopied.keys() {
+            if *written == column && !self.cells.contains_key(cell) {
+                cells.push(*cell);
+            }
+        }
         cells
     }
 
@@ -167,6 +207,13 @@ impl Ledger {
             self.forgiven.insert(row);
         }
         self.lost.retain(|(_, it)| *it != column);
+        for (&cell, &write) in self.uncopied.iter().filter(|((_, it), _)| *it == column) {
+            self.dropped_uncopied.insert(cell.0);
+            if write == Uncopied::MustBeListed && !self.excused.contains(&cell) {
+                self.lost.insert(cell);
+                self.late.insert(cell);
+            }
+        }
         for (&cell, written) in self.cells.iter().filter(|((_, it), _)| *it == column) {
             if written.write.is_late_for_any(runners) {
                 self.excused.insert(cell);

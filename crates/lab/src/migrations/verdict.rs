@@ -68,7 +68,9 @@ impl Run {
         }
 
         let listed = self.listed("items")?;
-        for row in listed.iter().filter(|row| !self.ledger.is_excused(**row)) {
+        let has_reason =
+            |row: i32| self.ledger.is_excused(row) || self.ledger.dropped_uncopied.contains(&row);
+        for row in listed.iter().filter(|row| !has_reason(**row)) {
             self.problems.push(format!(
                 "item {row} is listed, though it could have been kept"
             ));
