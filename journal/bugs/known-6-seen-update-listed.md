@@ -27,8 +27,13 @@ The test is `a_settled_update_of_a_row_that_has_moved_back_is_not_listed_if_the_
 or a restore), and the author's own arrives afterwards. Nothing remembers what that delete saw, so the write is listed. This is marked as open: `an_update_is_not_listed_if_the_delete_saw_its_settled_copy`.
 
 It cannot be mended with what nodes keep today. Had the deleter never been sent the settled copy, and had another write of the same keeper been at that place, it would have the
-very same heads and no row, and the update would have to be listed. Listing is the safe side. A tombstone could stay until the heads cover the author of each write that it erased. But the author
-of a settled copy is usually gone for good, so it would never be collected.
+very same heads and no row, and the update would have to be listed. Listing is the safe side.
+
+**A fix that was tried, and undone.** `Store::collect` passed over a tombstone until the heads covered the author of each write that it had erased. The open test then passed, but three things failed.
+
+- The author of a settled copy is usually gone for good. Its row's tombstone was then never collected.
+- Tombstones stayed where nothing had been settled too. The simulation of wrong clocks and forged versions ended with "tombstones are left" in seeds 25, 45, 205 and 345.
+- If the deleter first overwrote the settled value, the tombstone no longer named its author. It was collected, and the update was listed as before.
 
 That does not show that no fix is possible. If a keeper's heads named the transactions that it has settled, and live sets carried those, the two histories would differ. It has not been built.
 A mistake there drops a late write unlisted, as two earlier forms of this fix did, where the bug only lists one too many.
