@@ -25,10 +25,16 @@ deletes are in no fingerprint.
 
 **Its cost.** A tablet that only ever calls such a mate keeps the old scope on its disk, and its right to write there does not lapse without `siding.distrust`.
 
-**What is left.** A hidden scope that is given back is dropped on the mate's word, to make way for a new copy. To wait for a depot would leave an honest crew behind
-a regional depot without its region for good (`a_scope_that_was_given_up_through_a_mate_can_be_given_back_through_it`). To show the old copy again would need a
-merge that catches a hidden scope up and forwards all that it has missed, which was not built. The thief gains nothing that it could not do by deleting those rows, since it holds
-their scope. `the_last_writes_in_a_scope_that_is_given_back_outlive_such_a_mate` shows it, and is expected to fail.
+**A third cause.** A hidden scope that was given back was dropped on the mate's word, to make way for a new copy. That did not even wait for a depot's statement, since the scope was no longer a lost one.
+To wait for a depot would leave an honest crew behind a regional depot without its region for good (`a_scope_that_was_given_up_through_a_mate_can_be_given_back_through_it`).
+
+**Third fix.** The tablet keeps its copy, and fetches from the mate what that has missed, as if it had been offline. The scope is gained by the rule for a new one, which now also covers the needs of its own old heads
+(`unmet_by_gaining` in `sync/src/apply/readiness.rs`). The merge goes through all of its rows, and so indexes them and forwards what they have missed (`show_again` in `store/src/gc/forget.rs`).
+What the mate has left out reaches a depot by repair. The mate can still delete those rows, as it can any in its scopes.
+
+`the_last_writes_in_a_scope_that_is_given_back_outlive_such_a_mate` shows it. The simulation's `hidden.rs` has a second kind of run, with photographs and with rows that are collected while their scope is hidden.
+
+**Its cost.** That merge reads every row of the scope, and a change of the schema waits for it. Less crosses the link than before. No format changed.
 
 **Second reading.** The test of the relayed head (95ac6399) now waits for the scope to be hidden, where it waited for it to be dropped. Its assertion is the same, and it also demands
-that the copy goes in the end, so it is stricter. The open test looks at the dropped heads and not at a lost row, since its honest mate sends the row back.
+that the copy goes in the end, so it is stricter.

@@ -9,9 +9,9 @@ with every link up. Only `siding.release` helped, or a way from the tablet to th
 A node that was to hold everything fetched no new scope at all meanwhile.
 
 **Fix.** A node that hides a scope notes in which scopes its peers wait for something (`scopes_to_carry` in `sync/src/replica/wants.rs`). It fetches those that it has a right to, from the peers that cannot take them over. A batch
-with rows of a hidden scope is never applied. It is held back, and so is [passed on](sync-1-depots-hold-each-other.md) like any other. A node also says what it awaits to any peer whose batch it holds, however few scopes that has.
+with rows of a hidden scope was never applied. It was held back, and so was [passed on](sync-1-depots-hold-each-other.md) like any other. A node also says what it awaits to any peer whose batch it holds, however few scopes that has.
 
-Showing the scope again was not tried: nothing is forwarded or collected in it while it is hidden. To hand it over without the rest of the batch would not do where one transaction wrote both.
+Since the third fix of [SEC-43](sec-43-last-writes-lost-with-a-mate.md), such a batch is applied if it can be, and the scope is then shown again. To hand it over without the rest of the batch would not do where one transaction wrote both.
 
 **Tests.** The cases `hidden_region_that_is_given_back_is_never_fetched`, `hidden_region_that_is_given_back_alone_is_never_fetched` and `hidden_region_that_is_given_back_with_all_is_never_fetched`.
 

@@ -209,7 +209,12 @@ impl Replica {
         }
         if !schedule.to_hide.is_empty() && schedule.hide_after.is_none_or(|due| due <= now) {
             let shown = self.store.snapshot().shown_scopes();
-            schedule.to_hide.retain(|scope| shown.contains(*scope));
+            // A round may not have noticed yet that a scope has been given back and is shown again.
+            let rights = self.authority.rights(&self.store.node());
+            let is_lost = |scope| rights.as_ref().is_none_or(|it| !it.read.contains(scope));
+            schedule
+                .to_hide
+                .retain(|scope| shown.contains(*scope) && is_lost(*scope));
             if !schedule.to_hide.is_empty() {
                 if !schedule.scheduler.is_idle() {
                     return Ok(None);
@@ -321,10 +326,9 @@ impl Replica {
         }
         for &scope in view.snapshot.hidden_scopes() {
             let is_given_back = rights.as_ref().is_some_and(|it| it.read.contains(scope));
-            let is_carried = is_given_back && self.wants.scopes_to_carry.lock().contains(&scope);
             let reaches_it = |transfer: &Transfer| {
                 let mut repaired = transfer.manifest.repairs.iter();
-                (transfer.scopes.contains(scope) && !is_carried)
+                (transfer.scopes.contains(scope) && !is_given_back)
                     || repaired.any(|scopes| scopes.contains(scope))
                     || transfer.requirements.scopes_to_copy_from.contains(&scope)
             };

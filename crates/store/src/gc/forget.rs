@@ -7,9 +7,11 @@ use crate::bytes::Reader;
 use crate::gc::live_set::Sieve;
 use crate::rocks::collected_places::CollectedPlaces;
 use crate::rocks::keys::{self, Sink};
-use crate::store::{Size, Terms};
+use crate::store::{Shared, Size, Terms};
 use crate::write::changes::Changes;
 use crate::write::merge::Publisher;
+use crate::write::run::Run;
+use crate::write::staged::Staged;
 use crate::{
     Dependency, Document, Dot, Error, Result, RowKey, ScopeId, ScopeSet, Snapshot, Store, Version,
     WriterId,
@@ -57,6 +59,23 @@ pub(crate) fn sift_shown(
         return sieve.sift(key, stored, change);
     }
     stored.apart_from(hidden, |stored| sieve.sift(key, stored, change))
+}
+
+/// Has a merge show the hidden `scopes` again. Returns an empty change for each of their rows, so that the merge
+/// indexes it, and forwards what it has missed.
+pub(crate) fn show_again(
+    shared: &Shared,
+    staged: &mut Staged,
+    scopes: &BTreeSet<ScopeId>,
+) -> Result<Vec<Run>> {
+    let mut changes = Changes::new(shared);
+    for &scope in scopes {
+        staged.plan.hidden.remove(&scope);
+        for item in staged.basis.item_keys(scope, Dot::MIN..=Dot::MAX) {
+            changes.add(item?.1, Document::default())?;
+        }
+    }
+    changes.into_runs()
 }
 
 pub(crate) fn record_hidden(scopes: &BTreeSet<ScopeId>, sink: &mut impl Sink) {
@@ -118,7 +137,7 @@ impl Store {
     /// Has queries see these scopes as given up, in one step. Their items, heads and large values stay, to be handed over.
     ///
     /// Their fragments are stored like unproven ones, which only storage and sync look at. They fall behind the other
-    /// scopes, so nothing is forwarded to or from them, and none is shown again before it has been dropped.
+    /// scopes, so nothing is forwarded to or from them, and one is shown again only by a merge that [catches it up](crate::Publication::shown_again).
     /// A node that holds everything hides nothing.
     pub fn hide_scopes(&self, scopes: &BTreeSet<ScopeId>) -> Result<()> {
         let mut publisher = Publisher::begin(&self.shared, Size::Large);

@@ -23,7 +23,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq, without_hidden};
+use siding_store::{Dependency, Item, NodeId, ScopeId, ScopeSet, Seq};
 
 use crate::apply::merge::check_in_time;
 use crate::authority::{Authority, Review};
@@ -67,9 +67,9 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The scopes that the node holds now.
+    /// The scopes that the node holds now, and has not hidden. A hidden one is gained like any other.
     pub(crate) fn held_scopes(&self) -> &'a ScopeSet {
-        self.view.snapshot.holdings()
+        &self.view.shown_scopes
     }
 
     /// The transfers whose batches have nothing that is not applied already.
@@ -313,11 +313,6 @@ impl<'a> Judge<'a> {
             return Ok(Some(Blocker::Scope));
         }
         if self.heeds_dependencies {
-            // Rows of a hidden scope are here only to be passed on.
-            let mut hidden = self.view.snapshot.hidden_scopes().iter();
-            if hidden.any(|scope| transfer.scopes.contains(*scope)) {
-                return Ok(Some(Blocker::Scope));
-            }
             for dependency in self.dependencies_of(transfer)?.iter() {
                 if scopes.contains(dependency.scope) && !join.meets(dependency)? {
                     return Ok(Some(Blocker::Dependency(*dependency)));
@@ -361,17 +356,16 @@ impl<'a> Judge<'a> {
                 unmet.push(write);
             }
         }
-        // Nothing is forwarded from a hidden scope.
-        let shown = without_hidden(scopes, snapshot.hidden_scopes());
         for scope in snapshot.scopes()? {
-            if snapshot.hidden_scopes().contains(&scope) {
+            // It stays hidden.
+            if !scopes.contains(scope) {
                 continue;
             }
             for found in snapshot.heads(scope, ALL_WRITERS) {
                 let (writer, head) = found?;
                 let mut dependencies = head.needs.clone();
                 dependencies.retain(|need| need.as_fellow_copy_of(writer).is_none());
-                if !head.needs_only(&shown) {
+                if !head.needs_only(scopes) {
                     let mut copies = head.redoable.clone();
                     // The global scope's head only lists its fellow copies for others.
                     if scope != ScopeId::GLOBAL {
@@ -382,9 +376,12 @@ impl<'a> Judge<'a> {
                     dependencies.extend(copies);
                 }
                 for dependency in dependencies {
-                    let is_new =
-                        scopes.contains(dependency.scope) && !held.contains(dependency.scope);
-                    if is_new && !join.meets(&dependency)? {
+                    // A scope that is shown again was not there to be judged when others were gained.
+                    let was_judged = held.contains(scope) && held.contains(dependency.scope);
+                    if scopes.contains(dependency.scope)
+                        && !was_judged
+                        && !join.meets(&dependency)?
+                    {
                         unmet.push(dependency);
                     }
                 }
@@ -446,7 +443,9 @@ impl<'a> Join<'a> {
             .snapshot
             .hidden_scopes()
             .contains(&dependency.scope);
-        if is_hidden || self.covers(dependency)? {
+        let offers_it = |it: &&Transfer| it.offers(dependency.scope);
+        let stays_hidden = is_hidden && !self.transfers.iter().any(offers_it);
+        if stays_hidden || self.covers(dependency)? {
             return Ok(true);
         }
         let membership = self

@@ -31,7 +31,7 @@ pub(crate) struct Wants {
     ///
     /// A hidden scope that is given back is not fetched before a depot has taken it over. But the
     /// depot may hold this node's batch back for rows of that very scope, from a tablet that reaches
-    /// it only through this node. So those rows are fetched, held back, and passed on.
+    /// it only through this node. So those rows are fetched, and are passed on if they cannot be applied.
     pub scopes_to_carry: Mutex<BTreeSet<ScopeId>>,
     survey: Mutex<Option<Arc<Survey>>>,
 }

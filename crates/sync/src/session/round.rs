@@ -42,7 +42,7 @@ pub(crate) struct Permissions {
     /// The scopes whose heads may be compared.
     pub scopes: ScopeSet,
     reads: ScopeSet,
-    /// Those, and the scopes that this node fetches only to pass them on (`Wants::scopes_to_carry`).
+    /// Those, and the scopes that this node fetches because a peer waits for them (`Wants::scopes_to_carry`).
     fetches: ScopeSet,
     pub peer_reads: ScopeSet,
     /// The scopes that both nodes have the right to, even if one of them does not fetch them now.
@@ -70,11 +70,13 @@ impl Permissions {
         let to_carry = to_carry.intersection(&ours.read);
         let snapshot = store.snapshot();
         let involved = snapshot.holdings().union(&ours.read);
-        // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
+        // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew. But a
+        // mate's word is not enough to drop it, so a mate that stands in for the depots brings it up to date.
         let hidden = snapshot.hidden_scopes();
-        let still_lost = hidden.iter().copied().filter(|it| !ours.read.contains(*it));
-        let still_lost = ScopeSet::only(still_lost);
-        if !hidden.is_empty() {
+        let is_peer_trusted = authority.is_trusted(peer);
+        let is_given_back = hidden.iter().any(|scope| ours.read.contains(*scope));
+        let may_catch_up = is_given_back && !is_peer_trusted && authority.may_take_over(peer);
+        if !hidden.is_empty() && !may_catch_up {
             // No set says "all but these". A depot can take them over at once, and any other peer has few scopes.
             let wanted = match (&ours.read, &theirs.read) {
                 (ScopeSet::Everything, ScopeSet::Everything) => snapshot.holdings().clone(),
@@ -87,11 +89,10 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
-        let is_peer_trusted = authority.is_trusted(peer);
         let keep = if is_peer_trusted {
             ours.read.clone()
         } else {
-            ours.read.union(&still_lost)
+            ours.read.union(&ScopeSet::Only(hidden.clone()))
         };
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
@@ -221,7 +222,7 @@ impl Round {
         }
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
-        let gains = !is_within(&reads, inbox_view.snapshot.holdings());
+        let gains = !is_within(&reads, &inbox_view.shown_scopes);
         let applies = Some(permissions.reads.intersection(&scopes)).filter(|it| *it != reads);
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
@@ -632,7 +633,7 @@ impl Round {
 
     /// Goes on with handing over the scopes that this node is no longer to hold, and has the
     /// replica give them up once this peer has all of them. On the word of a peer that is not trusted
-    /// they are only hidden, unless they have been given back and must make way for a new copy.
+    /// they are only hidden.
     pub(crate) fn hand_over(&mut self) -> Result<Option<Body>> {
         let is_applied = self
             .sender

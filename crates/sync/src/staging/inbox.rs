@@ -225,6 +225,7 @@ impl Inbox {
         }
         InboxView {
             transfers: self.transfers.clone(),
+            shown_scopes: snapshot.shown_scopes(),
             snapshot,
             epoch: self.epoch,
             positions: self.positions.1.clone(),

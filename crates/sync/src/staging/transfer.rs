@@ -466,6 +466,12 @@ impl Transfer {
         matches!(self.state, TransferState::Applying)
     }
 
+    /// Whether the node would gain `scope` with it, if it lacks that.
+    pub(crate) fn offers(&self, scope: ScopeId) -> bool {
+        let offered = self.manifest.whole_in.as_ref();
+        offered.is_some_and(|scopes| scopes.contains(scope))
+    }
+
     /// Whether it is blocked by something that is not on its way. `siding.peers` shows that, and
     /// the sender's other work may overtake it.
     pub(crate) fn is_held_back(&self) -> bool {

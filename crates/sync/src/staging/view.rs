@@ -27,6 +27,8 @@ pub(super) type PositionCache = Arc<Mutex<HashMap<Lane, Seq>>>;
 pub(crate) struct InboxView {
     pub transfers: Transfers,
     pub snapshot: Snapshot,
+    /// Those of `snapshot`.
+    pub shown_scopes: ScopeSet,
     /// See [`Inbox::epoch`](super::inbox::Inbox::epoch).
     pub epoch: u64,
     pub(super) positions: PositionCache,
@@ -38,6 +40,7 @@ impl InboxView {
         Self {
             transfers: self.transfers.clone(),
             snapshot: earlier.clone(),
+            shown_scopes: earlier.shown_scopes(),
             epoch: self.epoch,
             positions: PositionCache::default(),
         }

@@ -15,12 +15,29 @@ const CREW: [usize; 3] = [2, 3, 4];
 
 impl Simulation {
     fn hiding(seed: u64, is_traced: bool) -> Self {
-        let mut simulation = Self::new(seed, is_traced);
-        let troubles = &mut simulation.troubles;
+        Self::new(seed, is_traced).without_losses()
+    }
+
+    /// Rows are deleted and collected while their scope is hidden, or else photographs are taken.
+    fn hiding_more(seed: u64, is_traced: bool) -> Self {
+        let mut simulation = if seed % 4 < 2 {
+            Self::photographing(seed, is_traced)
+        } else {
+            Self::collecting(seed, is_traced)
+        };
+        // Nobody waits for a node that has lost the scope.
+        if let Some(undertaker) = &mut simulation.undertaker {
+            undertaker.note_haste();
+        }
+        simulation.without_losses()
+    }
+
+    fn without_losses(mut self) -> Self {
+        let troubles = &mut self.troubles;
         (troubles.restores, troubles.losses, troubles.lost_rows) = (false, false, false);
         // They are made here instead, within the regional depot's scopes.
         troubles.scope_changes = false;
-        simulation
+        self
     }
 
     fn run_hiding(&mut self) {
@@ -46,6 +63,8 @@ impl Simulation {
                 _ => self.work_link(),
             }
             self.check_answers();
+            self.undertake();
+            self.photograph();
         }
         self.assert_crew_catches_up();
         self.finish();
@@ -109,6 +128,11 @@ impl Simulation {
 #[test]
 fn hidden_scopes_come_back_whole_behind_a_regional_depot() {
     run_seeds_with(Simulation::hiding, Simulation::run_hiding);
+}
+
+#[test]
+fn hidden_scopes_come_back_with_their_photographs_and_without_collected_rows() {
+    run_seeds_with(Simulation::hiding_more, Simulation::run_hiding);
 }
 
 #[test]
