@@ -24,6 +24,7 @@ use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
 use crate::session::overtaking::Requester;
 use crate::session::passing::{self, Passer};
+use crate::session::postponing::Postponement;
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
 use crate::session::resume::{self, Resumption};
@@ -120,6 +121,7 @@ pub(crate) struct RoundSetting {
     pub replica: Arc<Replica>,
     pub peer: NodeId,
     pub permissions: Permissions,
+    pub postponement: Postponement,
     pub follows: bool,
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
@@ -178,11 +180,14 @@ impl Round {
             replica,
             peer,
             permissions,
+            postponement,
             follows,
             is_alone,
             ..
         } = &setting;
-        let reads = permissions.fetches.intersection(&scopes);
+        let postponed = postponement.scopes();
+        let reads =
+            without_hidden(&permissions.fetches.intersection(&scopes), postponed).into_owned();
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -202,9 +207,11 @@ impl Round {
         }
         let (resumed, resume_point) = resumed.unzip();
         receiver.resumed.clone_from(&resumed);
+        receiver.may_postpone = *postponement == Postponement::Possible;
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            if !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
+            let offers_postponed = postponed.iter().any(|scope| transfer.offers(*scope));
+            if offers_postponed || !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
@@ -506,7 +513,19 @@ impl Round {
     pub(crate) fn covers_shared_scopes(&self) -> bool {
         let Permissions { reads, shared, .. } = &self.setting.permissions;
         let is_sent = |sender: &Sender| is_within(shared, &sender.scopes);
-        is_within(shared, reads) && self.sender.as_ref().is_some_and(is_sent)
+        let is_fetched = is_within(shared, reads) && self.setting.postponement.scopes().is_empty();
+        is_fetched && self.sender.as_ref().is_some_and(is_sent)
+    }
+
+    /// What a new round would begin with. If that is not this round's, one is due.
+    pub(crate) fn next_postponement(&self) -> Postponement {
+        match &self.setting.postponement {
+            Postponement::Possible if !self.receiver.to_postpone.is_empty() => {
+                Postponement::Of(self.receiver.to_postpone.clone())
+            }
+            Postponement::Of(_) if self.receiver.has_caught_up() => Postponement::Over,
+            unchanged => unchanged.clone(),
+        }
     }
 
     /// Besides the regular ones there is an audit when the round first settles, since then the
