@@ -1,12 +1,14 @@
-# SQL-162: a locked row of a sorted view is not joined anew (open)
+# SQL-162: a locked row of a sorted view was not joined anew
 
 **How it showed.** `sorted j JOIN crews c ON c.id = j.crew FOR UPDATE OF j`, where `sorted` is a view with `ORDER BY`, waited for a change of `j.crew` and left the job out.
-PostgreSQL gives it with its new crew. For a plain table or view it leaves the job out too.
+PostgreSQL gives it with its new crew. For a plain table or view it leaves the job out too. Views with `security_barrier` or with WITH differed in the same way, and so did the order of an outer `ORDER BY`.
 
-**Cause.** PostgreSQL locks inside a subquery that it plans by itself, before the join. Siding does so only under a `LIMIT` (`lock_under_limits` in `query/src/bind/lock.rs`).
-Otherwise it locks after the join, and tests the old partner again.
+**Cause.** PostgreSQL locks inside a subquery that it plans by itself, before the join. Siding did so only under a `LIMIT`. Otherwise it locked after the join, and tested the old partner again.
 
-**Not fixed.** There was no time to try. The lock would have to go into every subquery that [stands apart](sql-140-lateral-subquery-loses-its-row-after-a-wait.md),
-and the outer query's conditions below it, or a query for one row of such a view would lock them all.
+**Fix.** The rows of a subquery that [stands apart](sql-140-lateral-subquery-loses-its-row-after-a-wait.md) are locked before they are joined or sorted (`lock_before_use` in `query/src/bind/lock.rs`).
+The planner already takes the outer query's conditions below a lock. It now also takes there what follows from a join's equalities (`narrow_locks` in `planner/region.rs`),
+or a query for one crew would lock the jobs of all.
 
-**Test.** `for_update_of_a_sorted_view_keeps_its_old_partner`, which is expected to fail.
+**Tests.** The case `for_update_of_a_sorted_view_keeps_its_old_partner`, and the script `queries/subqueries_are_locked_before_a_join`.
+
+**Cost.** As in PostgreSQL, such a query also locks the rows that the join or an outer `LIMIT` then leaves out. A volatile condition does not spare them either. `SKIP LOCKED` still locks only the rows that it returns.

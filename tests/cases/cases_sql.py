@@ -172,7 +172,6 @@ def cascade_spares_another_sessions_temporary_view(f):
         script(f, owner, ("CREATE TEMP VIEW mine AS SELECT 1", "CREATE VIEW"))
 
 
-@expected_failure
 @case("wrong", "SQL-162")
 def for_update_of_a_sorted_view_keeps_its_old_partner(f):
     """PostgreSQL locks the rows of a view with ORDER BY before it joins them, so a row that has changed meanwhile finds its new partner."""

@@ -465,7 +465,7 @@ impl<'p> Execution<'p> {
                 | Step::Fetch(_)
                 | Step::Limit(_) => node = &node.inputs[0],
                 Step::Scan(scan) => break vec![&scan.slots],
-                Step::Lock(lock) => break lock.tables.iter().map(|(slots, ..)| slots).collect(),
+                Step::Lock(lock) => break lock.all_tables().collect(),
                 _ => return None,
             }
         };

@@ -318,6 +318,8 @@ pub struct Limit {
 #[derive(Clone, Debug)]
 pub struct Lock {
     pub tables: Vec<(TableSlots, RowLock, Wait)>,
+    /// The query's other tables to lock, which a step below has dealt with. `WHERE CURRENT OF` needs their row ids too.
+    pub locked_below: Vec<TableSlots>,
     pub recheck: Vec<Recheck>,
     /// The slots that it fills from the rows that it has locked, so that no step below has to keep them.
     pub supplied: Vec<Slot>,
@@ -325,6 +327,14 @@ pub struct Lock {
     pub only_watches: bool,
     /// The columns whose values are in the statement's result.
     pub shown: Vec<siding_tables::Oid>,
+}
+
+impl Lock {
+    /// The tables whose rows are locked, here or below.
+    pub fn all_tables(&self) -> impl Iterator<Item = &TableSlots> {
+        let own = self.tables.iter().map(|(slots, ..)| slots);
+        own.chain(&self.locked_below)
+    }
 }
 
 /// A query within an expression. It runs in a frame of its own.

@@ -120,15 +120,60 @@ impl Binder<'_> {
         if tables.is_empty() {
             return Ok(node);
         }
+        let mut locked_below = Vec::new();
+        self.lock_before_use(&mut node, &mut tables, &mut locked_below)?;
+        self.add_lock(node, tables, locked_below)
+    }
+
+    fn add_lock(
+        &mut self,
+        node: Node,
+        tables: TablesToLock,
+        locked_below: Vec<TableSlots>,
+    ) -> Result<Node> {
         let locked = Vec::from_iter(tables.iter().map(|(table, ..)| table.first));
-        let recheck = self.recheck(&node, &locked)?;
+        let recheck = match locked.is_empty() {
+            true => Vec::new(),
+            false => self.recheck(&node, &locked)?,
+        };
         Ok(node.then(Step::Lock(Lock {
             tables,
+            locked_below,
             recheck,
             supplied: Vec::new(),
             only_watches: false,
             shown: Vec::new(),
         })))
+    }
+
+    /// Locks the rows of a subquery that stands apart before they are joined or sorted, as PostgreSQL does. A row that
+    /// has changed then finds its new partners and its new place. Those tables move from `tables` to `done`.
+    ///
+    /// SKIP LOCKED is left out. It waits for nothing, and should leave to others the rows that it does not return.
+    fn lock_before_use(
+        &mut self,
+        node: &mut Node,
+        tables: &mut TablesToLock,
+        done: &mut Vec<TableSlots>,
+    ) -> Result<()> {
+        let joins_or_sorts = matches!(node.step, Step::Join(_) | Step::Sort(_));
+        for input in &mut node.inputs {
+            self.lock_before_use(input, tables, done)?;
+            if joins_or_sorts && comes_from_apart(input) {
+                let below = input.writes();
+                let own: TablesToLock = tables
+                    .extract_if(.., |(table, _, wait)| {
+                        below.contains(&table.first) && *wait != Wait::Skip
+                    })
+                    .collect();
+                if !own.is_empty() {
+                    done.extend(own.iter().map(|(table, ..)| table.clone()));
+                    *input = self.add_lock(input.take(), own, Vec::new())?;
+                }
+            }
+            node.height = node.height.max(input.height + 1);
+        }
+        Ok(())
     }
 
     /// Takes from `tables` those that it has dealt with.
@@ -200,6 +245,7 @@ pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool, shown: Vec<Oid>) 
     let mut plan = plan.clone();
     plan.root = plan.root.then(Step::Lock(Lock {
         tables,
+        locked_below: Vec::new(),
         recheck: Vec::new(),
         supplied: Vec::new(),
         only_watches: true,
@@ -256,6 +302,12 @@ pub(super) fn needs_own_plan(query: &Node) -> bool {
         | Step::Window(_) => true,
         _ => false,
     }
+}
+
+/// Whether a node's rows are those of a subquery that stands apart, perhaps filtered or with more columns.
+fn comes_from_apart(node: &Node) -> bool {
+    let passes_rows_on = matches!(node.step, Step::Filter(_) | Step::Project(_));
+    node.stands_apart || (passes_rows_on && comes_from_apart(&node.inputs[0]))
 }
 
 /// How large a condition may grow by being rewritten for an earlier step of a recheck.

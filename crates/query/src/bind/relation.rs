@@ -8,7 +8,9 @@ use std::sync::Arc;
 use siding_syntax::ast;
 use siding_tables::catalog::{self, ScopeRule, View, array_type_oid, row_type_oid};
 use siding_tables::{Catalog, Oid, Table, TableLock};
-use siding_values::{Coercion, Error, Expr, Field, Result, Text, Type, TypeName, bail, error};
+use siding_values::{
+    Coercion, Error, Expr, Field, Result, Text, Type, TypeName, Value, bail, error,
+};
 
 use super::scope::{Column, Item, ROW_ID, WholeRow};
 use super::{Binder, Output};
@@ -199,9 +201,17 @@ impl Binder<'_> {
     /// Binds a view's query, out of sight of the query that reads it.
     pub(super) fn view(&mut self, view: &Arc<View>) -> Result<Output> {
         self.within_view(view, |binder, query| {
-            binder
-                .query(query)
-                .and_then(|output| binder.as_declared(view, output))
+            let mut output = binder.query(query)?;
+            output.node.stands_apart |= query.with.is_some() || binder.is_barrier(view);
+            binder.as_declared(view, output)
+        })
+    }
+
+    /// Whether a view has the option `security_barrier`.
+    fn is_barrier(&self, view: &View) -> bool {
+        view.options.iter().any(|(name, value)| {
+            name == "security_barrier"
+                && Value::from_text(value, &Type::BOOL, self).is_ok_and(|it| it.is_true())
         })
     }
 

@@ -160,7 +160,7 @@ impl Step {
             Self::Work { generation, .. } => reads.extend([*generation]),
             Self::Aggregate(aggregate) => reads.extend(&aggregate.dependents),
             Self::Compare { slots, .. } | Self::Recursive { slots, .. } => reads.extend(slots),
-            Self::Lock(lock) => reads.extend(lock.tables.iter().map(|(slots, ..)| slots.row_id())),
+            Self::Lock(lock) => reads.extend(lock.all_tables().map(|slots| slots.row_id())),
             Self::Write(write) => reads.extend([write.row_id()]),
             _ => {}
         }

@@ -3,7 +3,7 @@
 //! The right side of a left, semi or anti join is one member, which owns that join's conditions. Such a join only adds
 //! columns to its left rows or drops some of them, so it can be done at any point after the members that it reads.
 
-use siding_values::Expr;
+use siding_values::{Comparison, Expr, ExprKind, Type};
 
 use super::Planner;
 use super::conditions::rejects_nulls;
@@ -43,6 +43,7 @@ impl<'a> Region<'a> {
         };
         region.add_conditions(&conditions, None);
         region.gather(planner, node, Members::BITS as usize);
+        region.narrow_locks();
         for index in 0..region.conditions.len() {
             region.conditions[index].reads =
                 region.writers(&region.conditions[index].expr.columns());
@@ -98,6 +99,53 @@ impl<'a> Region<'a> {
             }
             _ => self.add_member(planner, node, JoinKind::Inner),
         }
+    }
+
+    /// Given `a = b` and `b = 2`, adds `a = 2` if `a` is from a member that locks rows. Such a member is not run with
+    /// the conditions of a join, so it would otherwise lock all of its rows.
+    fn narrow_locks(&mut self) {
+        let mut locking: Members = 0;
+        for (index, member) in self.members.iter().enumerate() {
+            member.node.walk(&mut |node| {
+                if matches!(node.step, Step::Lock(_)) {
+                    locking |= 1 << index;
+                }
+            });
+        }
+        if locking == 0 {
+            return;
+        }
+        let mut equalities: Vec<(&Expr, &Expr)> = Vec::new();
+        for condition in self.conditions.iter().filter(|it| it.owner.is_none()) {
+            if let ExprKind::Compare {
+                comparison: Comparison::Equal,
+                left,
+                right,
+            } = &condition.expr.kind
+            {
+                equalities.extend([(&**left, &**right), (&**right, &**left)]);
+            }
+        }
+        let sources = |expr: &Expr| self.writers(&expr.columns());
+        let (mut fixed, mut links): (Vec<_>, Vec<_>) = equalities
+            .into_iter()
+            .filter(|(key, _)| sources(key) != 0)
+            .partition(|(_, value)| sources(value) == 0);
+        let mut implied = Vec::new();
+        while let Some((key, value)) = fixed.pop() {
+            for (_, other) in links.extract_if(.., |(side, _)| side.peel() == key.peel()) {
+                fixed.push((other, value));
+                if sources(other) & !locking == 0 {
+                    let kind = ExprKind::Compare {
+                        comparison: Comparison::Equal,
+                        left: Box::new(other.clone()),
+                        right: Box::new(value.clone()),
+                    };
+                    implied.push(Expr::new(kind, Type::BOOL));
+                }
+            }
+        }
+        self.add_conditions(&implied, None);
     }
 
     fn add_member(&mut self, planner: &Planner, node: &'a Node, kind: JoinKind) {

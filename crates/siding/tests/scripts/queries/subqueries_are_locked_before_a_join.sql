@@ -1,0 +1,112 @@
+-- The rows of a subquery that PostgreSQL plans by itself are locked before they are joined or sorted.
+CREATE TABLE crews AS SELECT * FROM (VALUES (1, 'north'), (2, 'south'), (3, 'east'), (3, 'west')) v (id, name);
+> SELECT 4
+CREATE TABLE jobs AS SELECT * FROM (VALUES (1, 1, 'first'), (2, 2, 'second')) v (id, crew, note);
+> SELECT 2
+CREATE VIEW sorted AS SELECT * FROM jobs ORDER BY id;
+> CREATE VIEW
+CREATE VIEW guarded WITH (security_barrier) AS TABLE jobs;
+> CREATE VIEW
+CREATE VIEW named AS WITH unused AS (SELECT) TABLE jobs;
+> CREATE VIEW
+UPDATE jobs SET crew = 1 WHERE id = 1;
+> UPDATE 1
+b: BEGIN;
+> BEGIN
+b: UPDATE jobs SET crew = 3 WHERE id = 1;
+> UPDATE 1
+a& SELECT j.id, c.name FROM sorted j JOIN crews c ON c.id = j.crew ORDER BY 1, 2 FOR UPDATE OF j;
+b: COMMIT;
+> COMMIT
+a: wait;
+> id int4 | name text
+> 1 | east
+> 1 | west
+> 2 | south
+UPDATE jobs SET crew = 9 WHERE id = 1;
+> UPDATE 1
+b: BEGIN;
+> BEGIN
+b: UPDATE jobs SET crew = 2 WHERE id = 1;
+> UPDATE 1
+a& SELECT j.id, c.name FROM guarded j JOIN crews c ON c.id = j.crew ORDER BY 1 FOR SHARE;
+b: COMMIT;
+> COMMIT
+a: wait;
+> id int4 | name text
+> 1 | south
+> 2 | south
+UPDATE jobs SET crew = 1 WHERE id = 1;
+> UPDATE 1
+b: BEGIN;
+> BEGIN
+b: UPDATE jobs SET crew = 2 WHERE id = 1;
+> UPDATE 1
+a& SELECT j.id, c.name FROM named j LEFT JOIN crews c ON c.id = j.crew ORDER BY 1 FOR UPDATE OF j;
+b: COMMIT;
+> COMMIT
+a: wait;
+> id int4 | name text
+> 1 | south
+> 2 | south
+UPDATE jobs SET crew = 1 WHERE id = 1;
+> UPDATE 1
+b: BEGIN;
+> BEGIN
+b: UPDATE jobs SET crew = 3 WHERE id = 1;
+> UPDATE 1
+a& SELECT * FROM sorted ORDER BY crew FOR UPDATE;
+b: COMMIT;
+> COMMIT
+a: wait;
+> id int4 | crew int4 | note text
+> 2 | 2 | second
+> 1 | 3 | first
+-- A lateral subquery whose rows are locked too still keeps them.
+UPDATE jobs SET crew = 1 WHERE id = 1;
+> UPDATE 1
+b: BEGIN;
+> BEGIN
+b: UPDATE jobs SET crew = 2 WHERE id = 1;
+> UPDATE 1
+a& SELECT j.crew, c.name FROM jobs j, LATERAL (SELECT * FROM crews WHERE id = j.crew ORDER BY name) c ORDER BY j.id FOR UPDATE;
+b: COMMIT;
+> COMMIT
+a: wait;
+> crew int4 | name text
+> 2 | north
+> 2 | south
+-- Rows that the conditions rule out are not locked, even if that follows only from the join.
+UPDATE jobs SET crew = 1 WHERE id = 1;
+> UPDATE 1
+b: BEGIN;
+> BEGIN
+b: SELECT id FROM jobs WHERE id = 1 FOR UPDATE;
+> id int4
+> 1
+SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE j.note = 'second' FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
+SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE c.id = 2 FOR UPDATE OF j NOWAIT;
+> id int4
+> 2
+SELECT j.id FROM (SELECT * FROM jobs FOR UPDATE NOWAIT) j JOIN crews c ON c.id = j.crew JOIN crews d ON d.id = c.id WHERE 2::int8 = d.id;
+> id int4
+> 2
+b: COMMIT;
+> COMMIT
+-- A cursor still knows its row.
+BEGIN;
+> BEGIN
+DECLARE next CURSOR FOR SELECT j.id FROM sorted j JOIN crews c ON c.id = j.crew WHERE j.id = 2 FOR UPDATE OF j;
+> DECLARE CURSOR
+FETCH next;
+> id int4
+> 2
+> FETCH 1
+UPDATE jobs SET note = 'current' WHERE CURRENT OF next RETURNING *;
+> id int4 | crew int4 | note text
+> 2 | 2 | current
+> UPDATE 1
+COMMIT;
+> COMMIT
