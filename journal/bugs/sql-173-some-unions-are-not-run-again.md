@@ -1,11 +1,14 @@
-# SQL-173: some unions are not run again after a wait for a lock (open)
+# SQL-173: some unions were not run again after a wait for a lock
 
-**How it shows.** A row's join column changes while `FOR UPDATE`, `UPDATE` or `DELETE` waits for it. PostgreSQL finds its new partner in a `UNION ALL`, and [so does Siding](sql-145-lateral-union-keeps-its-old-row.md),
-unless the union is in WITH, or is tied to the row only through a later union or a very large computed column, or only by a WHERE above its left join. The row then has no partner, as with a plain table. It is never given beside a wrong one.
+**How it showed.** A row's join column changed while `FOR UPDATE`, `UPDATE` or `DELETE` waited for it. PostgreSQL finds its new partner in a `UNION ALL`, and [so did Siding](sql-145-lateral-union-keeps-its-old-row.md),
+unless the union was in WITH, or was tied to the row only through a later union, a very large computed column, a volatile condition or a WHERE above its left join. The row then had no partner.
 
-**Cause.** The recheck is made while the statement is bound. Only later is it known whether a query of WITH is inlined, and whether a left join is really an inner one. And a union is run with only those conditions that can be tested already.
+**Cause.** The recheck is made while the statement is bound, before a query of WITH is inlined. And a union was run again only if a condition that can be tested inside it read a changed value.
 
-**Fix.** The recheck of SQL-145 was extended to conditions outside the union, and these are what it left. Running every union in WITH again would differ from PostgreSQL where it has two readers.
-To close them the recheck must be made from the simplified plan, which has not been tried.
+**Fix.** The binder itself inlines a query of WITH that has such a union and one reader. And the recheck notes the values that the other conditions depend on (`tied_to`).
+If one of those has changed and the old partner no longer passes, the union is run again, and its rows are tried in turn.
 
-**Test.** `update_from_a_named_union_passes_a_changed_row_over` is expected to fail.
+**Tests.** The case `update_from_a_named_union_passes_a_changed_row_over`, and the script `queries/distant_unions_run_again_after_a_wait`.
+
+**Cost.** For each such changed row, the whole union may be read into memory. If a second reader of the named query comes later, as in `RETURNING`, the query runs twice,
+and the row finds its new partner where PostgreSQL passes it over.

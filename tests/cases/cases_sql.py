@@ -133,7 +133,6 @@ def for_update_keeps_the_old_partner_from_a_lateral_union(f):
     f.expect(found == "2|2|south", f"row: {found} is not the job beside its new crew")
 
 
-@expected_failure
 @case("wrong", "SQL-173")
 def update_from_a_named_union_passes_a_changed_row_over(f):
     """A UNION ALL in WITH is run again for a row that changed while it was waited for, as one in FROM is."""

@@ -84,6 +84,8 @@ pub struct Node {
     /// Whether this is a subquery that PostgreSQL would not merge into the query around it. Its rows
     /// are not [rechecked](Recheck), unless they are locked themselves.
     pub stands_apart: bool,
+    /// Whether the binder has put a query of WITH here. `FOR UPDATE` does not reach into those.
+    pub is_named_query: bool,
 }
 
 /// What the planner expects of one run of a node. Costs are roughly microseconds.
@@ -370,7 +372,7 @@ pub struct CommonTable {
     pub slots: Vec<Slot>,
     /// Whether the planner may put the query in the place of its only reference, which has the same slots.
     pub inline: bool,
-    /// Whether a [`Recheck::Rerun`] has a copy of that reference.
+    /// Whether that reference has been copied for a [`Recheck::Rerun`].
     pub is_rechecked: bool,
 }
 
@@ -383,6 +385,7 @@ impl Node {
             estimate: Estimate::default(),
             height,
             stands_apart: false,
+            is_named_query: false,
         }
     }
 

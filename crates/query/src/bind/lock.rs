@@ -7,8 +7,8 @@ use siding_values::{Expr, ExprKind, Result, Test, Text, Type, bail, error};
 use super::{Binder, Bound, at, is_volatile};
 use crate::copying::origins_of_result;
 use crate::plan::{
-    JoinKind, Lock, Node, Plan, Recheck, Slot, Step, SubqueryKind, TableSlots, reads_any,
-    substitute,
+    JoinKind, Lock, Node, Plan, Recheck, Slot, Slots, Step, SubqueryKind, TableSlots, add_reads,
+    reads_any, substitute,
 };
 
 type TablesToLock = Vec<(TableSlots, RowLock, Wait)>;
@@ -127,14 +127,14 @@ impl Binder<'_> {
 
     fn add_lock(
         &mut self,
-        node: Node,
+        mut node: Node,
         tables: TablesToLock,
         locked_below: Vec<TableSlots>,
     ) -> Result<Node> {
         let locked = Vec::from_iter(tables.iter().map(|(table, ..)| table.first));
         let recheck = match locked.is_empty() {
             true => Vec::new(),
-            false => self.recheck(&node, &locked)?,
+            false => self.recheck(&mut node, &locked)?,
         };
         Ok(node.then(Step::Lock(Lock {
             tables,
@@ -260,6 +260,9 @@ fn find_tables<'a>(
     obstacle: Option<&'static str>,
     found: &mut Vec<(&'a TableSlots, Option<&'static str>)>,
 ) {
+    if node.is_named_query {
+        return;
+    }
     if let Step::Scan(scan) = &node.step {
         found.push((&scan.slots, obstacle));
     }
@@ -318,6 +321,8 @@ const SUBSTITUTION_LIMIT: usize = 200;
 struct Later {
     /// Their conditions, as far as those can be tested already.
     conditions: Vec<Expr>,
+    /// The slots that their other conditions depend on.
+    untested: Slots,
     /// On the right side of a left join: a test that fails if the join made the row up.
     is_present: Option<Expr>,
 }
@@ -327,26 +332,91 @@ impl Later {
     fn include(&mut self, step: &Recheck) {
         match step {
             Recheck::Test(condition) => self.conditions.insert(0, condition.clone()),
-            Recheck::Compute(slot, expr) => self.conditions.retain_mut(|condition| {
-                if reads_any(condition, |read| read == *slot) {
-                    if expr.size() > 1 && condition.size() * expr.size() > SUBSTITUTION_LIMIT {
-                        return false;
+            Recheck::Compute(slot, expr) => {
+                self.give_up(|condition| {
+                    reads_any(condition, |read| read == *slot)
+                        && expr.size() > 1
+                        && condition.size() * expr.size() > SUBSTITUTION_LIMIT
+                });
+                for condition in &mut self.conditions {
+                    if reads_any(condition, |read| read == *slot) {
+                        substitute(condition, &[(*slot, expr.clone())]);
                     }
-                    substitute(condition, &[(*slot, expr.clone())]);
                 }
-                true
-            }),
-            Recheck::Optional { slots, .. } | Recheck::Rerun { slots, .. } => self
-                .conditions
-                .retain(|condition| !reads_any(condition, |read| slots.contains(&read))),
+                if self.untested.remove(slot) {
+                    add_reads(expr, &mut self.untested);
+                }
+            }
+            Recheck::Optional { slots, .. } | Recheck::Rerun { slots, .. } => {
+                self.give_up(|condition| reads_any(condition, |read| slots.contains(&read)));
+                // A union with no row fails the recheck. A left join matters only if its columns are tested.
+                if matches!(step, Recheck::Rerun { .. })
+                    || slots.iter().any(|slot| self.untested.contains(slot))
+                {
+                    step.for_each_expression(&mut |expr| add_reads(expr, &mut self.untested));
+                }
+            }
+        }
+    }
+
+    /// Keeps only the slots of the conditions that match.
+    fn give_up(&mut self, matches: impl Fn(&Expr) -> bool) {
+        for condition in self.conditions.extract_if(.., |it| matches(it)) {
+            add_reads(&condition, &mut self.untested);
         }
     }
 }
 
 impl Binder<'_> {
     /// The conditions and computations that led to a node's rows, in order. `locked` has the first slot of each locked table.
-    pub(super) fn recheck(&mut self, node: &Node, locked: &[Slot]) -> Result<Vec<Recheck>> {
+    pub(super) fn recheck(&mut self, node: &mut Node, locked: &[Slot]) -> Result<Vec<Recheck>> {
+        self.inline_named_unions(node);
         self.recheck_before(&mut Later::default(), node, locked)
+    }
+
+    /// Puts a query of WITH that has a union to run again in the place of its only reference, which the planner would
+    /// do too late for the recheck. Says whether the node has such a union.
+    fn inline_named_unions(&mut self, node: &mut Node) -> bool {
+        match &node.step {
+            _ if node.stands_apart => false,
+            Step::Append => true,
+            Step::Common(scan) => {
+                let table = self.common_tables[scan.id].as_ref();
+                let Some(table) = table.filter(|table| table.inline) else {
+                    return false;
+                };
+                // The original stays, since the rest of the statement may yet read it.
+                let mut copy = table.node.clone();
+                let has_union = self.inline_named_unions(&mut copy);
+                if has_union {
+                    self.note_copied_references(&copy);
+                    *node = Node {
+                        is_named_query: true,
+                        ..copy
+                    };
+                }
+                has_union
+            }
+            Step::Filter(_) | Step::Join(_) | Step::Project(_) | Step::Sort(_) => {
+                let mut has_union = false;
+                for input in &mut node.inputs {
+                    has_union |= self.inline_named_unions(input);
+                }
+                has_union
+            }
+            _ => false,
+        }
+    }
+
+    /// Tells the queries of WITH that a copy reads that their reference is no longer the only one.
+    fn note_copied_references(&mut self, copy: &Node) {
+        copy.walk(&mut |node| {
+            if let Step::Common(scan) = &node.step
+                && let Some(Some(table)) = self.common_tables.get_mut(scan.id)
+            {
+                table.is_rechecked = true;
+            }
+        });
     }
 
     /// Works from the last step to the first, and includes each in `later`.
@@ -373,7 +443,7 @@ impl Binder<'_> {
             }
             Step::Join(join) if join.kind == JoinKind::Left => (
                 &node.inputs[..1],
-                vec![self.recheck_partner(&node.inputs[1], &join.conditions)?],
+                vec![self.recheck_partner(&node.inputs[1], &join.conditions, later)?],
             ),
             Step::Append => (&[], self.recheck_union(node, later)?),
             Step::Restart(_) | Step::Sort(_) | Step::Limit(_) | Step::Lock(_) => {
@@ -393,14 +463,25 @@ impl Binder<'_> {
     }
 
     /// Whether the right row of a left join still matches. As in PostgreSQL, another partner is looked for only in a union.
-    fn recheck_partner(&mut self, right: &Node, conditions: &[Expr]) -> Result<Recheck> {
+    fn recheck_partner(
+        &mut self,
+        right: &Node,
+        conditions: &[Expr],
+        above: &Later,
+    ) -> Result<Recheck> {
         let mut has_union = false;
         right.walk(&mut |node| has_union |= matches!(node.step, Step::Append));
         let mut steps = Vec::new();
         // The right side cannot be locked, so otherwise its own conditions can only have changed if it is lateral.
         if has_union || !right.outer_reads([]).is_empty() {
+            // A partner that fails a condition above the join is still a partner, so that cannot filter the union.
+            let mut untested = above.untested.clone();
+            for condition in &above.conditions {
+                add_reads(condition, &mut untested);
+            }
             let mut later = Later {
                 conditions: conditions.to_vec(),
+                untested,
                 is_present: self.presence_marker(right).map(is_not_null),
             };
             add_presence_tests(right, later.is_present.as_ref(), &mut steps);
@@ -430,27 +511,30 @@ impl Binder<'_> {
             Step::Project(columns) => columns.iter().map(|(slot, _)| *slot).collect(),
             _ => Vec::new(),
         };
-        let conditions = later.conditions.iter().filter(|condition| {
-            reads_any(condition, |read| slots.contains(&read))
-                && !is_volatile(condition, &self.subqueries)
-        });
-        let copy = union.clone().filter(conditions.cloned().collect());
-        if copy.outer_reads([]).is_empty() {
+        let (mut conditions, mut untested) = (Vec::new(), later.untested.clone());
+        for condition in &later.conditions {
+            if is_volatile(condition, &self.subqueries) {
+                add_reads(condition, &mut untested);
+            } else if reads_any(condition, |read| slots.contains(&read)) {
+                conditions.push(condition.clone());
+            }
+        }
+        if !slots.iter().any(|slot| untested.contains(slot)) {
+            untested.clear();
+        }
+        untested.retain(|slot| !slots.contains(slot));
+        let copy = union.clone().filter(conditions);
+        if untested.is_empty() && copy.outer_reads([]).is_empty() {
             // No locked row can affect it.
             return Ok(Vec::from_iter(later.is_present.clone().map(Recheck::Test)));
         }
-        copy.walk(&mut |node| {
-            if let Step::Common(scan) = &node.step
-                && let Some(Some(table)) = self.common_tables.get_mut(scan.id)
-            {
-                table.is_rechecked = true;
-            }
-        });
+        self.note_copied_references(&copy);
         let row = Expr::row(slots.iter().map(|slot| self.read(*slot)).collect());
         let ty = row.ty.array()?;
         Ok(vec![Recheck::Rerun {
             rows: self.note_subquery(SubqueryKind::Array, copy, row, Vec::new(), ty),
             slots,
+            tied_to: untested.into_iter().map(|slot| self.read(slot)).collect(),
             is_present: later.is_present.clone().unwrap_or(Expr::boolean(true)),
         }])
     }

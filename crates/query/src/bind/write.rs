@@ -134,9 +134,9 @@ impl Binder<'_> {
 
     pub(super) fn update(&mut self, update: &ast::Update) -> Result<Output> {
         let mut target = self.target(&update.table, Event::Update)?;
-        let input = self.chosen_rows(&mut target, &update.from, &update.filter)?;
+        let mut input = self.chosen_rows(&mut target, &update.from, &update.filter)?;
         let action = self.assignments(&target, &update.assignments)?;
-        let recheck = self.recheck(&input, &[])?;
+        let recheck = self.recheck(&mut input, &[])?;
         self.write(
             target,
             Parts::new(Command::Update, input, action, recheck),
@@ -146,8 +146,8 @@ impl Binder<'_> {
 
     pub(super) fn delete(&mut self, delete: &ast::Delete) -> Result<Output> {
         let mut target = self.target(&delete.table, Event::Delete)?;
-        let input = self.chosen_rows(&mut target, &delete.using, &delete.filter)?;
-        let recheck = self.recheck(&input, &[])?;
+        let mut input = self.chosen_rows(&mut target, &delete.using, &delete.filter)?;
+        let recheck = self.recheck(&mut input, &[])?;
         self.write(
             target,
             Parts::new(Command::Delete, input, Action::Delete, recheck),

@@ -144,15 +144,23 @@ fn passes(
             Recheck::Rerun {
                 rows,
                 slots,
+                tied_to,
                 is_present,
             } => {
-                let has_changed = reads_any(rows, |slot| overwritten.has_changed(frame, slot));
-                if !has_changed && is_present.test(frame, run)? {
-                    continue;
+                let has_changed =
+                    |expr| reads_any(expr, |slot| overwritten.has_changed(frame, slot));
+                let mark = overwritten.mark();
+                if !has_changed(rows) && is_present.test(frame, run)? {
+                    if !tied_to.iter().any(has_changed) {
+                        continue;
+                    }
+                    if passes(rest, run, frame, overwritten, later)? {
+                        return Ok(true);
+                    }
+                    overwritten.put_back_since(mark, frame);
                 }
                 let rows = rows.eval(frame, run)?;
                 let rows = rows.as_array().map_or(&[][..], |rows| rows.elements());
-                let mark = overwritten.mark();
                 for row in rows.iter().filter_map(Value::as_record) {
                     for (slot, value) in slots.iter().zip(&row.values) {
                         overwritten.set(frame, *slot, value.clone());

@@ -79,6 +79,8 @@ pub enum Recheck {
     Rerun {
         rows: Expr,
         slots: Vec<Slot>,
+        /// Other values that later steps test the row against. If only these have changed, the old row is tried first.
+        tied_to: Vec<Expr>,
         /// False if a left join made the row up, so that there is none to keep.
         is_present: Expr,
     },
@@ -101,7 +103,10 @@ impl Recheck {
         match self {
             Self::Test(_) | Self::Compute(..) => false,
             Self::Optional { steps, .. } => steps.iter().any(|step| step.needs_old_value_of(slot)),
-            Self::Rerun { rows, .. } => super::reads_any(rows, |read| read == slot),
+            Self::Rerun { rows, tied_to, .. } => {
+                let reads_it = |expr| super::reads_any(expr, |read| read == slot);
+                reads_it(rows) || tied_to.iter().any(reads_it)
+            }
         }
     }
 
@@ -109,10 +114,14 @@ impl Recheck {
         match self {
             Self::Test(expr) | Self::Compute(_, expr) => visit(expr),
             Self::Rerun {
-                rows, is_present, ..
+                rows,
+                tied_to,
+                is_present,
+                ..
             } => {
                 visit(rows);
                 visit(is_present);
+                tied_to.iter_mut().for_each(visit);
             }
             Self::Optional { steps, .. } => steps
                 .iter_mut()
@@ -124,10 +133,14 @@ impl Recheck {
         match self {
             Self::Test(expr) | Self::Compute(_, expr) => visit(expr),
             Self::Rerun {
-                rows, is_present, ..
+                rows,
+                tied_to,
+                is_present,
+                ..
             } => {
                 visit(rows);
                 visit(is_present);
+                tied_to.iter().for_each(visit);
             }
             Self::Optional { steps, .. } => steps
                 .iter()
