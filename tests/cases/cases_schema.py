@@ -2300,6 +2300,13 @@ def lock_with_a_condition_hides_what_an_export_missed(f):
     expect_listed_unless_seen(f, unseen, seen)
 
 
+@case("loss", "SQL-162")
+def lock_in_a_sorted_subquery_hides_what_an_export_missed(f):
+    """The same where a sorted subquery's rows are locked before a join. Those that the join leaves out have not been seen."""
+    export, lock = "BEGIN; TABLE {0}", "SELECT * FROM (TABLE {0} ORDER BY id) r JOIN archive a ON a.id %s r.id FOR UPDATE OF r; DELETE FROM {0}"
+    expect_listed_unless_seen(f, unseen=[(export, lock % ">")], seen=[(export, lock % "<")])
+
+
 @case("loss", "SCHEMA-131")
 def returning_hides_what_a_copy_missed_of_other_rows(f):
     """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""

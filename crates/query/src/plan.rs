@@ -317,10 +317,12 @@ pub struct Limit {
 }
 
 /// `FOR UPDATE` and its kin.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Lock {
     pub tables: Vec<(TableSlots, RowLock, Wait)>,
-    /// The query's other tables to lock, which a step below has dealt with. `WHERE CURRENT OF` needs their row ids too.
+    /// Whether it comes before a join or a sort, so that its rows may never reach the client.
+    pub is_early: bool,
+    /// The tables of the query's early locks. Their rows count as seen only here, and `WHERE CURRENT OF` finds them here.
     pub locked_below: Vec<TableSlots>,
     pub recheck: Vec<Recheck>,
     /// The slots that it fills from the rows that it has locked, so that no step below has to keep them.

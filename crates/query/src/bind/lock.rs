@@ -122,28 +122,24 @@ impl Binder<'_> {
         }
         let mut locked_below = Vec::new();
         self.lock_before_use(&mut node, &mut tables, &mut locked_below)?;
-        self.add_lock(node, tables, locked_below)
+        let lock = Lock {
+            locked_below,
+            ..self.new_lock(&mut node, tables)?
+        };
+        Ok(node.then(Step::Lock(lock)))
     }
 
-    fn add_lock(
-        &mut self,
-        mut node: Node,
-        tables: TablesToLock,
-        locked_below: Vec<TableSlots>,
-    ) -> Result<Node> {
+    fn new_lock(&mut self, node: &mut Node, tables: TablesToLock) -> Result<Lock> {
         let locked = Vec::from_iter(tables.iter().map(|(table, ..)| table.first));
         let recheck = match locked.is_empty() {
             true => Vec::new(),
-            false => self.recheck(&mut node, &locked)?,
+            false => self.recheck(node, &locked)?,
         };
-        Ok(node.then(Step::Lock(Lock {
+        Ok(Lock {
             tables,
-            locked_below,
             recheck,
-            supplied: Vec::new(),
-            only_watches: false,
-            shown: Vec::new(),
-        })))
+            ..Lock::default()
+        })
     }
 
     /// Locks the rows of a subquery that stands apart before they are joined or sorted, as PostgreSQL does. A row that
@@ -168,7 +164,11 @@ impl Binder<'_> {
                     .collect();
                 if !own.is_empty() {
                     done.extend(own.iter().map(|(table, ..)| table.clone()));
-                    *input = self.add_lock(input.take(), own, Vec::new())?;
+                    let lock = Lock {
+                        is_early: true,
+                        ..self.new_lock(input, own)?
+                    };
+                    *input = input.take().then(Step::Lock(lock));
                 }
             }
             node.height = node.height.max(input.height + 1);
@@ -245,11 +245,9 @@ pub fn watching(plan: &Plan, is_watched: impl Fn(Oid) -> bool, shown: Vec<Oid>) 
     let mut plan = plan.clone();
     plan.root = plan.root.then(Step::Lock(Lock {
         tables,
-        locked_below: Vec::new(),
-        recheck: Vec::new(),
-        supplied: Vec::new(),
         only_watches: true,
         shown,
+        ..Lock::default()
     }));
     Some(plan)
 }

@@ -6,21 +6,25 @@ use siding_values::{Result, Value};
 use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
-use crate::plan::{Lock, Node, Recheck, TableSlots, reads_any};
+use crate::plan::{Lock, Node, Recheck, Step, TableSlots, reads_any};
 
 pub struct LockRows<'p> {
     input: Input<'p>,
     lock: &'p Lock,
-    /// For each of the lock's tables, the columns that the statement reads.
+    /// For each of [`Lock::all_tables`], the columns that the statement reads.
     read: Vec<Vec<usize>>,
     overwritten: Overwritten,
 }
 
 impl<'p> LockRows<'p> {
     pub fn new(input: Input<'p>, lock: &'p Lock, node: &Node) -> Self {
-        let read = lock.tables.iter().map(|(slots, ..)| {
+        let read = lock.all_tables().map(|slots| {
             let mut read = node.columns_read(slots.first);
-            read.extend(supplied_positions(lock, slots));
+            node.walk(&mut |node| {
+                if let Step::Lock(lock) = &node.step {
+                    read.extend(supplied_positions(lock, slots));
+                }
+            });
             read
         });
         Self {
@@ -49,16 +53,21 @@ impl<'p> LockRows<'p> {
                 )?;
                 continue;
             }
-            match transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)? {
+            let locked =
+                transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)?;
+            if let Locked::Same(row) | Locked::Changed(row) = &locked
+                && !self.lock.is_early
+            {
+                transaction.keep_as_seen(row, read, &self.lock.shown)?;
+            }
+            match locked {
                 Locked::Same(mut row) => {
-                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
                     for position in supplied_positions(self.lock, slots) {
                         let value = std::mem::take(&mut row.values[position]);
                         self.overwritten.set(frame, slots.first + position, value);
                     }
                 }
                 Locked::Changed(row) => {
-                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
                     self.overwritten.set_row(frame, slots.first, row.values);
                     has_changed = true;
                 }
@@ -66,6 +75,23 @@ impl<'p> LockRows<'p> {
             }
         }
         Ok(!has_changed || still_qualifies(&self.lock.recheck, run, frame, &mut self.overwritten)?)
+    }
+
+    /// Tells the transaction that the rows which early locks have taken are in the result.
+    fn see_rows_locked_below(&self, run: &Run, frame: &[Value]) -> Result<()> {
+        let reads = &self.read[self.lock.tables.len()..];
+        for (slots, read) in self.lock.locked_below.iter().zip(reads) {
+            if let Some(id) = as_row_id(&frame[slots.row_id()]) {
+                run.session().transaction().keep_as_seen_in(
+                    &run.shared.snapshot,
+                    &slots.table,
+                    id,
+                    read,
+                    &self.lock.shown,
+                )?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -91,6 +117,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
                 return Ok(false);
             }
             if self.lock_current(run, frame)? {
+                self.see_rows_locked_below(run, frame)?;
                 return Ok(true);
             }
         }
