@@ -1,9 +1,9 @@
-# SQL-175: a view over a temporary sequence is temporary (open)
+# SQL-175: a view over a temporary sequence was temporary
 
-**How it shows.** `CREATE VIEW v AS SELECT nextval('s')` makes a temporary view if `s` is temporary. PostgreSQL makes a permanent one, which other sessions see, and drops it when the sequence's session ends.
+**How it showed.** `CREATE VIEW v AS SELECT nextval('s')` made a temporary view if `s` was temporary. `CREATE VIEW public.v` and a materialized view were refused. PostgreSQL makes permanent ones.
 
-**Cause.** Since [SQL-115](sql-115-relations-in-strings.md) the view depends on the sequence, and a view that depends on anything temporary is temporary.
+**Cause.** The fix of [SQL-115](sql-115-relations-in-strings.md) brought it. Since then the view depends on the sequence, and a view that depended on anything temporary was temporary.
 
-**Fix.** None has been tried. A permanent view would go to every peer without its sequence, and stay there if this node died before it could drop it.
+**Fix.** Only the relations that a view reads decide that. It still depends on the sequence. [SQL-201](sql-201-view-outlasts-its-temporary-sequence.md) is what remains, as before SQL-115.
 
-**Test.** `view_over_a_temporary_sequence_is_temporary` is expected to fail.
+**Tests.** The case `view_over_a_temporary_sequence_is_temporary`, and the script `ddl/views_over_temporary_sequences`. It cost nothing.

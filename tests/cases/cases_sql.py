@@ -152,12 +152,32 @@ def polymorphic_function_has_no_variable_for_its_result(f):
             ("SELECT same(1)", "1"))
 
 
-@expected_failure
 @case("wrong", "SQL-175")
 def view_over_a_temporary_sequence_is_temporary(f):
     """A view that only calls `nextval` on a temporary sequence is a permanent one."""
     session(f, "CREATE TEMP SEQUENCE numbers", "CREATE VIEW next AS SELECT nextval('numbers')",
             ("SELECT relpersistence FROM pg_class WHERE relname = 'next'", "p"))
+
+
+@case("wrong", "SQL-200")
+def default_draws_from_another_nodes_temporary_sequence(f):
+    """A default or a view that names a temporary sequence reaches a peer, where it has nothing to do with a session's own one."""
+    depot, tablet = f.pair("CREATE TEMP SEQUENCE numbers; CREATE TABLE jobs (id int DEFAULT nextval('numbers'))")
+    with connect(tablet.port) as conn:
+        script(f, conn, "CREATE TEMP SEQUENCE mine")
+        found = outcome(conn, "INSERT INTO jobs DEFAULT VALUES RETURNING id")
+        f.expect(found != "1", "default: it drew from the tablet's sequence")
+        script(f, conn, ("DROP SEQUENCE mine", "DROP SEQUENCE"))
+
+
+@expected_failure
+@case("wrong", "SQL-201")
+def view_outlasts_its_temporary_sequence(f):
+    """A view that calls `nextval` on a temporary sequence is dropped when the sequence's session ends."""
+    node = f.add("node")
+    with connect(node.port) as conn:
+        script(f, conn, "CREATE TEMP SEQUENCE numbers", "CREATE VIEW next AS SELECT nextval('numbers')")
+    f.expect(until(lambda: node.one("SELECT to_regclass('next') IS NULL"), 5), "dropped: the view is still there")
 
 
 @expected_failure

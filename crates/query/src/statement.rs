@@ -212,6 +212,11 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
+    /// The stored relations that it reads or writes, itself or through views.
+    pub fn relations(&self) -> impl Iterator<Item = Oid> {
+        self.bound.uses.locks.iter().map(|(relation, _)| *relation)
+    }
+
     /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub fn row_functions(&self) -> &[(u32, Oid)] {
         &self.bound.uses.row_functions

@@ -69,7 +69,9 @@ impl Database {
             pending_bytes_max: AtomicUsize::new(usize::MAX),
             connections: AtomicU32::new(0),
             with_temporary_objects: Mutex::default(),
-            temporary_objects: AtomicU32::new(0),
+            // A view or a default can outlast the temporary sequence that it names by OID, and reaches other nodes.
+            // It must not come to mean some session's object there, or here after a restart.
+            temporary_objects: AtomicU32::new(rand::random()),
             store,
         }))
     }

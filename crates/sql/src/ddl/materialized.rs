@@ -9,7 +9,7 @@
 use siding_query::{Loader, Parameters, Prepared};
 use siding_syntax::ast::{self, Object, RelationKind};
 use siding_tables::catalog::{
-    Definition, Index, Materialized, ScopeRule, Sources, TEMPORARY_SCHEMA, TableDefinition,
+    Definition, Index, Materialized, ScopeRule, Sources, TableDefinition,
 };
 use siding_tables::{Oid, TableLock};
 use siding_values::{Error, Result, bail, error};
@@ -20,16 +20,8 @@ use crate::statement::{Inputs, PlanCache};
 impl Runner {
     /// Makes the table that `CREATE MATERIALIZED VIEW` has just created into one.
     pub(super) fn materialize(&self, table: Oid, create: &ast::CreateTableAs) -> Result<()> {
-        let (query, catalog) = (
-            self.view_query(&create.query, &create.columns)?,
-            self.catalog(),
-        );
-        let is_temporary = |&oid| {
-            catalog
-                .relation(oid)
-                .is_some_and(|found| catalog.schema_of(found) == TEMPORARY_SCHEMA)
-        };
-        if query.depends_on.iter().chain([&table]).any(is_temporary) {
+        let (query, reads_temporary) = self.view_query(&create.query, &create.columns)?;
+        if reads_temporary || self.table(table)?.is_temporary() {
             bail!(
                 FEATURE_NOT_SUPPORTED,
                 "materialized views must not use temporary tables or views"

@@ -14,14 +14,8 @@ use crate::runner::Runner;
 
 impl Runner {
     pub(super) fn create_view(&self, create: &ast::CreateView) -> Result<()> {
-        let query = self.view_query(&create.query, &create.columns)?;
+        let (query, reads_temporary) = self.view_query(&create.query, &create.columns)?;
         let (catalog, name) = (self.catalog(), &create.name.name);
-        let mut relations = query
-            .depends_on
-            .iter()
-            .filter_map(|&oid| catalog.relation(oid));
-        let reads_temporary =
-            relations.any(|relation| catalog.schema_of(relation) == TEMPORARY_SCHEMA);
         if reads_temporary && !create.temporary {
             self.notice(error!(
                 SUCCESSFUL_COMPLETION,
@@ -91,7 +85,13 @@ impl Runner {
         Ok(())
     }
 
-    pub(super) fn view_query(&self, written: &ast::Query, names: &[String]) -> Result<ViewQuery> {
+    /// A view's query as it is stored, and whether it reads a temporary relation. As in PostgreSQL, a sequence that is
+    /// only named in a string does not count for that.
+    pub(super) fn view_query(
+        &self,
+        written: &ast::Query,
+        names: &[String],
+    ) -> Result<(ViewQuery, bool)> {
         let statement = DataStatement::Query(Box::new(written.clone()));
         let mut plan = Prepared::new(self, &statement, &Parameters::default())?;
         while !plan.lock(self)? {
@@ -112,11 +112,15 @@ impl Runner {
         let pinned = self.pinned(&statement, |statement| {
             Prepared::new(self, statement, &Parameters::default())
         });
-        Ok(ViewQuery {
+        let query = ViewQuery {
             sql: pinned.to_string(),
             columns,
             depends_on: plan.dependencies(),
-        })
+        };
+        let catalog = self.catalog();
+        let mut relations = plan.relations().filter_map(|oid| catalog.relation(oid));
+        let reads_temporary = relations.any(|it| catalog.schema_of(it) == TEMPORARY_SCHEMA);
+        Ok((query, reads_temporary))
     }
 }
 
