@@ -95,6 +95,8 @@ pub struct Node {
     /// Whether this is a subquery that PostgreSQL would not merge into the query around it. Its rows
     /// are not [rechecked](Recheck), unless they are locked themselves.
     pub stands_apart: bool,
+    /// Whether the binder has put a query of WITH here. `FOR UPDATE` does not reach into those.
+    pub is_named_query: bool,
 }
 
 /// What the planner expects of one run of a node. Costs are roughly microseconds.
@@ -326,14 +328,26 @@ pub struct Limit {
 }
 
 /// `FOR UPDATE` and its kin.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Lock {
     pub tables: Vec<(TableSlots, RowLock, Wait)>,
+    /// Whether it comes before a join or a sort, so that its rows may never reach the client.
+    pub is_early: bool,
+    /// The tables of the query's early locks. Their rows count as seen only here, and `WHERE CURRENT OF` finds them here.
+    pub locked_below: Vec<TableSlots>,
     pub recheck: Vec<Recheck>,
     /// The slots that it fills from the rows that it has locked, so that no step below has to keep them.
     pub supplied: Vec<Slot>,
     /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
     pub only_watches: bool,
+}
+
+impl Lock {
+    /// The tables whose rows are locked, here or below.
+    pub fn all_tables(&self) -> impl Iterator<Item = &TableSlots> {
+        let own = self.tables.iter().map(|(slots, ..)| slots);
+        own.chain(&self.locked_below)
+    }
 }
 
 /// A query within an expression. It runs in a frame of its own.
@@ -369,7 +383,7 @@ pub struct CommonTable {
     pub slots: Vec<Slot>,
     /// Whether the planner may put the query in the place of its only reference, which has the same slots.
     pub inline: bool,
-    /// Whether a [`Recheck::Rerun`] has a copy of that reference.
+    /// Whether that reference has been copied for a [`Recheck::Rerun`].
     pub is_rechecked: bool,
 }
 
@@ -382,6 +396,7 @@ impl Node {
             estimate: Estimate::default(),
             height,
             stands_apart: false,
+            is_named_query: false,
         }
     }
 
