@@ -1064,21 +1064,28 @@ def counting_conflicts_loads_every_large_value(f):
     f.expect((peak := depot.usage()[1]) < 512, f"memory: {peak:.0f} MB with --memory-mb 512")
 
 
-@by_hand("it writes 900 MB, and compares peaks of memory")
+@by_hand("it writes 6 GB, and compares peaks of memory")
 @expected_failure
 @case("crash", "PHOTO-23")
 def memory_grows_with_the_number_of_values(f):
-    """A first copy keeps a record in memory for each of its ordinary values, so one of millions would not fit."""
+    """A first copy keeps a record in memory for each of its ordinary values, so one of millions would not fit.
+    The control has as many rows, whose values are too short for files. Peaks vary, so each is the least of three."""
     depot = f.add("depot")
     depot.run([TABLE, SCOPE])
-    for region, rows in [(1, 1000), (2, 12000)]:
-        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), 1030)::bytea FROM generate_series(1, {rows}) n")
-    peaks = []
-    for region in (1, 2):
-        tablet = f.add(f"tablet{region}", [depot], (region,))
-        f.sync(tablet, seconds=100)
-        peaks.append(tablet.usage()[1])
-    f.expect(peaks[1] - peaks[0] < 5, f"memory: {peaks[0]:.0f} MB with 1,000 values, and {peaks[1]:.0f} MB with 12,000")
+
+    def peak_of_first_copy(region, rows, repeats):
+        depot.rows(f"INSERT INTO photos SELECT {region}00000 + n, {region}, '', repeat(md5(n::text), {repeats})::bytea FROM generate_series(1, {rows}) n")
+        peaks = []
+        for turn in range(3):
+            tablet = f.add(f"tablet{region}-{turn}", [depot], (region,), wait=False)
+            f.sync(tablet.ready(), seconds=300)
+            peaks.append(tablet.usage()[1])
+            tablet.stop()
+        return min(peaks)
+
+    control = peak_of_first_copy(1, 40000, 2) - peak_of_first_copy(2, 1000, 2)
+    growth = peak_of_first_copy(3, 40000, 1030) - peak_of_first_copy(4, 1000, 1030)
+    f.expect(growth - control < 5, f"memory: 39,000 more rows took {growth:.0f} MB with large values, and {control:.0f} MB without")
 
 
 @by_hand("it measures memory, and writes over a gigabyte")
@@ -1635,3 +1642,17 @@ def import_takes_strings_that_look_like_a_dump(f):
     f.require(done.returncode == 0, f"imports: {done.stdout[-300:]} {done.stderr[-300:]}")
     found = answer(depot, """INSERT INTO "crew's" DEFAULT VALUES RETURNING *, three()""")
     f.expect(found == [(heading, clause, "3")], f"same-schema: {found}")
+
+
+@case("stuck", "PHOTO-200")
+def import_takes_a_schema_that_is_named_like_a_heading(f):
+    """The names of a partitioned table and of its schema both have a label of pg_dump's headings in them."""
+    depot = f.add("depot")
+    table = '"a; Type: b"."c; Type: d"'
+    with postgres() as (url, source):
+        source.execute(f'CREATE SCHEMA "a; Type: b"; CREATE TABLE {table} (id int) PARTITION BY LIST (id);'
+                       f"CREATE TABLE part PARTITION OF {table} DEFAULT; INSERT INTO {table} VALUES (1)")
+        done = run_import(f, url, depot)
+    f.require(done.returncode == 0, f"imports: {done.stdout[-300:]} {done.stderr[-300:]}")
+    found = answer(depot, f"TABLE {table}")
+    f.expect(found == [("1",)], f"same-rows: {found}")

@@ -2375,6 +2375,13 @@ def lock_with_a_condition_hides_what_an_export_missed(f):
     expect_listed_unless_seen(f, unseen, seen)
 
 
+@case("loss", "SQL-162")
+def lock_in_a_sorted_subquery_hides_what_an_export_missed(f):
+    """The same where a sorted subquery's rows are locked before a join. Those that the join leaves out have not been seen."""
+    export, lock = "BEGIN; TABLE {0}", "SELECT * FROM (TABLE {0} ORDER BY id) r JOIN archive a ON a.id %s r.id FOR UPDATE OF r; DELETE FROM {0}"
+    expect_listed_unless_seen(f, unseen=[(export, lock % ">")], seen=[(export, lock % "<")])
+
+
 @case("loss", "SCHEMA-131")
 def returning_hides_what_a_copy_missed_of_other_rows(f):
     """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""
@@ -2745,9 +2752,9 @@ def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
     f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
 
 
-def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
+def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot, at_first=(), on_tablet=()):
     """What is left of an order that comes straight from a mate which has missed the foreign key, once the tablet has deleted its defects."""
-    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", *at_first)
     mate = f.add("mate", [depot], mates_scopes, start=False)
     mate.sync_port = fleet.free_port()
     mate.enrol()
@@ -2756,6 +2763,7 @@ def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
     mate.run([*on_mate, "INSERT INTO orders VALUES (7)"])
     depot.run([*on_depot, ORDERS_KEY])
     f.require(tablet.sync(), "set-up: the key did not arrive")
+    tablet.run(on_tablet)
     tablet.stop()
     tablet.links = {mate.name: Link(f.emu, mate.sync_port, LAN)}
     tablet.start()
@@ -2769,6 +2777,20 @@ def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
 def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
     """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
     f.expect(not cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "cascades: the order is left")
+
+
+@case("held", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_of_a_twin_that_has_moved(f):
+    """The mate has only ever had the tablet's region. But its order is for an earlier defect 7, which has since moved away."""
+    steps = {"at_first": ["INSERT INTO defects VALUES (7, 1)"], "on_tablet": ["INSERT INTO defects VALUES (7, 1)"]}
+    f.expect(cascade_meets_a_mates_order(f, (1,), [], ["UPDATE defects SET region = 2"], **steps), "kept: the order is gone")
+
+
+@case("held", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_of_another_regions_twin(f):
+    """The same where the earlier defect was always another region's, so that the tablet has no trace of it."""
+    steps = {"at_first": ["INSERT INTO defects VALUES (7, 2)"], "on_tablet": ["INSERT INTO defects VALUES (7, 1)"]}
+    f.expect(cascade_meets_a_mates_order(f, (1,), [], [], **steps), "kept: the order is gone")
 
 
 @case("loss", "SCHEMA-7")
@@ -2861,7 +2883,6 @@ def dropped_function_takes_its_successors_calls(f):
         f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-165")
 def new_default_calls_a_dropped_function(f):
     """The same, and then a table is created whose default calls that name. It must call the successor."""
@@ -2872,6 +2893,48 @@ def new_default_calls_a_dropped_function(f):
     node.rows("CREATE TABLE sections (mph int DEFAULT speed_limit(1))")
     got = answer(node, "INSERT INTO sections DEFAULT VALUES RETURNING mph")
     f.expect(got == [("20",)], f"stays-replaced: the default gives {got}")
+
+
+@case("wrong", "SCHEMA-165")
+def new_expressions_call_a_dropped_function(f):
+    """So must all else that is written after the drop, on both depots. A default that was written meanwhile keeps the dropped function."""
+    def create(name, parameters, mph):
+        return f"CREATE FUNCTION {name}({parameters}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {mph}'"
+    successors = {"wider": "n bigint", "longer": "n int, m int DEFAULT 0", "spread": "VARIADIC n bigint[]", "generic": "n anyelement"}
+    nodes = apart(f, [create(name, "n int", 60) for name in successors],
+                  ["CREATE VIEW limits AS SELECT wider(1), longer(1), spread(1), generic(1)", "CREATE TABLE earlier (mph int DEFAULT wider(1))"],
+                  [f"DROP FUNCTION {', '.join(successors)}", *[create(name, parameters, 20) for name, parameters in successors.items()]])
+    f.settle()
+    checks = []
+    for n, call in enumerate(["wider({})", "wider(n => {})", "wider(wider({}))", "longer({})", "longer(n => {})"]):
+        one, column = call.format(1), call.format("id")
+        nodes[0].run([f"CREATE DOMAIN speed{n} AS int DEFAULT {one} CHECK (VALUE = {one})", create(f"outer{n}", "id int", column),
+                      f"CREATE FUNCTION bound{n}(id int) RETURNS int IMMUTABLE RETURN {column}", create(f"given{n}", f"mph int DEFAULT {one}", "mph"),
+                      f"CREATE TABLE t{n} (id int CHECK ({column} = 20), a int DEFAULT {one}, b speed{n}, c int GENERATED ALWAYS AS ({column}) STORED,"
+                      f" d int GENERATED ALWAYS AS (outer{n}(id)) STORED, e int GENERATED ALWAYS AS (bound{n}(id)) STORED, converted int)",
+                      f"CREATE INDEX ON t{n} ((1 / ({column} - 60)))", f"INSERT INTO t{n} (id) VALUES (1)",
+                      f"ALTER TABLE t{n} ALTER converted TYPE int USING {column}, ADD added int DEFAULT {one}",
+                      f"CREATE VIEW v{n} AS SELECT a, b, c, d, e, converted, added, {column} AS called, given{n}() FROM t{n}"])
+        checks += [(f"INSERT INTO t{n} (id, converted) VALUES (2, 20) RETURNING a", [("20",)]), (f"SELECT DISTINCT * FROM v{n}", [("20",) * 9])]
+    nodes[0].rows("CREATE TABLE later (mph int DEFAULT spread(1))")
+    checks += [("INSERT INTO later DEFAULT VALUES RETURNING mph", [("20",)]), ("INSERT INTO earlier DEFAULT VALUES RETURNING mph", [("60",)]), ("TABLE limits", [("60",) * 4])]
+    for node in nodes:
+        f.settle()
+        for sql, wanted in checks:
+            f.expect((got := answer(node, sql)) == wanted, f"stays-replaced: {sql} on {node.name} gives {got}")
+    f.expect((state := nodes[0].state("CREATE TABLE unclear (mph int DEFAULT generic(1))")) == "42725", f"refused: {state}")
+
+
+@case("wrong", "PROM-120")
+def entry_shows_what_a_using_made_of_a_null(f):
+    """Two depots rewrite a column, and one does so again without the other's rows. Their entries must have the values that those rows last showed."""
+    rewrite = "ALTER TABLE notes ALTER a TYPE text USING concat(a, '/', b)"
+    nodes = apart(f, ["CREATE TABLE notes (id int PRIMARY KEY, a text, b text)"], ["INSERT INTO notes VALUES (1, NULL, 'b'), (2, 'a', 'b')", rewrite],
+                  [rewrite, "ALTER TABLE notes ALTER a TYPE text USING a || left(random()::text, 0)"])
+    f.settle()
+    for node in nodes:
+        got = answer(node, "SELECT row_data->>'a', written_by, written_at > now() - interval '1 day' FROM siding.conflicts ORDER BY row_data->>'id'")
+        f.expect(got == [("/b", nodes[0].name, "t"), ("a/b", nodes[0].name, "t")], f"listed-with-values: {node.name} has {got}")
 
 
 @case("wrong", "SCHEMA-134")

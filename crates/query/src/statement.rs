@@ -213,6 +213,11 @@ impl Prepared {
         self.bound.uses.dependencies.iter().copied().collect()
     }
 
+    /// The stored relations that it reads or writes, itself or through views.
+    pub fn relations(&self) -> impl Iterator<Item = Oid> {
+        self.bound.uses.locks.iter().map(|(relation, _)| *relation)
+    }
+
     /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub fn row_functions(&self) -> &[(u32, Oid)] {
         &self.bound.uses.row_functions
@@ -584,4 +589,21 @@ pub fn bind_expression(
     place: &'static str,
 ) -> Result<Expr> {
     Binder::new(host, &Parameters::default()).bind_stored(expression, relation, columns, place)
+}
+
+/// The same for an expression that is not stored yet. Like a query, it calls a dropped function only if no other can take the call.
+/// For `used`, see [`Parameters::used`].
+pub fn bind_new_expression(
+    host: &dyn Host,
+    expression: &ast::Expr,
+    (relation, columns): (&str, &[Field]),
+    place: &'static str,
+    used: Option<Vec<Oid>>,
+) -> Result<Expr> {
+    let parameters = Parameters {
+        used,
+        ..Parameters::default()
+    };
+    let binder = Binder::new(host, &parameters).for_new_expression();
+    binder.bind_stored(expression, relation, columns, place)
 }

@@ -157,7 +157,7 @@ pub(crate) fn shown_rows(plan: &Plan) -> ShownRows {
     let result = Trace::of(&origins, &plan.outputs);
     for node in nodes_passed_on(plan, &plan.root, &result) {
         if let Step::Lock(lock) = &node.step {
-            for (table, ..) in &lock.tables {
+            for table in lock.all_tables() {
                 result.add_row(table, &mut shown);
             }
         }
