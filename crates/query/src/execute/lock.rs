@@ -68,7 +68,7 @@ impl<'p> LockRows<'p> {
                     &run.shared.snapshot,
                     &slots.table,
                     id,
-                    run.shared.plan.shown_of(slots.first),
+                    run.shown_of(slots.first),
                 )?;
             }
         }
