@@ -11,7 +11,7 @@ and a keeper tells an author who offers it that it is obsolete. No cell changes.
 **Tests.** `replaced_attachment_of_a_moved_row_is_never_freed`, and the control `late_attachments_of_a_moved_row_are_delivered_unless_overwritten`. It cost nothing.
 
 **What is left.** An ordinary value stays, since every holder of the old scope must have the bytes of its cell. No data is lost. `removed_photograph_of_a_moved_row_is_never_freed` is expected to fail,
-and the fault run still exempts moved rows from its check that files are freed.
+and the fault run still exempts moved rows from its check that files are freed. With attachments taken out of that exemption, three runs of 9 nodes and 40 s found no violation. That is too few to make it the rule.
 
 Erasing the old cell, as a delete does, was considered and not done. If a concurrent move brings the row back, a tablet that lacks the other scope would show NULL
 until a depot has forwarded the new value. And the erasure can outlive the overwrite: tablets of the old scope carry the one and not the other, so the loss of one depot would take both photographs.
