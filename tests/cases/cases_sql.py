@@ -912,7 +912,6 @@ def cubes_escape_the_memory_limit(f):
     stays_small(f, "sets", f"SELECT 1 FROM t GROUP BY GROUPING SETS ({', '.join([cube] * 10000)})", table)
 
 
-@expected_failure
 @case("wrong", "SQL-163")
 def drop_does_not_wait_for_the_drop_of_its_view(f):
     """Another session has dropped a table's only view, and has yet to commit. DROP TABLE must wait for that, and then succeed."""

@@ -10,7 +10,7 @@ use siding_tables::catalog::{
     Column, ConstraintKind, Definition, Expression, KeySource, Relation, UserType, array_type_oid,
     row_type_oid,
 };
-use siding_tables::{Catalog, Oid, Table};
+use siding_tables::{Catalog, Oid, Table, TableLock, Wait};
 use siding_values::{Error, Result, bail, error};
 
 use super::column::contains_type;
@@ -430,14 +430,22 @@ impl Runner {
 
     /// DROP, with or without CASCADE.
     pub(super) fn drop_with_dependents(&self, objects: Vec<Oid>, cascade: bool) -> Result<()> {
-        let catalog = match cascade {
+        let current_catalog = || match cascade {
             true => self.catalog(),
             false => self.transaction.catalog_with_all_users_of(&objects),
         };
+        let catalog = current_catalog();
         objects
             .iter()
             .try_for_each(|&oid| check_not_required(&catalog, oid))?;
         let (doomed, cascaded) = self.doomed(&catalog, &objects);
+        if !cascaded.is_empty() {
+            self.lock_dependents(&catalog, &cascaded, cascade)?;
+            let now = current_catalog();
+            if now.version() != catalog.version() && self.doomed(&now, &objects).0 != doomed {
+                return self.drop_with_dependents(objects, cascade);
+            }
+        }
         let lines = |line: &dyn Fn(String, String) -> String| {
             let lines = cascaded
                 .iter()
@@ -478,6 +486,28 @@ impl Runner {
         }
         check_no_fields_lost(&catalog, &doomed, &cascaded)?;
         self.remove(&catalog, &doomed)
+    }
+
+    /// Waits for the sessions that are dropping or changing these dependents, which may then depend on nothing.
+    fn lock_dependents(
+        &self,
+        catalog: &Catalog,
+        cascaded: &[(Target, Target)],
+        cascade: bool,
+    ) -> Result<()> {
+        for (target, _) in cascaded {
+            let owner = catalog.definition(target.oid()).as_ref().and_then(whole);
+            let oid = owner.unwrap_or(target.oid());
+            if cascade {
+                self.transaction
+                    .lock_table(oid, TableLock::AccessExclusive, Wait::Block)?;
+            } else {
+                // A drop that will be refused need not wait for readers.
+                self.transaction
+                    .reserve_table(oid, TableLock::AccessShare)?;
+            }
+        }
+        Ok(())
     }
 
     /// Drops objects with all that depends on them, and tells the client nothing.
