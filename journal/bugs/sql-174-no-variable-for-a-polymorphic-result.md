@@ -1,9 +1,9 @@
-# SQL-174: PL/pgSQL has no `$0` (open)
+# SQL-174: PL/pgSQL's `$0` was refused with misleading errors
 
-**How it shows.** A polymorphic function that assigns to `$0` cannot be created (42601), nor can one with `ALIAS FOR $0` (42704). PostgreSQL has it as a variable of the result's type.
+**How it showed.** A polymorphic function that assigns to `$0` failed with 42601, and one with `ALIAS FOR $0` with 42704. PostgreSQL has it as a variable of the result's type.
 
-**Cause.** Only parameters are given to a body, and the binder takes `$n` for the variable at position n - 1.
+**Cause.** Only parameters are given to a body. The feature is missing, and nothing said so.
 
-**Fix.** None has been tried. It is a missing feature, and is refused with nothing changed. The function would be given one more variable, and the binder would have to find `$n` by name.
+**Fix.** It is still missing, but fails with 0A000 and a hint, and [compatibility.md](../../docs/compatibility.md#missing-statements) lists it.
 
-**Test.** `polymorphic_function_has_no_variable_for_its_result` is expected to fail.
+**Test.** The case `polymorphic_function_has_no_variable_for_its_result`, which now expects that error in place of PostgreSQL's answer. It cost nothing.

@@ -144,12 +144,13 @@ def update_from_a_named_union_passes_a_changed_row_over(f):
     f.expect(found == "south", f"rows: {found or 'none'}, not the job with its new crew's name")
 
 
-@expected_failure
 @case("wrong", "SQL-174")
 def polymorphic_function_has_no_variable_for_its_result(f):
-    """In PL/pgSQL, `$0` is a variable of a polymorphic function's result type."""
-    session(f, ("CREATE FUNCTION same(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN $0 := a; RETURN $0; END'", "CREATE FUNCTION"),
-            ("SELECT same(1)", "1"))
+    """PL/pgSQL's `$0`, a variable of a polymorphic function's result type, is refused as unsupported. What the hint suggests works."""
+    create = "CREATE FUNCTION same(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS '%s'"
+    session(f, (create % "BEGIN $0 := a; RETURN $0; END", "ERROR 0A000"),
+            (create % "DECLARE result ALIAS FOR $0; BEGIN RETURN a; END", "ERROR 0A000"),
+            create % "DECLARE result $1%TYPE := a; BEGIN RETURN result; /* $0 */ END", ("SELECT same(1), same('$0'::text)", "1|$0"))
 
 
 @case("wrong", "SQL-175")

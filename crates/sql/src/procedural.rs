@@ -450,6 +450,9 @@ impl Runner {
                 let returns_value = !(routine.returns_set
                     || routine.returns.is(&Type::VOID)
                     || routine.parameters.iter().any(is_output));
+                if routine.returns.is_polymorphic() {
+                    refuse_result_variable(&routine.body)?;
+                }
                 let names = given_names(routine);
                 Body::Procedural(parser::parse(
                     &routine.body,
@@ -694,6 +697,16 @@ impl Runner {
             })
         })
     }
+}
+
+/// Fails if a body uses `$0`, which in PostgreSQL is a variable of a polymorphic function's result type.
+fn refuse_result_variable(body: &str) -> Result<()> {
+    let name = tokens::Kind::Word("$0".to_owned());
+    if tokens::tokenise(body)?.iter().any(|it| it.kind == name) {
+        return Err(Error::unsupported("the variable $0")
+            .with_hint("Declare one with a parameter's type, as in \"result $1%TYPE\", or use an OUT parameter."));
+    }
+    Ok(())
 }
 
 /// The names of each variable that a function's caller supplies.
