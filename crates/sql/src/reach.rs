@@ -15,6 +15,7 @@
 
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -97,8 +98,18 @@ pub struct Limits {
     was_refused_a_row: Cell<bool>,
     /// Whether code without limits has read a table with scopes since the client's statement began.
     has_called_reader: Cell<bool>,
+    /// The scopes whose rows limited code has been allowed to use in the same time. Another author may lack them.
+    scopes_used: RefCell<BTreeSet<ScopeId>>,
     /// Whether a query is running for CREATE TABLE AS or a materialized view.
     fills_table: Cell<bool>,
+    /// How often limited code has written a row, or kept a value for later code.
+    stores: Cell<u64>,
+}
+
+impl Limits {
+    pub fn stores(&self) -> u64 {
+        self.stores.get()
+    }
 }
 
 fn is_for_all_nodes(table: &Table) -> bool {
@@ -169,9 +180,14 @@ impl Runner {
         self.depth.get() == 0 && matches!(&self.running.borrow()[..], [plan] if holds(plan))
     }
 
-    /// Whether the client's own statement is running, and has no value from a stored row with a scope.
-    fn has_only_clients_values(&self) -> bool {
-        !self.limits.has_read_others.get()
+    /// Whether the client's own statement is running, and has no value from a stored row with a scope,
+    /// but for those that limited code has read in the scopes of `grant`.
+    fn has_only_clients_values(&self, grant: &Grant) -> bool {
+        let scopes_used = self.limits.scopes_used.borrow();
+        scopes_used
+            .iter()
+            .all(|scope| grant.scopes.contains(*scope))
+            && !self.limits.has_read_others.get()
             && !self.limits.has_called_reader.get()
             && self.is_clients_statement(|plan| plan.reads_only(is_for_all_nodes))
     }
@@ -184,12 +200,29 @@ impl Runner {
         }
     }
 
+    /// Takes in that limited code has the values of a row with these scopes, and may return them.
+    fn note_use_of(&self, scopes: [Option<ScopeId>; 2]) {
+        let mut scopes_used = self.limits.scopes_used.borrow_mut();
+        scopes_used.extend(scopes.into_iter().flatten());
+    }
+
+    /// Takes in that the running code stores something.
+    pub fn note_store(&self) {
+        if self.is_limited() {
+            self.limits.stores.set(self.limits.stores() + 1);
+        }
+    }
+
     /// To be called when a client's statement begins. A cursor that is under way may still hold what was read before.
     pub fn forget_reads(&self) {
-        let has_called_reader = &self.limits.has_called_reader;
-        if has_called_reader.get() {
-            let portals = self.session.portals.borrow();
-            has_called_reader.set(portals.values().any(|it| it.is_under_way()));
+        let mut scopes_used = self.limits.scopes_used.borrow_mut();
+        if !self.limits.has_called_reader.get() && scopes_used.is_empty() {
+            return;
+        }
+        let portals = self.session.portals.borrow();
+        if !portals.values().any(|it| it.is_under_way()) {
+            self.limits.has_called_reader.set(false);
+            scopes_used.clear();
         }
     }
 
@@ -283,7 +316,7 @@ impl Runner {
     fn may_hand_values_to(&self, grant: &Grant) -> bool {
         match self.running_grant() {
             Some(outer) => outer.scopes == grant.scopes,
-            None => self.has_only_clients_values(),
+            None => self.has_only_clients_values(grant),
         }
     }
 
@@ -297,7 +330,7 @@ impl Runner {
         let is_told_of_others = if call.values.is_empty() {
             is_for_any_row
                 && may_be_chosen_by_rows(&self.catalog(), function)
-                && !self.has_only_clients_values()
+                && !self.has_only_clients_values(&grant)
         } else {
             is_for_any_row || !self.may_hand_values_to(&grant)
         };
@@ -424,6 +457,7 @@ impl Runner {
             return Ok(());
         }
         self.check_reach(Reach::ScopesOfAuthor, format_args!("call {name}()"))?;
+        self.note_store();
         let action = format_args!("both read other scopes and call {name}()");
         self.take_course(Course::Storing, action)
     }
@@ -474,6 +508,7 @@ impl Runner {
         };
         let scopes = self.transaction.scopes_of_row(snapshot, table, id, row)?;
         if scopes.iter().all(|scope| grant.may_see(*scope)) {
+            self.note_use_of(scopes);
             return Ok(());
         }
         self.limits.has_read_others.set(true);
@@ -497,6 +532,8 @@ impl Runner {
         let is_relative = grant.relatives.contains(table, &row.values);
         let is_allowed = |scope| grant.may_change(scope) || (is_relative && grant.is_rows(scope));
         if scopes.into_iter().all(is_allowed) {
+            // An upsert finds its row without a scan, and can return it.
+            self.note_use_of(scopes);
             return Ok(());
         }
         Err(refusal(format_args!(
@@ -582,6 +619,42 @@ impl Runner {
             }
         }
         Ok(())
+    }
+
+    /// Fails if a limited trigger has stored something for the row `seen`, which later triggers have
+    /// made `new` and so taken out of its author's scopes.
+    ///
+    /// A client offers a row in scope A, by the column's default. A's trigger copies it to an unscoped
+    /// table, as it may for A's rows. A depot's trigger then gives the row to scope B.
+    pub fn check_reach_to_reroute(
+        &self,
+        table: &Arc<Table>,
+        trigger: &Trigger,
+        seen: &[Value],
+        new: &[Value],
+    ) -> Result<()> {
+        // The trigger of a row that limited code offers can store it only where that code could.
+        if self.is_limited() {
+            return Ok(());
+        }
+        let function = self.stored_function(trigger.function)?;
+        let Some(author) = self.narrower_author_of_trigger(trigger, &function)? else {
+            return Ok(());
+        };
+        let scope_of = |row| {
+            let values = self.with_generated_scope(table, row);
+            self.transaction.scope_of_values(table, &values)
+        };
+        let (from, to) = (scope_of(seen)?, scope_of(new)?);
+        // The trigger can have made the first scope unknown, by deleting the row's parent.
+        let was_anothers = from.is_some_and(|it| !author.contains(it));
+        let is_authors = to.is_some_and(|it| author.contains(it));
+        if from == to || was_anothers || is_authors {
+            return Ok(());
+        }
+        Err(refusal(
+            "store anything for a row that a later trigger gives to another scope",
+        ))
     }
 
     /// Tells whoever creates a function on a node with scopes that it will be limited elsewhere.
