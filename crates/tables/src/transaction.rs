@@ -28,7 +28,7 @@ mod twins;
 mod unique;
 mod validate;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -123,6 +123,8 @@ struct State {
     referred_to: Vec<siding_store::RowKey>,
     /// Where the cells were of the rows that it locked. A merge may have replaced them since.
     locked_cells: siding_store::DotSet,
+    /// The rows that had changed when it locked them, each with the store's sequence number at that time.
+    followed_rows: BTreeMap<siding_store::RowId, u64>,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     /// Whether the node is in a fleet with others, once that has been asked.

@@ -324,15 +324,24 @@ impl Transaction {
                 .as_ref()
                 .is_some_and(|watcher| watcher.has_missed(row))
         };
+        // A statement that meets a row again, as a join may, must not go back to the snapshot's version.
+        let was_followed = || {
+            let followed_at = self.state.lock().followed_rows.get(&row).copied();
+            followed_at.is_some_and(|it| it > snapshot.stored.sequence())
+        };
         match is_repeatable {
             false if is_same => Ok(Locked::Same(locked)),
-            false if mode == RowLock::KeyShare && is_held => {
+            false if mode == RowLock::KeyShare && is_held && !was_followed() => {
                 Ok(match locked.as_seen_by(snapshot)? {
                     Some(seen) => Locked::Same(seen),
                     None => Locked::Changed(locked),
                 })
             }
-            false => Ok(Locked::Changed(locked)),
+            false => {
+                let now = latest.stored.sequence();
+                self.state.lock().followed_rows.insert(row, now);
+                Ok(Locked::Changed(locked))
+            }
             true if is_same && !is_touched() => Ok(Locked::Same(locked)),
             true if mode == RowLock::KeyShare => locked
                 .as_seen_by(snapshot)?

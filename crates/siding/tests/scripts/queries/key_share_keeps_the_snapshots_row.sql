@@ -35,3 +35,28 @@ b: COMMIT;
 a: wait;
 > id int4 | body text
 > 4 | new
+-- A statement that meets such a row twice gives the new version both times.
+b: BEGIN;
+> BEGIN
+b: SELECT id FROM defects WHERE id = 4 FOR UPDATE;
+> id int4
+> 4
+b: UPDATE defects SET body = 'newer' WHERE id = 4;
+> UPDATE 1
+a& SELECT * FROM defects, generate_series(1, 2) n WHERE id = 4 ORDER BY n FOR KEY SHARE OF defects;
+b: COMMIT;
+> COMMIT
+a: wait;
+> id int4 | body text | n int4
+> 4 | newer | 1
+> 4 | newer | 2
+b: BEGIN;
+> BEGIN
+b: UPDATE defects SET body = 'newest' WHERE id = 4;
+> UPDATE 1
+a& SELECT * FROM (SELECT * FROM defects WHERE id = 4 FOR UPDATE) d FOR KEY SHARE;
+b: COMMIT;
+> COMMIT
+a: wait;
+> id int4 | body text
+> 4 | newest
