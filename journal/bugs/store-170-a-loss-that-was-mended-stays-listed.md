@@ -1,11 +1,15 @@
-# STORE-170: a loss stays listed after two depots have mended each other (open)
+# STORE-170: a loss stayed listed after two depots had mended each other
 
-**How it shows.** Two depots are damaged at once, and the one that offers its trial salvage ([STORE-15](store-13-two-damaged-nodes.md)) has lost a record of its log. Both get every row back, but an `incomplete` entry
-with no rows and no count stays until `siding.dismiss`.
+This came with the fix of [STORE-15](store-13-two-damaged-nodes.md).
 
-**Cause.** The trial has lost heads, so it lists a loss of unknown rows. That entry is a commit like any other, and reaches both depots with the copy.
+**How it showed.** Two depots were damaged at once, and the one that offered its trial salvage had lost a record of its log. Both got every row back, but an `incomplete` entry
+with no rows and no count stayed until `siding.dismiss`.
 
-**Not fixed.** No fix was tried, for lack of time. The entry cannot simply be left out, since the lost record may have had a commit that the other depot never got. It could go only on proof that the other
-depot has every position which the first had reached.
+**Cause.** The trial had lost heads, so it listed a loss of unknown rows. That entry is a commit like any other, and reached both depots with the copy.
 
-**Test.** `loss_stays_listed_after_two_depots_have_mended_each_other`, which is expected to fail.
+**Fix.** A trial lists nothing for its lost heads (`LostHeads` in `store/src/repair/salvage.rs`). The same damaged database is salvaged again once the other depot has supplied a copy. That salvage compares the copy
+with `rows/OWN-HEADS`, and lists what the other depot never got. What the trial has lost behind its readable heads is listed as before.
+
+**Tests.** `loss_stays_listed_after_two_depots_have_mended_each_other`. In its control, `commit_that_neither_depot_can_read_is_listed_after_they_have_mended_each_other`, the lost record has an unsynced commit.
+
+**Cost.** Such a loss is listed a moment later, by the second salvage. If the depot that made the offer is gone for good before that, it is not listed, like the unsynced writes of any depot that is gone.

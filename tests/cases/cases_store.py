@@ -958,10 +958,8 @@ def compaction_by_levels_sticks_on_a_full_disk(f):
         f.expect(states[-30:] != ["53100"] * 30, f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
 
 
-@expected_failure
-@case("wrong", "STORE-170")
-def loss_stays_listed_after_two_depots_have_mended_each_other(f):
-    """The depot that makes the offer has lost a record of its log, and so its heads. The other has every row of that record."""
+def mend_each_other_after_a_lost_record(f, has_unsynced_commit):
+    """The depot that makes the offer has lost a record of its log, and so its heads. Gives the other depot."""
     depot = f.add("depot")
     enrol_until(depot, lambda it: it >= "8")
     depot.run(READINGS + [insert(1, 20000)])
@@ -972,9 +970,16 @@ def loss_stays_listed_after_two_depots_have_mended_each_other(f):
     for n in range(20001, 20011):
         depot.rows(insert(n, n))
         f.settle()
-    depot.stop(), other.kill()
+    depot.stop()
+    if has_unsynced_commit:
+        other.rows("INSERT INTO readings VALUES (0, 1, 0, 'only in the lost record')")
+        other.rows("UPDATE readings SET mm = 1 WHERE id = 20001")
+    other.kill()
     path = max((other.dir / "rows").glob("*.log"), key=lambda it: it.stat().st_size)
-    flip(path, records(path)[len(records(path)) // 2][0] + 9)
+    lost = records(path)[len(records(path)) // 2]
+    if has_unsynced_commit:
+        lost = next(it for it in records(path) if b"only in the lost record" in path.read_bytes()[it[0]:it[1]])
+    flip(path, lost[0] + 9)
     spoil_rows_and_list(depot, 10)
     for node in depot, other:
         node.start(wait=False)
@@ -982,4 +987,18 @@ def loss_stays_listed_after_two_depots_have_mended_each_other(f):
     f.require(until(is_back, 300, 0.5), f"mended: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
     f.require("offers it" in log(other), "set-up: they were mended without an offer")
     f.sync()
+    return depot
+
+
+@case("wrong", "STORE-170")
+def loss_stays_listed_after_two_depots_have_mended_each_other(f):
+    """The depot that makes the offer has lost a record of its log, and so its heads. The other has every row of that record."""
+    depot = mend_each_other_after_a_lost_record(f, has_unsynced_commit=False)
     f.expect(not listed(depot), f"listed-rightly: every row is back, and the depot lists {listed(depot)}")
+
+
+@case("held", "STORE-170")
+def commit_that_neither_depot_can_read_is_listed_after_they_have_mended_each_other(f):
+    """The same, but the lost record has a commit that the other depot never got."""
+    depot = mend_each_other_after_a_lost_record(f, has_unsynced_commit=True)
+    f.expect(listed(depot), "listed-rightly: a commit is lost, and nothing is listed")
