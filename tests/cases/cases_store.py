@@ -337,7 +337,9 @@ def two_depots(f):
 
 
 def mend_each_other(f, depot, other, cannot_start=()):
-    """Gives each depot a bad block, and waits until every node has all rows. None may show only some of them meanwhile."""
+    """Gives each depot a bad block, and waits until every node has all rows. None may show only some of them meanwhile.
+
+    The first attempt must do it, with no wait that runs out. It takes about 5 s, 3 of which are a pause for a sound peer."""
     for node in depot, other:
         node.stop()
     for node, percent in (depot, 10), (other, 30):
@@ -354,9 +356,17 @@ def mend_each_other(f, depot, other, cannot_start=()):
         f.require(isinstance(found, str) or is_as_before or found == [("20000", "640000")], f"whole: {node.name} shows {found}")
         return found == [("20000", "640000")]
     is_mended = lambda: all([is_whole(node) for node in f.nodes]) and all("salvaged the rows" in log(node) for node in (depot, other))  # noqa: E731
+    logs = lambda: log(depot) + log(other)  # noqa: E731
+    setbacks = lambda: [it for it in ("no new copy could be had", "the offer came to nothing") if it in logs()]  # noqa: E731
     began = now()
-    f.require(until(is_mended, 300, 0.2), f"mended: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
-    f.note(f"mended in {now() - began:.0f} s, by an offer: {any('offers it' in log(node) for node in (depot, other))}")
+    # These looks take 30 s on an idle machine. On a busy one each takes longer, as the mending does.
+    for _ in range(150):
+        if is_mended() or setbacks():
+            break
+        time.sleep(0.2)
+    f.require(not setbacks() and logs().count("offers it") <= 1, f"mended: not at the first attempt: {setbacks()}")
+    f.require(is_mended(), f"mended: not in {now() - began:.0f} s: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
+    f.note(f"mended in {now() - began:.0f} s, by an offer: {'offers it' in logs()}")
     f.expect(until(lambda: not any(listed(node) for node in f.nodes), 60, 0.5), f"listed-rightly: {listed(depot)}")
 
 
