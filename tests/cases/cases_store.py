@@ -337,7 +337,9 @@ def two_depots(f):
 
 
 def mend_each_other(f, depot, other, cannot_start=()):
-    """Gives each depot a bad block, and waits until every node has all rows. None may show only some of them meanwhile."""
+    """Gives each depot a bad block, and waits until every node has all rows. None may show only some of them meanwhile.
+
+    The first attempt must do it, with no wait that runs out. It takes about 5 s, 3 of which are a pause for a sound peer."""
     for node in depot, other:
         node.stop()
     for node, percent in (depot, 10), (other, 30):
@@ -354,9 +356,17 @@ def mend_each_other(f, depot, other, cannot_start=()):
         f.require(isinstance(found, str) or is_as_before or found == [("20000", "640000")], f"whole: {node.name} shows {found}")
         return found == [("20000", "640000")]
     is_mended = lambda: all([is_whole(node) for node in f.nodes]) and all("salvaged the rows" in log(node) for node in (depot, other))  # noqa: E731
+    logs = lambda: log(depot) + log(other)  # noqa: E731
+    setbacks = lambda: [it for it in ("no new copy could be had", "the offer came to nothing") if it in logs()]  # noqa: E731
     began = now()
-    f.require(until(is_mended, 300, 0.2), f"mended: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
-    f.note(f"mended in {now() - began:.0f} s, by an offer: {any('offers it' in log(node) for node in (depot, other))}")
+    # These looks take 30 s on an idle machine. On a busy one each takes longer, as the mending does.
+    for _ in range(150):
+        if is_mended() or setbacks():
+            break
+        time.sleep(0.2)
+    f.require(not setbacks() and logs().count("offers it") <= 1, f"mended: not at the first attempt: {setbacks()}")
+    f.require(is_mended(), f"mended: not in {now() - began:.0f} s: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
+    f.note(f"mended in {now() - began:.0f} s, by an offer: {'offers it' in logs()}")
     f.expect(until(lambda: not any(listed(node) for node in f.nodes), 60, 0.5), f"listed-rightly: {listed(depot)}")
 
 
@@ -958,10 +968,8 @@ def compaction_by_levels_sticks_on_a_full_disk(f):
         f.expect(states[-30:] != ["53100"] * 30, f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
 
 
-@expected_failure
-@case("wrong", "STORE-170")
-def loss_stays_listed_after_two_depots_have_mended_each_other(f):
-    """The depot that makes the offer has lost a record of its log, and so its heads. The other has every row of that record."""
+def mend_each_other_after_a_lost_record(f, has_unsynced_commit):
+    """The depot that makes the offer has lost a record of its log, and so its heads. Gives the other depot."""
     depot = f.add("depot")
     enrol_until(depot, lambda it: it >= "8")
     depot.run(READINGS + [insert(1, 20000)])
@@ -972,9 +980,16 @@ def loss_stays_listed_after_two_depots_have_mended_each_other(f):
     for n in range(20001, 20011):
         depot.rows(insert(n, n))
         f.settle()
-    depot.stop(), other.kill()
+    depot.stop()
+    if has_unsynced_commit:
+        other.rows("INSERT INTO readings VALUES (0, 1, 0, 'only in the lost record')")
+        other.rows("UPDATE readings SET mm = 1 WHERE id = 20001")
+    other.kill()
     path = max((other.dir / "rows").glob("*.log"), key=lambda it: it.stat().st_size)
-    flip(path, records(path)[len(records(path)) // 2][0] + 9)
+    lost = records(path)[len(records(path)) // 2]
+    if has_unsynced_commit:
+        lost = next(it for it in records(path) if b"only in the lost record" in path.read_bytes()[it[0]:it[1]])
+    flip(path, lost[0] + 9)
     spoil_rows_and_list(depot, 10)
     for node in depot, other:
         node.start(wait=False)
@@ -982,4 +997,18 @@ def loss_stays_listed_after_two_depots_have_mended_each_other(f):
     f.require(until(is_back, 300, 0.5), f"mended: {answer(depot, 'SELECT 1')} and {answer(other, 'SELECT 1')}")
     f.require("offers it" in log(other), "set-up: they were mended without an offer")
     f.sync()
+    return depot
+
+
+@case("wrong", "STORE-170")
+def loss_stays_listed_after_two_depots_have_mended_each_other(f):
+    """The depot that makes the offer has lost a record of its log, and so its heads. The other has every row of that record."""
+    depot = mend_each_other_after_a_lost_record(f, has_unsynced_commit=False)
     f.expect(not listed(depot), f"listed-rightly: every row is back, and the depot lists {listed(depot)}")
+
+
+@case("held", "STORE-170")
+def commit_that_neither_depot_can_read_is_listed_after_they_have_mended_each_other(f):
+    """The same, but the lost record has a commit that the other depot never got."""
+    depot = mend_each_other_after_a_lost_record(f, has_unsynced_commit=True)
+    f.expect(listed(depot), "listed-rightly: a commit is lost, and nothing is listed")
