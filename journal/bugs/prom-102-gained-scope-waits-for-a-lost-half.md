@@ -1,17 +1,15 @@
-# PROM-102: a tablet that gains scopes waits for a lost half that its depot does not need (open)
+# PROM-102: a tablet waited for a lost half that its depot did not need
 
-**How it shows.** In seed 9700497 of the simulation's racing moves, a depot moved rows and was restored. A tablet of one scope had been given all. It held the other depot's batch back, awaiting the first position
-of the lost writer in a scope that it was to gain. That depot waited for nothing, and nothing had been released. No row was lost or shown in part.
+**How it showed.** In seed 9700497 of the simulation's racing moves, a depot moved rows and was restored. A tablet of one scope had been given all. It held the other depot's batch back, awaiting the first position
+of the lost writer in a scope that it was to gain. That depot waited for nothing. Seed 31008552 ended alike. So did seed 9800022 of the mixture, in which no node's scopes change. No row was lost or shown in part.
 
-**Cause.** Not found. The lead is `unmet_by_gaining` in `sync/src/apply/readiness.rs`, which makes a gained scope meet the needs of heads that are applied already. The simulation releases only what the depot itself awaits,
-where `siding.release` also covers what a tablet has told it, and with that wider release the seed passes. So an operator can end the wait.
+**Cause.** It was the same in all three, and had nothing to do with gaining. The tablet held a mate's batch back for an old half, in a scope that the mate lacks. That is right, since it could not redo the half itself.
+The depot had redone it, so a batch of its own would not have waited. But the tablet told the depot to leave out what the mate's had brought. The two could then only be applied together, and the mate's waited for good.
 
-Seed 31008552 ends alike, and gives a second lead. There the awaited position is in no head's needs, only among the redoable ones, and the tablet names a mate as the sender whose batch waits for it.
-So the depot's batch may be counting on that mate's held one.
+**Fix.** A round does not count on another peer's stuck transfer that requires copies in a scope which this peer sends, nor on those behind it (`waits_for_copies` in `sync/src/staging/transfer.rs`).
+The depot's batch is then whole, and the mate's turns out to be redundant. The rule for what may be shown is unchanged.
 
-Seed 9800022 of the mixture fits that lead, and no node's scopes change in it. The lost halves were released, and the depot had redone the copy. A tablet still held both its mate's batch and the depot's,
-for a position that was only redoable, in a scope that the mate lacks. With the wider release it passes too, but takes a second one.
+**Tests.** `a_depots_batch_does_not_wait_with_a_mates_for_an_old_half_that_it_has_redone` shows it without a seed. `a_tablet_gains_scopes_although_half_of_a_move_was_lost_with_its_depot` and
+`a_depots_batch_does_not_count_on_a_mates_that_waits_for_a_lost_copy` replay the three seeds.
 
-**No fix has been tried.** It was found too late.
-
-**Test.** `a_tablet_gains_scopes_although_half_of_a_move_was_lost_with_its_depot` replays that seed, and is expected to fail. Any change in the order of events can make it pass without a fix.
+**Cost.** The rows of such a transfer come a second time, from the depot.

@@ -211,7 +211,11 @@ impl Round {
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
             let offers_postponed = postponed.iter().any(|scope| transfer.offers(*scope));
-            if offers_postponed || !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
+            if offers_postponed
+                || !inbox_view
+                    .transfers
+                    .may_be_counted_on(transfer, *peer, &reads)
+            {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();

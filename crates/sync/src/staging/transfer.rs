@@ -689,10 +689,31 @@ impl Transfers {
         !is_ready && so_far.any(|it| it.peer == transfer.peer && may_lead(it) && it.lacks_blobs())
     }
 
-    /// Whether a round with `peer` may leave out what `transfer` has. A round ends when that stops
-    /// being so, and would end at once, again and again, if it could begin by another rule.
-    pub(crate) fn may_be_counted_on(&self, transfer: &Transfer, peer: NodeId) -> bool {
-        let may_never_end = transfer.peer != peer && self.waits_for_blobs(transfer);
+    /// Whether `transfer`, or one that it may have to follow, is stuck and requires copies in `scopes` that its sender lacks.
+    ///
+    /// Those may be lost with their depot. A peer that holds their scope has others in their place, so
+    /// its own batch needs no wait, unless it leaves out what this transfer has.
+    fn waits_for_copies(&self, transfer: &Transfer, scopes: &ScopeSet) -> bool {
+        let requires_some = |it: &Transfer| {
+            let mut of_copies = it.requirements.scopes_of_copies.iter();
+            of_copies.any(|scope| scopes.contains(*scope))
+                || !it.requirements.list_writers.is_empty()
+        };
+        let is_stuck = |it: &Transfer| it.is_held_back() || it.is_interrupted();
+        let mut so_far = self.0.range(..=transfer.id).map(|(_, it)| it);
+        so_far.any(|it| it.peer == transfer.peer && is_stuck(it) && requires_some(it))
+    }
+
+    /// Whether a round in which `peer` sends `scopes` may leave out what `transfer` has. A round ends when that
+    /// stops being so, and would end at once, again and again, if it could begin by another rule.
+    pub(crate) fn may_be_counted_on(
+        &self,
+        transfer: &Transfer,
+        peer: NodeId,
+        scopes: &ScopeSet,
+    ) -> bool {
+        let may_never_end = transfer.peer != peer
+            && (self.waits_for_blobs(transfer) || self.waits_for_copies(transfer, scopes));
         !transfer.manifest.is_passed_on() && !may_never_end
     }
 

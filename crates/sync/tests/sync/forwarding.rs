@@ -708,6 +708,38 @@ fn a_node_that_cannot_redo_an_old_half_waits_for_it_or_for_another_depots() {
     }
 }
 
+/// The mate's batch is large, so the reader has it on its disk, and could ask the depot to leave those rows out.
+#[test]
+fn a_depots_batch_does_not_wait_with_a_mates_for_an_old_half_that_it_has_redone() {
+    let (in_b, mate, reader) = (2, 3, 4);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "all", "bc", "c", "ac"]);
+    let moved = fleet.insert(FIRST, "a", 1)[0];
+    let updated = fleet.insert(FIRST, "c", 1)[0];
+    fleet.sync(SECOND, FIRST);
+    fleet.sync(reader, FIRST);
+    let (store, snapshot) = (fleet.store(FIRST), fleet.store(FIRST).snapshot());
+    let mut draft = store.draft(&snapshot);
+    for (key, to) in [(moved, 'b'), (updated, 'c')] {
+        let (seen, location) = (snapshot.document(key).unwrap(), Location::of(scope(to)));
+        draft
+            .update(key, &seen, location, [(VALUE, b"moved")])
+            .unwrap();
+    }
+    store.commit(draft).unwrap();
+    fleet.insert(FIRST, "c", 3000);
+    fleet.sync(in_b, FIRST);
+    fleet.sync(mate, FIRST);
+    fleet.sync(in_b, SECOND);
+
+    let to_mate = fleet.connect(reader, mate);
+    fleet.settle();
+    assert!(fleet.status(to_mate, 0).holding_back);
+    let to_depot = fleet.connect(reader, SECOND);
+    fleet.settle();
+    assert!(fleet.status(to_depot, 0).in_sync && fleet.status(to_mate, 0).in_sync);
+    assert_eq!(fleet.rows(reader), 3001);
+}
+
 /// The second depot's own move has told scope a that the row has left. The first depot's wins, and its old half is lost.
 #[test]
 fn an_old_half_is_redone_although_a_losing_move_has_taken_the_row_away() {

@@ -75,7 +75,8 @@ fn racing_moves_tear_nothing_when_their_depot_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "node 4 has the wrong scopes")] // Open bug: PROM-102
 fn a_tablet_gains_scopes_although_half_of_a_move_was_lost_with_its_depot() {
-    Simulation::racing(9700497, false).run_racing();
+    for seed in [9700497, 31008552] {
+        Simulation::racing(seed, false).run_racing();
+    }
 }
