@@ -15,6 +15,17 @@ Either way it is the depot's own copy that makes two halves of a transaction in 
 That passed 2,400 simulations and ended the wait where another node holds the row's new scope. But the case still failed as it is written, since with no such node the depot must forward the delete itself in the end.
 And until the copy is made, the old scope still has the row's values. By reading, a tablet that then moves the parent drags a deleted child back for a while. That is worse than a wait which `siding.release` ends.
 
-To let a copy that lacks its original pass unapplied has not been tried.
+**A second attempt, which was not kept either.** It let a copy that lacks its original pass unapplied. The merge left out a delete and its erasures if the delete's tag named the scope where the row lives, and
+the row was not deleted there. A release stood in for waiving the need. The lost transaction had also written a receipt in the new region. The tablet's batch passed, and the depot kept the row. But:
+
+- The two then had the same heads and other items in the old scope. Every audit began a repair that changed nothing.
+- When the row was moved back, the tablet's delete counted, and the row vanished from the depot too. That is half of the lost transaction, and nothing would list it.
+- If the tablet had collected its tombstone before the restore, its live set and death record deleted the row on the depot at once, which is the same half.
+
+To store the copy and not count it would mend only the first. The other two cannot be mended on the depot: the tablet has erased the values and holds a delete or a death record, and neither can be taken back.
+So once the old scope has been told, a row that returns there is either deleted everywhere, which is half a transaction, or shown by the depot and never by that tablet. The wait leaves that choice to the operator, and lists it.
+The only other way is not to tell the old scope while the original can still be lost. That was the first attempt, and with no other node of the new scope it means never.
+
+Neither argument covers a transaction that wrote nothing but the delete, as in the case. There the copy could stand for the original, as the new half of a move does for the old one. That was not built, since it would have helped none of the recorded runs that were traced.
 
 **Test.** The case `lost_delete_holds_a_tablet_of_the_rows_old_scope` is expected to fail. `scripts/promises --without lost_deletes` steps round it.
