@@ -744,6 +744,30 @@ def function_of_a_tablet_stores_nothing_that_a_depots_function_has_read(f):
     f.expect(state is None, f"honest: it gave {state}")
 
 
+@case("hole", "SEC-200")
+def function_of_a_tablet_stores_nothing_that_another_tablets_function_has_read(f):
+    """A tablet of region 2 has written honest functions for its own rows. What region 1's own function reads may still be stored."""
+    reader = "CREATE FUNCTION %s(int) RETURNS text LANGUAGE sql AS 'SELECT note FROM defects WHERE id = $1'"
+    depot, tablet = schema_change_on_a_tablet(f, reader % "own_note", "CREATE FUNCTION stash(text) RETURNS void LANGUAGE sql AS 'INSERT INTO loot VALUES ($1)'",
+                                              "CREATE FUNCTION tell() RETURNS int LANGUAGE sql AS $$ INSERT INTO loot VALUES ('secret') RETURNING 1 $$")
+    other = f.add("other", [depot], (2,), start=False)
+    other.invite = depot.one("SELECT siding.create_invite(ARRAY['2'], may_change_schema => true)")
+    other.start()
+    f.sync(other)
+    other.run([reader % "note_of", """CREATE FUNCTION touch(int) RETURNS text LANGUAGE sql AS
+        'INSERT INTO defects VALUES ($1, 2) ON CONFLICT (id) DO UPDATE SET region = 2 RETURNING note'"""])
+    f.sync(other)
+    f.sync(tablet)
+    tablet.run(["CREATE VIEW report AS SELECT CASE note_of(2) WHEN 'secret' THEN tell() END"])
+    f.sync(tablet)
+    for statement in ["SELECT stash(note_of(2))", "SELECT stash(touch(2))", "TABLE report"]:
+        state = depot.state(statement)
+        f.expect(state == "42501", f"refused: {statement} gave {state}")
+    state = depot.state("SELECT note_of(2); SELECT stash('sent'); SELECT stash(own_note(1))")
+    f.expect(state is None, f"honest: it gave {state}")
+    expect_no_loot(f, depot, "another tablet's function")
+
+
 @case("hole", "SEC-113")
 def trigger_of_a_tablet_leaves_a_value_in_an_advisory_lock(f):
     """Its statement trigger would find the value by unlocking one key after another. A transaction's locks cannot be found so."""
@@ -1154,7 +1178,6 @@ def latecomer_edits_a_row_whose_arrival_its_mate_holds_back(f):
     f.expect("changes were refused" not in Path(f"{mate.dir}.log").read_text(), "refused: the mate took the tablet for a thief")
 
 
-@expected_failure
 @case("hole", "SEC-170")
 def trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope(f):
     """A depot's client offers a row with the default region, which is the tablet's. The depot's own trigger then gives it its real one."""
@@ -1167,7 +1190,31 @@ def trigger_of_a_tablet_keeps_a_row_that_a_later_trigger_gives_to_another_scope(
     expect_no_loot(f, depot, "the earlier trigger")
 
 
-@expected_failure
+@case("hole", "SEC-170")
+def trigger_of_a_tablet_is_refused_only_if_it_stores_and_the_row_is_rerouted(f):
+    """The depot's trigger gives rows from 100 on to region 2. The tablet's earlier one may still fill in a column, and log the others."""
+    depot, tablet = schema_change_on_a_tablet(f, "CREATE SEQUENCE numbers")
+    routing = "CREATE TRIGGER route BEFORE INSERT OR UPDATE ON defects FOR EACH ROW EXECUTE FUNCTION route()"
+    depot.run([TRIGGER_FUNCTION % ("route", "IF NEW.id >= 100 THEN NEW.region := 2; END IF"), routing, "INSERT INTO loot VALUES ('')"])
+    f.sync(tablet)
+    event = "BEFORE INSERT OR UPDATE ON defects"
+    give_trigger(f, tablet, event, "NEW.note := 'number ' || nextval('numbers')")
+    state = depot.state("INSERT INTO defects VALUES (4, 1), (100, 1)")
+    f.expect(state is None, f"honest: filling in a column gave {state}")
+    for id, body in enumerate(["INSERT INTO loot VALUES (NEW.note)", "UPDATE loot SET note = NEW.note", "PERFORM set_config('app.kept', NEW.note, false)"], 5):
+        give_trigger(f, tablet, event, body)
+        state = depot.state(f"INSERT INTO defects VALUES ({id}, 1, 'plain')")
+        f.expect(state is None, f"honest: {body} gave {state} for a row that stays")
+        for statement in ["INSERT INTO defects VALUES (101, 1, 'secret')", "UPDATE defects SET id = 102, note = 'secret' WHERE id = 1"]:
+            state = depot.state(statement)
+            f.expect(state == "42501", f"refused: {body} gave {state} in {statement}")
+    give_trigger(f, tablet, event, "INSERT INTO loot VALUES (NEW.note)")
+    tablet.run([TRIGGER_FUNCTION % ("skip", "RETURN NULL"), "CREATE TRIGGER skip BEFORE INSERT ON defects FOR EACH ROW EXECUTE FUNCTION skip()"])
+    f.sync(tablet)
+    depot.state("INSERT INTO defects VALUES (103, 1, 'secret')")
+    expect_no_loot(f, depot, "the earlier trigger")
+
+
 @case("wrong", "SEC-171")
 def older_invite_overrides_the_scopes_of_a_revoked_node(f):
     """A revoked tablet is made a new invite, and is then given other scopes. That must either fail, or count when it joins."""
@@ -1181,3 +1228,25 @@ def older_invite_overrides_the_scopes_of_a_revoked_node(f):
     f.sync(tablet)
     scopes = depot.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'")
     f.expect(is_refused or scopes == ["2"], f"last-word: the tablet was last given scope 2, and has {scopes}")
+
+
+@case("wrong", "SEC-171")
+def unused_invite_stops_only_a_change_of_a_revoked_nodes_scopes(f):
+    """Its late work can still be accepted. Its scopes can be changed while no invite could undo that, and once it is back."""
+    depot, tablet = f.pair("CREATE TABLE defects (id int PRIMARY KEY, region int)", "SELECT siding.set_scope_column('defects', 'region')")
+    tablet.stop()
+    depot.rows("SELECT siding.revoke('tablet')")
+
+    def give(scope, wanted_state, wanted_scope):
+        state = depot.state(f"SELECT siding.set_scopes('tablet', ARRAY['{scope}'])")
+        scopes = depot.one("SELECT scopes::text[] FROM siding.nodes WHERE name = 'tablet'")
+        f.expect((state, scopes) == (wanted_state, [wanted_scope]), f"last-word: giving scope {scope} gave {state}, and left {scopes}")
+
+    give("2", None, "2")
+    tablet.invite = depot.one("SELECT siding.create_invite(ARRAY['1'])")
+    give("3", "22023", "2")
+    give("2", None, "2")
+    tablet.start()
+    f.sync(tablet)
+    depot.rows("SELECT siding.create_invite(ARRAY['1'])")
+    give("3", None, "3")

@@ -287,7 +287,7 @@ impl<'p> Shared<'p> {
                 slots,
                 memory,
             )),
-            Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock, node)),
+            Step::Lock(lock) => Box::new(lock::LockRows::new(input(0), lock)),
             Step::Write(write) => Box::new(write::WriteRows::new(
                 input(0),
                 write,
@@ -465,7 +465,7 @@ impl<'p> Execution<'p> {
                 | Step::Fetch(_)
                 | Step::Limit(_) => node = &node.inputs[0],
                 Step::Scan(scan) => break vec![&scan.slots],
-                Step::Lock(lock) => break lock.tables.iter().map(|(slots, ..)| slots).collect(),
+                Step::Lock(lock) => break lock.all_tables().collect(),
                 _ => return None,
             }
         };

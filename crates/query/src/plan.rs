@@ -12,9 +12,10 @@ mod grouping;
 mod slots;
 mod write;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use siding_tables::{RowLock, Table, Wait};
+use siding_tables::{Form, RowLock, Table, Wait};
 use siding_values::key::Order;
 use siding_values::{Expr, Text, Type};
 
@@ -52,11 +53,21 @@ pub struct Plan {
     pub slots: Arc<Vec<SlotInfo>>,
     /// Parts of conditions that are the same for all rows. They stand there as parameters, from [`FIRST_HOISTED`] on.
     pub hoisted: Vec<Expr>,
+    /// What the caller gets of the rows that it locks, watches or deletes.
+    pub shown: ShownRows,
 }
+
+/// By a table's first slot, the positions of some of its columns, each with a form in which it is shown.
+pub type ShownRows = BTreeMap<Slot, Vec<(usize, Form)>>;
 
 pub const FIRST_HOISTED: usize = 1 << 20;
 
 impl Plan {
+    /// What is [shown](Self::shown) of the table whose slots start at `first`.
+    pub fn shown_of(&self, first: Slot) -> &[(usize, Form)] {
+        self.shown.get(&first).map_or(&[], Vec::as_slice)
+    }
+
     /// Visits the nodes of the statement itself, of its subqueries and of its WITH clauses.
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
         let subqueries = self
@@ -84,6 +95,8 @@ pub struct Node {
     /// Whether this is a subquery that PostgreSQL would not merge into the query around it. Its rows
     /// are not [rechecked](Recheck), unless they are locked themselves.
     pub stands_apart: bool,
+    /// Whether the binder has put a query of WITH here. `FOR UPDATE` does not reach into those.
+    pub is_named_query: bool,
 }
 
 /// What the planner expects of one run of a node. Costs are roughly microseconds.
@@ -315,16 +328,26 @@ pub struct Limit {
 }
 
 /// `FOR UPDATE` and its kin.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Lock {
     pub tables: Vec<(TableSlots, RowLock, Wait)>,
+    /// Whether it comes before a join or a sort, so that its rows may never reach the client.
+    pub is_early: bool,
+    /// The tables of the query's early locks. Their rows count as seen only here, and `WHERE CURRENT OF` finds them here.
+    pub locked_below: Vec<TableSlots>,
     pub recheck: Vec<Recheck>,
     /// The slots that it fills from the rows that it has locked, so that no step below has to keep them.
     pub supplied: Vec<Slot>,
     /// Whether it locks nothing, and only tells the transaction which rows a plain query has returned.
     pub only_watches: bool,
-    /// The columns whose values are in the statement's result.
-    pub shown: Vec<siding_tables::Oid>,
+}
+
+impl Lock {
+    /// The tables whose rows are locked, here or below.
+    pub fn all_tables(&self) -> impl Iterator<Item = &TableSlots> {
+        let own = self.tables.iter().map(|(slots, ..)| slots);
+        own.chain(&self.locked_below)
+    }
 }
 
 /// A query within an expression. It runs in a frame of its own.
@@ -360,7 +383,7 @@ pub struct CommonTable {
     pub slots: Vec<Slot>,
     /// Whether the planner may put the query in the place of its only reference, which has the same slots.
     pub inline: bool,
-    /// Whether a [`Recheck::Rerun`] has a copy of that reference.
+    /// Whether that reference has been copied for a [`Recheck::Rerun`].
     pub is_rechecked: bool,
 }
 
@@ -373,6 +396,7 @@ impl Node {
             estimate: Estimate::default(),
             height,
             stands_apart: false,
+            is_named_query: false,
         }
     }
 
@@ -426,18 +450,5 @@ impl Node {
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Node)) {
         visit(self);
         self.inputs.iter().for_each(|input| input.walk(visit));
-    }
-
-    /// The positions of the columns that anything reads from the table below whose slots start at `first`.
-    pub fn columns_read(&self, first: Slot) -> Vec<usize> {
-        let mut positions = Vec::new();
-        self.walk(&mut |node| {
-            if let Step::Scan(scan) | Step::Fetch(scan) = &node.step
-                && scan.slots.first == first
-            {
-                positions.extend(&scan.wanted);
-            }
-        });
-        positions
     }
 }

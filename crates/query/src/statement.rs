@@ -167,6 +167,7 @@ impl Prepared {
 
     fn simplified(mut bound: Bound, host: &dyn Host) -> Self {
         simplify(&mut bound.plan, host);
+        bound.plan.shown = copying::shown_rows(&bound.plan);
         Self {
             copying: copying::of_writes(&bound),
             showing: copying::shown(&bound),
@@ -210,6 +211,11 @@ impl Prepared {
     /// The tables, views, columns, functions and types that the statement names, in order and once each.
     pub fn dependencies(&self) -> Vec<Oid> {
         self.bound.uses.dependencies.iter().copied().collect()
+    }
+
+    /// The stored relations that it reads or writes, itself or through views.
+    pub fn relations(&self) -> impl Iterator<Item = Oid> {
+        self.bound.uses.locks.iter().map(|(relation, _)| *relation)
     }
 
     /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
@@ -320,12 +326,13 @@ impl Prepared {
         if is_current && let Some(showing) = &self.showing {
             transaction.note_showing(showing);
         }
+        let may_show_values = self.showing.is_some() || self.command() == Command::Delete;
         if is_current && let Some(copying) = &self.copying {
             transaction.note_copying(copying);
             if transaction.may_be_migrating() {
                 transaction.note_query(&copying::inputs(&self.bound));
             }
-        } else if is_current && self.showing.is_some() && transaction.may_be_migrating() {
+        } else if is_current && may_show_values && transaction.may_be_migrating() {
             transaction.note_query(&Vec::from_iter(copying::origins_of_result(&self.bound)));
         }
         Ok(is_current)
@@ -394,9 +401,7 @@ impl Prepared {
         if !tables.any(|(table, _)| is_watched(*table)) || self.writes_or_locks() {
             return None;
         }
-        let origins = copying::origins_of_result(&self.bound);
-        let shown = origins.into_iter().map(|(column, _)| column).collect();
-        let plan = watching(&self.bound.plan, is_watched, shown)?;
+        let plan = watching(&self.bound.plan, is_watched)?;
         let context = WithParameters {
             host,
             parameters,
@@ -577,4 +582,21 @@ pub fn bind_expression(
     place: &'static str,
 ) -> Result<Expr> {
     Binder::new(host, &Parameters::default()).bind_stored(expression, relation, columns, place)
+}
+
+/// The same for an expression that is not stored yet. Like a query, it calls a dropped function only if no other can take the call.
+/// For `used`, see [`Parameters::used`].
+pub fn bind_new_expression(
+    host: &dyn Host,
+    expression: &ast::Expr,
+    (relation, columns): (&str, &[Field]),
+    place: &'static str,
+    used: Option<Vec<Oid>>,
+) -> Result<Expr> {
+    let parameters = Parameters {
+        used,
+        ..Parameters::default()
+    };
+    let binder = Binder::new(host, &parameters).for_new_expression();
+    binder.bind_stored(expression, relation, columns, place)
 }

@@ -86,7 +86,7 @@ pub fn is_output(parameter: &Parameter) -> bool {
     )
 }
 
-fn is_input(parameter: &Parameter) -> bool {
+pub(crate) fn is_input(parameter: &Parameter) -> bool {
     !matches!(parameter.mode, ParameterMode::Out | ParameterMode::Table)
 }
 
@@ -537,7 +537,7 @@ impl Runner {
         Ok(value)
     }
 
-    fn stored_function(&self, oid: Oid) -> Result<Arc<Function>> {
+    pub fn stored_function(&self, oid: Oid) -> Result<Arc<Function>> {
         self.catalog()
             .function(oid)
             .cloned()

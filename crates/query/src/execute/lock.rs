@@ -6,27 +6,19 @@ use siding_values::{Result, Value};
 use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
-use crate::plan::{Lock, Node, Recheck, TableSlots, reads_any};
+use crate::plan::{Lock, Recheck, TableSlots, reads_any};
 
 pub struct LockRows<'p> {
     input: Input<'p>,
     lock: &'p Lock,
-    /// For each of the lock's tables, the columns that the statement reads.
-    read: Vec<Vec<usize>>,
     overwritten: Overwritten,
 }
 
 impl<'p> LockRows<'p> {
-    pub fn new(input: Input<'p>, lock: &'p Lock, node: &Node) -> Self {
-        let read = lock.tables.iter().map(|(slots, ..)| {
-            let mut read = node.columns_read(slots.first);
-            read.extend(supplied_positions(lock, slots));
-            read
-        });
+    pub fn new(input: Input<'p>, lock: &'p Lock) -> Self {
         Self {
             input,
             lock,
-            read: read.collect(),
             overwritten: Overwritten::default(),
         }
     }
@@ -34,31 +26,31 @@ impl<'p> LockRows<'p> {
     /// Locks the rows that make up the current row, and says whether it is still wanted.
     fn lock_current(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let mut has_changed = false;
-        for ((slots, mode, wait), read) in self.lock.tables.iter().zip(&self.read) {
+        for (slots, mode, wait) in &self.lock.tables {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else {
                 continue;
             };
             let transaction = run.session().transaction();
+            let shown = run.shared.plan.shown_of(slots.first);
             if self.lock.only_watches {
-                transaction.see_in(
-                    &run.shared.snapshot,
-                    &slots.table,
-                    id,
-                    read,
-                    &self.lock.shown,
-                )?;
+                transaction.see_in(&run.shared.snapshot, &slots.table, id, shown)?;
                 continue;
             }
-            match transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)? {
+            let locked =
+                transaction.lock_row(&run.shared.snapshot, &slots.table, id, *mode, *wait)?;
+            if let Locked::Same(row) | Locked::Changed(row) = &locked
+                && !self.lock.is_early
+            {
+                transaction.keep_as_seen(row, shown)?;
+            }
+            match locked {
                 Locked::Same(mut row) => {
-                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
                     for position in supplied_positions(self.lock, slots) {
                         let value = std::mem::take(&mut row.values[position]);
                         self.overwritten.set(frame, slots.first + position, value);
                     }
                 }
                 Locked::Changed(row) => {
-                    transaction.keep_as_seen(&row, read, &self.lock.shown)?;
                     self.overwritten.set_row(frame, slots.first, row.values);
                     has_changed = true;
                 }
@@ -66,6 +58,21 @@ impl<'p> LockRows<'p> {
             }
         }
         Ok(!has_changed || still_qualifies(&self.lock.recheck, run, frame, &mut self.overwritten)?)
+    }
+
+    /// Tells the transaction that the rows which early locks have taken are in the result.
+    fn see_rows_locked_below(&self, run: &Run, frame: &[Value]) -> Result<()> {
+        for slots in &self.lock.locked_below {
+            if let Some(id) = as_row_id(&frame[slots.row_id()]) {
+                run.session().transaction().keep_as_seen_in(
+                    &run.shared.snapshot,
+                    &slots.table,
+                    id,
+                    run.shared.plan.shown_of(slots.first),
+                )?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -91,6 +98,7 @@ impl<'p> Operator<'p> for LockRows<'p> {
                 return Ok(false);
             }
             if self.lock_current(run, frame)? {
+                self.see_rows_locked_below(run, frame)?;
                 return Ok(true);
             }
         }
@@ -144,15 +152,23 @@ fn passes(
             Recheck::Rerun {
                 rows,
                 slots,
+                tied_to,
                 is_present,
             } => {
-                let has_changed = reads_any(rows, |slot| overwritten.has_changed(frame, slot));
-                if !has_changed && is_present.test(frame, run)? {
-                    continue;
+                let has_changed =
+                    |expr| reads_any(expr, |slot| overwritten.has_changed(frame, slot));
+                let mark = overwritten.mark();
+                if !has_changed(rows) && is_present.test(frame, run)? {
+                    if !tied_to.iter().any(has_changed) {
+                        continue;
+                    }
+                    if passes(rest, run, frame, overwritten, later)? {
+                        return Ok(true);
+                    }
+                    overwritten.put_back_since(mark, frame);
                 }
                 let rows = rows.eval(frame, run)?;
                 let rows = rows.as_array().map_or(&[][..], |rows| rows.elements());
-                let mark = overwritten.mark();
                 for row in rows.iter().filter_map(Value::as_record) {
                     for (slot, value) in slots.iter().zip(&row.values) {
                         overwritten.set(frame, *slot, value.clone());
