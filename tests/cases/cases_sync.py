@@ -272,6 +272,38 @@ def hidden_region_that_is_given_back_with_all_is_never_fetched(f):
     give_a_hidden_region_back(f, (1, 2), "SELECT siding.set_all_scopes('hub')", region=3)
 
 
+@case("wrong", "SEC-43")
+def hidden_region_catches_up_with_all_that_it_has_missed(f):
+    """A tablet behind a regional depot keeps its copy of a lost region. Rows move, are deleted and migrated, and the region is given back."""
+    depot = founder(f, *DEFECTS, "CREATE TABLE readings (id int PRIMARY KEY, defect int REFERENCES defects ON DELETE CASCADE, mm int, spare text)",
+                    "SELECT siding.set_scope_parent('readings', 'defect')",
+                    "CREATE TABLE drafts (id int PRIMARY KEY, region int NOT NULL)", "SELECT siding.set_scope_column('drafts', 'region')",
+                    "INSERT INTO defects SELECT i, 1 + i % 2, 'open' FROM generate_series(1, 40) i",
+                    "INSERT INTO readings SELECT i, 1 + i % 40, i, 'old' FROM generate_series(1, 2000) i",
+                    "INSERT INTO drafts SELECT id, region FROM defects", flags=["--collect-every-ms", "100"])
+    hub = listening(f, "hub", [depot], (1, 2))
+    tablet = behind(f, "tablet", depot, hub, (1, 2))
+    f.settle()
+    tablet.run(["UPDATE readings SET mm = -mm WHERE id % 3 = 0", "UPDATE defects SET region = 3 - region WHERE id <= 4"])
+    f.settle()
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1'])")
+    if not comes_to(f, "set-up", tablet, "SELECT DISTINCT region FROM defects", [("1",)]):
+        return
+    depot.run(["UPDATE defects SET region = 3 - region WHERE id BETWEEN 3 AND 12", "DELETE FROM defects WHERE id % 5 = 0",
+               "ALTER TABLE readings ALTER mm TYPE numeric USING mm / 10.0", "ALTER TABLE readings DROP spare",
+               "ALTER TABLE defects ADD grade int NOT NULL DEFAULT 7", "CREATE INDEX ON readings (mm)", "DROP TABLE drafts"])
+    f.settle()
+    tablet.rows("UPDATE defects SET note = 'mended'")
+    f.settle()
+    depot.rows("SELECT siding.set_scopes('tablet', ARRAY['1', '2'])")
+    f.agree([depot, tablet], ["SELECT * FROM defects ORDER BY id", "SELECT * FROM readings ORDER BY id", "SELECT id FROM readings WHERE mm = 0.2",
+                              "SELECT siding.fingerprint('1'), siding.fingerprint('2')", "SELECT count(*) FROM siding.conflicts"])
+    f.settle()
+    tablet.rows("INSERT INTO readings VALUES (0, 2, 1), (-1, 1, 1)")
+    comes_to(f, "writes", depot, "SELECT count(*) FROM readings WHERE id <= 0", [("2",)])
+    f.expect(not listed(depot), f"listed: the depot lists {listed(depot)[:3]}")
+
+
 @case("stuck", "SYNC-112")
 def hubs_grant_is_held_back_on_its_tablet(f):
     """A regional depot is given the scope that its tablet needs. The tablet holds back the batch that says so."""
