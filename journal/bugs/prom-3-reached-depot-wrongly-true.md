@@ -14,7 +14,8 @@ heads for as long as it stands (`net/src/fleet/delivery.rs`).
 
 The store first knew a backup, whose own writes are not "returned", by its local keys. SEC-5's fix gave ordinary merges such keys too, and so brought the third form back. A backup now says that it is one.
 
-**Tests.** The three cases `reached_depot_*` of `cases_promises.py`, and those of `cases_delivery.py`.
+**Tests.** The three cases `reached_depot_*` of `cases_promises.py`, and those of `cases_delivery.py`. `tablets_are_wiped_under_load` is run by hand with many seeds. It destroys a tablet
+at the moment when it says true, after its depot was restored, lost or revoked, with and without a regional depot in between. 737ac3f fails it.
 
 **Cost.** The disk format of the count changes, and the peers' protocol has three new notices. Each commit writes about 100 bytes more.
 Behind a regional depot that may not invite, the answer now waits until a depot has the work. A node that is connected to no depot
