@@ -2156,7 +2156,6 @@ def top_up_hides_what_the_first_copy_missed(f):
     expect_listed_unless_copied(f, missed, copied)
 
 
-@expected_failure
 @case("loss", "SCHEMA-163")
 def top_up_through_a_self_join_hides_what_the_first_copy_missed(f):
     """The same, where the second pass takes the values that are there from a join of the table with itself."""
@@ -2164,12 +2163,52 @@ def top_up_through_a_self_join_hides_what_the_first_copy_missed(f):
     expect_listed_unless_copied(f, [("ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", top_up, "ALTER TABLE {0} DROP mm")], [])
 
 
-@expected_failure
+@case("loss", "SCHEMA-163")
+def copy_made_from_an_earlier_one_hides_what_that_missed(f):
+    """The second pass takes the first one's values by way of a join, a union, a function or a third table, or writes them to another place."""
+    table, column = "CREATE TABLE new_{0} (LIKE {0} INCLUDING ALL); INSERT INTO new_{0} TABLE {0}", "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm"
+    drop_table, drop_column = "DROP TABLE {0}", "ALTER TABLE {0} DROP mm"
+    upsert = "INSERT INTO new_{0} SELECT id, coalesce(n.mm, t.mm), t.note FROM {0} t LEFT JOIN new_{0} n USING (id) ON CONFLICT (id) DO UPDATE SET mm = excluded.mm, note = excluded.note"
+    union = "CREATE TABLE newer_{0} (LIKE {0} INCLUDING ALL); INSERT INTO newer_{0} TABLE new_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM new_{0})"
+    function = "CREATE FUNCTION depth_{0}(key int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT depth FROM {0} WHERE id = key); END'"
+    missed = [(table, upsert, drop_table), (table, f"{union}; {drop_table}"),
+              (table, "UPDATE new_{0} n SET mm = coalesce(n.mm, t.mm), note = coalesce(n.note, t.note) FROM {0} t WHERE t.id = n.id; " + drop_table),
+              (table, "INSERT INTO new_{0} TABLE {0} ON CONFLICT DO NOTHING; UPDATE new_{0} SET note = 'migrated'; TRUNCATE {0}"),
+              (column, "UPDATE {0} t SET depth = coalesce((SELECT depth FROM {0} WHERE id = t.id), mm)", drop_column),
+              (column, function, "UPDATE {0} SET depth = coalesce(depth_{0}(id), mm)", drop_column),
+              (column, "ALTER TABLE {0} ADD gap int; UPDATE {0} SET gap = coalesce(depth, mm); " + drop_column)]
+    copied = [(column, "UPDATE {0} t SET depth = o.mm FROM {0} o WHERE o.id = t.id", drop_column),
+              (column, "UPDATE {0} SET depth = mm * u.factor FROM (VALUES (10)) u (factor)", drop_column)]
+    expect_listed_unless_copied(f, missed, copied)
+
+
 @case("loss", "SCHEMA-164")
 def temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed(f):
     """A session copies a table. A later transaction copies it again, to a temporary table, and drops it."""
     end = "CREATE TEMP TABLE scratch (LIKE {0} INCLUDING ALL); INSERT INTO scratch TABLE {0}; DROP TABLE {0}"
     expect_listed_unless_copied(f, [("CREATE TABLE new_{0} AS TABLE {0}", end)], [])
+
+
+@case("loss", "SCHEMA-164")
+def copy_that_does_not_outlast_the_removal_hides_what_a_migration_missed(f):
+    """The same for TRUNCATE and DELETE, and for a staging table that goes later in the transaction. One that is copied on keeps the update."""
+    first, temporary = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TEMP TABLE staged_{0} AS TABLE {0}; "
+    staging = "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}; "
+    rebuild = "DROP TABLE {0}; CREATE TABLE {0} AS TABLE staged_{0}; DROP TABLE staged_{0}"
+    missed = [(first, temporary + "TRUNCATE {0}"), (first, temporary + "DELETE FROM {0}"), (first, staging + "DROP TABLE staged_{0}, {0}"),
+              (first, staging, "DROP TABLE {0}; TRUNCATE staged_{0}"), (first, staging, "DROP TABLE {0}; DROP TABLE staged_{0}"),
+              (first, temporary + "DROP TABLE {0}; CREATE TABLE {0} AS SELECT id, note FROM staged_{0}"),
+              (first + "; CREATE TABLE newer_{0} AS TABLE new_{0}; DROP TABLE new_{0}", temporary, "DROP TABLE {0}")]
+    copied = [(first, temporary + rebuild), (first, staging, rebuild), (first, temporary + "TRUNCATE {0}; INSERT INTO {0} TABLE staged_{0}"),
+              (first, temporary + "CREATE TABLE newer_{0} AS TABLE {0}; DROP TABLE {0}")]
+    expect_listed_unless_copied(f, missed, copied)
+
+
+@case("loss", "SCHEMA-200")
+def later_removal_erases_what_an_earlier_one_would_have_listed(f):
+    """A transaction drops a column that was copied, and then empties or rebuilds its table. What the copy has missed must still be listed."""
+    column, drop = "ALTER TABLE {0} ADD depth int; UPDATE {0} SET depth = mm", "ALTER TABLE {0} DROP mm; CREATE TABLE new_{0} AS TABLE {0}; "
+    expect_listed_unless_copied(f, [(column, drop + "DROP TABLE {0}"), (column, "UPDATE {0} SET note = ''", drop + "TRUNCATE {0}")], [])
 
 
 @expected_failure
@@ -2300,6 +2339,13 @@ def lock_with_a_condition_hides_what_an_export_missed(f):
     expect_listed_unless_seen(f, unseen, seen)
 
 
+@case("loss", "SQL-162")
+def lock_in_a_sorted_subquery_hides_what_an_export_missed(f):
+    """The same where a sorted subquery's rows are locked before a join. Those that the join leaves out have not been seen."""
+    export, lock = "BEGIN; TABLE {0}", "SELECT * FROM (TABLE {0} ORDER BY id) r JOIN archive a ON a.id %s r.id FOR UPDATE OF r; DELETE FROM {0}"
+    expect_listed_unless_seen(f, unseen=[(export, lock % ">")], seen=[(export, lock % "<")])
+
+
 @case("loss", "SCHEMA-131")
 def returning_hides_what_a_copy_missed_of_other_rows(f):
     """After an export or a copy, RETURNING makes up only for the rows and the values that it gives."""
@@ -2309,12 +2355,37 @@ def returning_hides_what_a_copy_missed_of_other_rows(f):
     expect_listed_unless_seen(f, [*itertools.product([export, copy], deletes)], seen)
 
 
-@expected_failure
 @case("loss", "SCHEMA-162")
 def returning_that_keeps_nothing_hides_what_an_export_missed(f):
     """RETURNING names the columns, but the client gets only a count or a test of them."""
     deletes = ["WITH gone AS (DELETE FROM {0} RETURNING *) SELECT count(*) FROM gone", "DELETE FROM {0} RETURNING mm IS NULL, note"]
     expect_listed_unless_seen(f, [("BEGIN; TABLE {0}", delete) for delete in deletes], [])
+
+
+@case("loss", "SCHEMA-162")
+def returning_makes_up_only_for_what_reaches_the_client_or_a_table(f):
+    """The rows that a DELETE returns are hashed, filtered or passed over on their way. A part of a value is enough only if the export had no more."""
+    export, gone = "BEGIN; TABLE {0}", "WITH gone AS (DELETE FROM {0} RETURNING *) "
+    store = "INSERT INTO archive SELECT id + (SELECT max(id) FROM archive), {} FROM gone".format
+    unseen = ["DELETE FROM {0} RETURNING md5({0}::text)", gone + "SELECT 1", gone + "SELECT * FROM gone WHERE mm < 100", gone + "TABLE gone OFFSET 2",
+              gone + "SELECT id, sum(mm), max(note) FROM gone GROUP BY id", gone + store("note"), gone + "INSERT INTO archive SELECT 0, gone::text FROM gone ON CONFLICT DO NOTHING"]
+    seen = [gone + "TABLE gone ORDER BY mm", gone + "SELECT json_agg(gone) FROM gone", gone + store("gone::text"), "DELETE FROM {0} RETURNING to_jsonb({0})",
+            "DELETE FROM {0} RETURNING coalesce(mm, 0)::bigint, note"]
+    in_cm, copy = "BEGIN; SELECT id, mm / 10 FROM {0}", "CREATE TABLE old_{0} AS TABLE {0}"
+    others = [(in_cm, "DELETE FROM {0} RETURNING mm % 2"), (copy, "DELETE FROM {0} RETURNING mm IS NULL, note"),
+              (copy, f"BEGIN; DELETE FROM {{0}} WHERE id = 9 RETURNING *; {gone} SELECT count(*) FROM gone")]
+    expect_listed_unless_seen(f, [(export, it) for it in unseen] + others, [(export, it) for it in seen] + [(in_cm, "DELETE FROM {0} RETURNING mm / 10")])
+
+
+@case("loss", "SCHEMA-201")
+def query_that_keeps_nothing_hides_what_an_export_missed(f):
+    """The same for a later query or lock, which gives a hash, another row's values, or only a key after an export that had locked the rows."""
+    export, delete = "BEGIN; TABLE {0}", "; DELETE FROM {0}"
+    unseen = ["SELECT md5(r::text) FROM {0} r", "SELECT mm IS NULL, note FROM {0} FOR UPDATE", "WITH old AS (SELECT * FROM {0} FOR UPDATE) SELECT * FROM old WHERE mm < 100",
+              "SELECT * FROM {0} OFFSET 2 FOR UPDATE", "SELECT b.* FROM {0} a LEFT JOIN {0} b ON b.id = a.id + 2"]
+    seen = ["SELECT to_json(r) FROM {0} r", "SELECT * FROM {0} ORDER BY mm LIMIT 2 FOR UPDATE SKIP LOCKED", "SELECT json_agg(r) FROM (SELECT * FROM {0} FOR UPDATE) r"]
+    locked = [("BEGIN; SELECT * FROM {0} FOR UPDATE", f"SELECT id FROM {{0}} WHERE mm > 0 {lock}{delete}") for lock in ("", "FOR UPDATE")]
+    expect_listed_unless_seen(f, [(export, it + delete) for it in unseen] + locked, [(export, it + delete) for it in seen])
 
 
 @case("loss", "SCHEMA-132")
@@ -2621,9 +2692,9 @@ def tablet_cascade_spares_anothers_child_that_missed_its_key(f):
     f.expect(not other.rows("TABLE orders"), "cascades: the order is left")
 
 
-def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
+def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot, at_first=(), on_tablet=()):
     """What is left of an order that comes straight from a mate which has missed the foreign key, once the tablet has deleted its defects."""
-    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)")
+    depot, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", *at_first)
     mate = f.add("mate", [depot], mates_scopes, start=False)
     mate.sync_port = fleet.free_port()
     mate.enrol()
@@ -2632,6 +2703,7 @@ def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
     mate.run([*on_mate, "INSERT INTO orders VALUES (7)"])
     depot.run([*on_depot, ORDERS_KEY])
     f.require(tablet.sync(), "set-up: the key did not arrive")
+    tablet.run(on_tablet)
     tablet.stop()
     tablet.links = {mate.name: Link(f.emu, mate.sync_port, LAN)}
     tablet.start()
@@ -2645,6 +2717,20 @@ def cascade_meets_a_mates_order(f, mates_scopes, on_mate, on_depot):
 def tablet_cascade_spares_a_mates_child_that_no_depot_has_had(f):
     """The same where the order comes straight from its writer. The tablet cannot tell it from that of an unseen twin."""
     f.expect(not cascade_meets_a_mates_order(f, (1,), [], ["INSERT INTO defects VALUES (7, 1)"]), "cascades: the order is left")
+
+
+@case("held", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_of_a_twin_that_has_moved(f):
+    """The mate has only ever had the tablet's region. But its order is for an earlier defect 7, which has since moved away."""
+    steps = {"at_first": ["INSERT INTO defects VALUES (7, 1)"], "on_tablet": ["INSERT INTO defects VALUES (7, 1)"]}
+    f.expect(cascade_meets_a_mates_order(f, (1,), [], ["UPDATE defects SET region = 2"], **steps), "kept: the order is gone")
+
+
+@case("held", "SCHEMA-71")
+def tablet_cascade_spares_a_mates_child_of_another_regions_twin(f):
+    """The same where the earlier defect was always another region's, so that the tablet has no trace of it."""
+    steps = {"at_first": ["INSERT INTO defects VALUES (7, 2)"], "on_tablet": ["INSERT INTO defects VALUES (7, 1)"]}
+    f.expect(cascade_meets_a_mates_order(f, (1,), [], [], **steps), "kept: the order is gone")
 
 
 @case("loss", "SCHEMA-7")
@@ -2737,7 +2823,6 @@ def dropped_function_takes_its_successors_calls(f):
         f.expect(got == [[("20", "20")], [("60", "60")]], f"stays-replaced: {node.name} gives {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-165")
 def new_default_calls_a_dropped_function(f):
     """The same, and then a table is created whose default calls that name. It must call the successor."""
@@ -2748,6 +2833,48 @@ def new_default_calls_a_dropped_function(f):
     node.rows("CREATE TABLE sections (mph int DEFAULT speed_limit(1))")
     got = answer(node, "INSERT INTO sections DEFAULT VALUES RETURNING mph")
     f.expect(got == [("20",)], f"stays-replaced: the default gives {got}")
+
+
+@case("wrong", "SCHEMA-165")
+def new_expressions_call_a_dropped_function(f):
+    """So must all else that is written after the drop, on both depots. A default that was written meanwhile keeps the dropped function."""
+    def create(name, parameters, mph):
+        return f"CREATE FUNCTION {name}({parameters}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {mph}'"
+    successors = {"wider": "n bigint", "longer": "n int, m int DEFAULT 0", "spread": "VARIADIC n bigint[]", "generic": "n anyelement"}
+    nodes = apart(f, [create(name, "n int", 60) for name in successors],
+                  ["CREATE VIEW limits AS SELECT wider(1), longer(1), spread(1), generic(1)", "CREATE TABLE earlier (mph int DEFAULT wider(1))"],
+                  [f"DROP FUNCTION {', '.join(successors)}", *[create(name, parameters, 20) for name, parameters in successors.items()]])
+    f.settle()
+    checks = []
+    for n, call in enumerate(["wider({})", "wider(n => {})", "wider(wider({}))", "longer({})", "longer(n => {})"]):
+        one, column = call.format(1), call.format("id")
+        nodes[0].run([f"CREATE DOMAIN speed{n} AS int DEFAULT {one} CHECK (VALUE = {one})", create(f"outer{n}", "id int", column),
+                      f"CREATE FUNCTION bound{n}(id int) RETURNS int IMMUTABLE RETURN {column}", create(f"given{n}", f"mph int DEFAULT {one}", "mph"),
+                      f"CREATE TABLE t{n} (id int CHECK ({column} = 20), a int DEFAULT {one}, b speed{n}, c int GENERATED ALWAYS AS ({column}) STORED,"
+                      f" d int GENERATED ALWAYS AS (outer{n}(id)) STORED, e int GENERATED ALWAYS AS (bound{n}(id)) STORED, converted int)",
+                      f"CREATE INDEX ON t{n} ((1 / ({column} - 60)))", f"INSERT INTO t{n} (id) VALUES (1)",
+                      f"ALTER TABLE t{n} ALTER converted TYPE int USING {column}, ADD added int DEFAULT {one}",
+                      f"CREATE VIEW v{n} AS SELECT a, b, c, d, e, converted, added, {column} AS called, given{n}() FROM t{n}"])
+        checks += [(f"INSERT INTO t{n} (id, converted) VALUES (2, 20) RETURNING a", [("20",)]), (f"SELECT DISTINCT * FROM v{n}", [("20",) * 9])]
+    nodes[0].rows("CREATE TABLE later (mph int DEFAULT spread(1))")
+    checks += [("INSERT INTO later DEFAULT VALUES RETURNING mph", [("20",)]), ("INSERT INTO earlier DEFAULT VALUES RETURNING mph", [("60",)]), ("TABLE limits", [("60",) * 4])]
+    for node in nodes:
+        f.settle()
+        for sql, wanted in checks:
+            f.expect((got := answer(node, sql)) == wanted, f"stays-replaced: {sql} on {node.name} gives {got}")
+    f.expect((state := nodes[0].state("CREATE TABLE unclear (mph int DEFAULT generic(1))")) == "42725", f"refused: {state}")
+
+
+@case("wrong", "PROM-120")
+def entry_shows_what_a_using_made_of_a_null(f):
+    """Two depots rewrite a column, and one does so again without the other's rows. Their entries must have the values that those rows last showed."""
+    rewrite = "ALTER TABLE notes ALTER a TYPE text USING concat(a, '/', b)"
+    nodes = apart(f, ["CREATE TABLE notes (id int PRIMARY KEY, a text, b text)"], ["INSERT INTO notes VALUES (1, NULL, 'b'), (2, 'a', 'b')", rewrite],
+                  [rewrite, "ALTER TABLE notes ALTER a TYPE text USING a || left(random()::text, 0)"])
+    f.settle()
+    for node in nodes:
+        got = answer(node, "SELECT row_data->>'a', written_by, written_at > now() - interval '1 day' FROM siding.conflicts ORDER BY row_data->>'id'")
+        f.expect(got == [("/b", nodes[0].name, "t"), ("a/b", nodes[0].name, "t")], f"listed-with-values: {node.name} has {got}")
 
 
 @case("wrong", "SCHEMA-134")

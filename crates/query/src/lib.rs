@@ -20,6 +20,7 @@ mod row_log;
 mod statement;
 
 pub use bind::{check_collation, column_name, record_offset, row_type};
+pub use copying::KEEPING_FUNCTIONS;
 pub use execute::Loader;
 pub use explain::ExplainOptions;
 use host::fires;
@@ -28,6 +29,7 @@ pub use memory::{Memory, MemoryPool, Reservation};
 pub use row_log::RowLog;
 pub use statement::{
     Command, OnAmbiguity, OutputColumn, Parameters, Prepared, Rows, Variable, bind_expression,
+    bind_new_expression,
 };
 
 /// The stack that must be left whenever a query or an expression is entered, for all that does not look again.
