@@ -553,6 +553,41 @@ fn a_query_gives_up_after_thirty_seconds_without_progress_and_keeps_what_came() 
 }
 
 #[test]
+#[should_panic(expected = "the keeper never asks again")] // Open bug: PROM-200
+fn a_relayed_attachment_that_arrives_between_two_reads_reaches_its_keeper() {
+    let mut fleet = fleet(&["all", "a", "a"]);
+    fleet.configure(1, None, true);
+    let id = fleet.photograph(2, 'a', &noise(0, 100_000), ATTACHMENT);
+    let author = fleet.connect(2, 1);
+    fleet.settle();
+    fleet.link(author).is_silent = true;
+
+    // The keeper sends the hub all of its reads, and the hub answers the first: it is fetching.
+    let (keeper, now) = (fleet.connect(1, 0), fleet.now);
+    while !fleet.links[&keeper].ends[0].blobs.has_data() {
+        fleet.link(keeper).exhaust(&Step::SYNC, now).unwrap();
+        fleet.publish();
+        for node in fleet.nodes.values() {
+            node.replica.blobs().tend(now).unwrap();
+        }
+        let questions = [Step::SendBlobControl, Step::DeliverBlobControl];
+        fleet.link(keeper).exhaust(&questions, now).unwrap();
+    }
+    assert!(fleet.link(keeper).step(0, Step::SendBlobData, now).unwrap());
+
+    // The hub answers the others when the file is in place, and its exchange has yet to be told.
+    let slice = fleet.store(2).blobs().read_slice(&id, 0, id.length.into());
+    let slice = slice.unwrap().unwrap();
+    fleet.store(1).blobs().write_slice(&id, &slice).unwrap();
+    fleet.link(keeper).exhaust(&Step::BLOBS, now).unwrap();
+
+    fleet.link(author).is_silent = false;
+    fleet.settle_slowly();
+    assert!(fleet.has(0, id), "the keeper never asks again");
+    assert!(fleet.is_delivered(2));
+}
+
+#[test]
 fn two_authors_of_the_same_bytes_behind_one_depot_both_get_a_receipt() {
     let mut fleet = fleet(&["all", "ab", "a", "a", "all"]);
     fleet.configure(1, Some(0), true);
