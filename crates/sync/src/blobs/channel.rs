@@ -328,10 +328,14 @@ impl BlobChannel {
             let mut state = self.exchange.state.lock();
             let end = read.offset + read.length;
             state.custody.note_sent(id, read.length, end, now);
-            let relayed = &mut state.link(self.id).relayed;
+            let link = state.link(self.id);
             if end == u64::from(id.length) {
-                relayed.remove(&id);
-            } else if let Some(relayed) = relayed.get_mut(&id) {
+                // The file can be read before its waiters are told, and this one is about to go.
+                let relayed = link.relayed.remove(&id);
+                if relayed.is_some_and(|it| !it.fetch.is_done()) {
+                    link.tell(id, News::Arrived);
+                }
+            } else if let Some(relayed) = link.relayed.get_mut(&id) {
                 relayed.idle_reviews = 0;
             }
             return Ok(Reply::of_slice(slice));

@@ -553,7 +553,6 @@ fn a_query_gives_up_after_thirty_seconds_without_progress_and_keeps_what_came() 
 }
 
 #[test]
-#[should_panic(expected = "the keeper never asks again")] // Open bug: PROM-200
 fn a_relayed_attachment_that_arrives_between_two_reads_reaches_its_keeper() {
     let mut fleet = fleet(&["all", "a", "a"]);
     fleet.configure(1, None, true);
