@@ -13,3 +13,4 @@ A new table may have a column and its earlier copy side by side, but not blended
 **Tests.** `top_up_through_a_self_join_hides_what_the_first_copy_missed`, and the case after it.
 
 **Cost.** The commit of a whole copy that has other inputs reads the records of the table's copies. A migration that joins a table to a report made from it does not supersede that report, so its `DROP` lists what the report lacks.
+A `TRUNCATE` just after a backup lists what that lacks if its own transaction's copy leaves a column out, or has no index where the backup has one.

@@ -10,3 +10,4 @@ gave only a hash or a test of it, left the locked row out, or gave another row o
 **Test.** `query_that_keeps_nothing_hides_what_an_export_missed`.
 
 **Cost.** As for SCHEMA-162.
+A lock with an `OFFSET`, or in a subquery that is joined or limited, shows nothing. A DELETE after it lists what has arrived since the transaction first used the table.
