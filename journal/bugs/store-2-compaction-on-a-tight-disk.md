@@ -42,5 +42,15 @@ That means cutting each commit's files at the bounds of the last level, or choos
 
 The small files made [STORE-51](store-51-a-large-first-commit-made-thousands-of-files.md) worse.
 
-**A case that had passed for fixed is not.** `compaction_goes_on_when_a_running_node_outgrows_its_disk` failed in a full run of the tests, with 2 MB free and every update refused. With ten copies running at once, it failed
-2 of 5 times on af501349 and 4 of 5 on aef5bd82. That is too few to say whether it has got worse, and the cause was not traced. The case is unchanged, but is now run by hand, until this is fixed.
+**A case that had passed for fixed failed now and then.** `compaction_goes_on_when_a_running_node_outgrows_its_disk` failed in a full run of the tests, with 2 MB free and every update refused, and for a while it was
+run only by hand. It did not fail in the 20 runs that we then traced, but in 2 of 10 runs of its harder form a compaction found the disk full. RocksDB's log showed three causes, and each was then provoked by itself:
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A small database is read through at every start. That one cursor kept all of its files, while the first compactions by levels wrote most of it anew: 52 MB lay on the disk for 35 MB of data. This is way 1 above. | Each 256 kB is read with a new cursor (`Store::read_through`). | `reading_through_at_the_start_leaves_compaction_its_room` |
+| After one failure RocksDB wants room for twice a step and a memtable, and takes that back only when it looks at the disk, every 5 s. Meanwhile commits made the step larger and took its room. So a disk that was full for a moment stuck with 15 MB free. | On a tight disk, commits of over 512 rows wait for that look (`Engine::wait_for_retry`). | `compaction_goes_on_after_a_tight_disk_was_full_for_a_moment` |
+| A node did not restart for levels while a compaction ran, and on a busy machine one nearly always does. The database grew by up to 6 MB meanwhile. | It leaves a running compaction's output out of the count instead (`Engine::lasting_room`). | `node_notices_that_it_has_outgrown_its_disk_while_it_compacts` |
+
+The case is unchanged, and back among the tests. It passed 40 of 40 runs, ten at once on four cores.
+The cost is that, with under three times the folder, large commits and merges can wait up to 6.5 s after a compaction has failed. They do so once, until compaction has caught up.
+`compaction_by_levels_sticks_on_a_full_disk` still fails, 4 times in 4.

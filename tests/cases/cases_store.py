@@ -39,6 +39,23 @@ int fsync(int fd) { return sync_or_fail(SYS_fsync, fd); }
 int fdatasync(int fd) { return sync_or_fail(SYS_fdatasync, fd); }
 """
 
+# Each read of a file by the thread named $SLOW_THREAD takes $SLOW_MS longer, while the file $SLOW_FAULT exists.
+SLOW_THREAD = r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void dawdle(void) {
+    char name[16] = "";
+    prctl(PR_GET_NAME, name);
+    if (!strcmp(name, getenv("SLOW_THREAD")) && !access(getenv("SLOW_FAULT"), F_OK)) usleep(1000 * atoi(getenv("SLOW_MS")));
+}
+ssize_t pread(int fd, void *to, size_t count, off_t at) { dawdle(); return syscall(SYS_pread64, fd, to, count, at); }
+ssize_t pread64(int fd, void *to, size_t count, off_t at) { return pread(fd, to, count, at); }
+"""
+
 
 def preloaded(f, source):
     (f.dir / "shim.c").write_text(source)
@@ -504,7 +521,6 @@ def compaction_stops_on_a_disk_of_twice_the_folder(f):
     updates_on_a_disk_of(f, 2)
 
 
-@by_hand("open bug: what is left of STORE-2 fails it now and then, so it can be expected neither to pass nor to fail")
 @case("stuck", "STORE-2")
 def compaction_goes_on_when_a_running_node_outgrows_its_disk(f):
     """The disk is roomy at the start, and then something else takes most of it. The node must say so, and go on compacting."""
@@ -516,6 +532,62 @@ def compaction_goes_on_when_a_running_node_outgrows_its_disk(f):
 def compaction_of_a_small_database_goes_on_in_less_room_than_it_takes(f):
     """The same with less left free than the folder takes."""
     outgrow_disk(f, free_share=0.8)
+
+
+@by_hand("it is a harder form of the case above, and as slow")
+@case("stuck", "STORE-2")
+def reading_through_at_the_start_leaves_compaction_its_room(f):
+    """The same, and reading the database through after the restart takes as long as on a busy machine, and longer."""
+    (f.dir / "fault").touch()
+    outgrow_disk(f, free_share=0.8, env=slow_thread(f, "damage", ms=2))
+
+
+def slow_thread(f, name, ms):
+    return {"LD_PRELOAD": preloaded(f, SLOW_THREAD), "SLOW_THREAD": name, "SLOW_MS": str(ms), "SLOW_FAULT": str(f.dir / "fault")}
+
+
+@case("stuck", "STORE-2")
+def node_notices_that_it_has_outgrown_its_disk_while_it_compacts(f):
+    """Something else takes most of the disk during a long compaction. The node must not wait for that to end, while commits fill the rest."""
+    depot = f.add("depot", flags=["--cache-mb", "64"])
+    depot.run(READINGS + ["CREATE INDEX ON readings (note)"] + [insert(i, i + 49999) for i in range(1, 300000, 50000)])
+    depot.stop()
+    depot.env = slow_thread(f, "rocksdb:low", ms=600_000)
+    update = lambda n: depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {n * 3000} AND {n * 3000 + 2999}")  # noqa: E731
+    with small_disk(f, depot, 300) as disk:
+        (f.dir / "fault").touch()  # Before the start, so that no compaction has written anything that would count as the folder's.
+        depot.start()
+        f.require(not any([update(n) for n in range(10)]), "set-up: an update failed on a roomy disk")
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - int(folder_mb(depot) * 2**20)))
+        update(10)
+        f.expect(until(lambda: "will go on in smaller steps" in log(depot), 60), "recovers: the node goes on by tiers")
+
+
+@by_hand("it depends on when compactions run")
+@case("stuck", "STORE-2")
+def compaction_goes_on_after_a_tight_disk_was_full_for_a_moment(f):
+    """A compaction by levels finds the disk full. The room is back at once, and commits must not take it before the next attempt."""
+    depot = f.add("depot", flags=["--cache-mb", "64"])
+    depot.run(READINGS + ["CREATE INDEX ON readings (note)"] + [insert(i, i + 49999) for i in range(1, 300000, 50000)])
+    time.sleep(5)
+    depot.stop()
+    depot.env = slow_thread(f, "rocksdb:low", ms=500)
+    r = random.Random(f.opts.seed)
+
+    def update():
+        first = r.randrange(290000)
+        return depot.state(f"UPDATE readings SET note = md5(random()::text) WHERE id BETWEEN {first} AND {first + 2999}")
+    with small_disk(f, depot, int(folder_mb(depot) * 1.9)) as disk:
+        depot.start()
+        time.sleep(5)
+        (f.dir / "fault").touch()
+        f.require(not any([update() for _ in range(10)]), "set-up: an update failed")
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free))
+        (f.dir / "fault").unlink()
+        time.sleep(2)
+        (disk / "other").unlink()
+        states = [update() for _ in range(100)]
+        f.expect(not any(states[-20:]), f"recovers: {shutil.disk_usage(disk).free >> 20} MB are free, and updates keep getting 53100")
 
 
 @case("stuck", "STORE-51")
@@ -546,10 +618,11 @@ def first_large_commit_is_compacted_into_hundreds_of_files(f):
     f.expect(count < 80 and sum(sizes) / len(sizes) > 2 << 20, f"few-files: there are {count}, and {len(sizes)} have {sum(sizes) >> 20} MB")
 
 
-def outgrow_disk(f, free_share):
+def outgrow_disk(f, free_share, env=()):
     depot = f.add("depot", flags=["--cache-mb", "64"])
     depot.run(READINGS + ["CREATE INDEX ON readings (note)"])
     depot.stop()
+    depot.env.update(env)
     with small_disk(f, depot, 300) as disk:
         depot.start().run([insert(i, i + 49999) for i in range(1, 300000, 50000)])
         time.sleep(5)

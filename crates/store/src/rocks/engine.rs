@@ -24,10 +24,13 @@ use crate::rocks::health::{
     Health, bytes_in, check_room, check_room_to_flush, check_scratch_room, room_for, scratch_bytes,
 };
 use crate::rocks::keys::{self, Sink};
+use crate::rocks::log_files::logs;
 use crate::rocks::own_heads::OwnHeads;
 use crate::rocks::packed::Shape;
 use crate::rocks::table_file::{Gap, TableFile};
-use crate::rocks::tuning::{Metadata, Pace, Room, caches, engine_options, table_options};
+use crate::rocks::tuning::{
+    LEVEL_0_FILES_DUE, Metadata, Pace, Room, caches, engine_options, table_options,
+};
 use crate::rocks::wal_padding::WalPadding;
 use crate::rocks::watermark::{Level, Watermark};
 use crate::store::Size;
@@ -42,6 +45,8 @@ const THROTTLE_MAX: Duration = Duration::from_secs(30);
 const MEDIUM_THROTTLE_MAX: Duration = Duration::from_millis(200);
 /// If no compaction has run for this long although files are piling up, none can.
 const IDLE_COMPACTION_MAX: Duration = Duration::from_millis(100);
+/// After a compaction has found the disk full, RocksDB looks at it every five seconds, and tries again within one more.
+const RETRY_WAIT: Duration = Duration::from_millis(6500);
 /// The disk's room is looked at once in this many writes to the log.
 const ROOM_LOOK_INTERVAL: u64 = 64;
 
@@ -61,6 +66,14 @@ pub(crate) struct Database {
 struct FileOptions {
     partitioned: rocksdb::Options,
     resident: rocksdb::Options,
+}
+
+/// See [`Engine::wait_for_retry`].
+#[derive(Default)]
+struct Retry {
+    /// How many compactions had failed when level 0 was last seen in good order.
+    past_failures: Option<u64>,
+    deadline: Option<Instant>,
 }
 
 pub(crate) struct Engine {
@@ -89,6 +102,7 @@ pub(crate) struct Engine {
     file_bytes: AtomicU64,
     /// How many files compaction is waiting for, while it is deferred.
     files_put_off: AtomicU64,
+    retry: Mutex<Retry>,
     /// Last, so that the folder stays locked until RocksDB has closed.
     pub(crate) folder: Folder,
 }
@@ -173,6 +187,7 @@ impl Engine {
             is_levelled: room.is_tight(),
             file_bytes: AtomicU64::new(room.file_bytes()),
             files_put_off,
+            retry: Mutex::default(),
             folder,
         }
     }
@@ -330,27 +345,25 @@ impl Engine {
             let failures = self.db.property_int_value("rocksdb.background-errors");
             failures.ok().flatten() > Some(0) && check_room_to_flush(self.db.path()).is_ok()
         };
-        // A compaction's output counts as used, and goes on to replace its inputs.
-        let is_compacting = || {
-            let running = self
-                .db
-                .property_int_value("rocksdb.num-running-compactions");
-            running.ok().flatten() > Some(0)
-        };
-        // A restart frees the scratch files, and would cut short the very change that has made the disk look tight.
-        let is_lasting = || {
-            let scratch = scratch_bytes(&self.scratch());
-            // Some may have gone before they were counted.
-            let free = room
-                .free
-                .max(room_for(self.db.path()).free)
-                .saturating_add(scratch);
-            Room { free, ..room }.calls_for_levels()
-        };
-        if (room.calls_for_levels() && !is_compacting() && is_lasting())
-            || (room.is_tight() && is_stuck())
-        {
+        if self.lasting_room(room).calls_for_levels() || (room.is_tight() && is_stuck()) {
             self.health.note_outgrown_disk();
+        }
+    }
+
+    /// What `room` comes to without the files that are about to go: the output of a running compaction, which goes on to
+    /// replace its inputs, and the scratch files. A restart would cut short the very work that has made the disk look tight.
+    fn lasting_room(&self, room: Room) -> Room {
+        let tables = self.db.property_int_value("rocksdb.live-sst-files-size");
+        let Some(tables) = tables.ok().flatten().filter(|_| room.is_tight()) else {
+            return room;
+        };
+        let scratch = scratch_bytes(&self.scratch());
+        // Some may have gone before they were counted.
+        let disk = room.total().max(room_for(self.db.path()).total());
+        let used = room.used.min(tables + bytes_in(logs(self.db.path())));
+        Room {
+            used,
+            free: disk.saturating_add(scratch) - used,
         }
     }
 
@@ -389,6 +402,9 @@ impl Engine {
 
     /// Holds a publish back while compaction is behind. RocksDB's own stalls are off, since they stop small commits too.
     pub(crate) fn throttle(&self, size: Size) -> Result<()> {
+        if self.is_levelled {
+            self.wait_for_retry()?;
+        }
         let start = Instant::now();
         let mut files_max = LEVEL_0_FILES_MAX + 2 * self.files_put_off.load(Ordering::Relaxed);
         let (mut longest, mut compacting_at) = (THROTTLE_MAX, start);
@@ -409,6 +425,32 @@ impl Engine {
             if start.elapsed() > longest || is_hopeless {
                 break;
             }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
+    /// Leaves the disk's room to compaction for a while, if that has failed and not caught up since.
+    ///
+    /// A disk can be full for just a moment, as when a query keeps replaced files. RocksDB then runs no compaction that does not fit
+    /// twice over, until it next looks at the disk. Commits would meanwhile make the next compaction larger and take its room, for good.
+    fn wait_for_retry(&self) -> Result<()> {
+        let has_caught_up = || -> Result<bool> {
+            let files = self.db.property_int_value("rocksdb.num-files-at-level0")?;
+            Ok(files < Some(LEVEL_0_FILES_DUE))
+        };
+        let failures = self.db.property_int_value("rocksdb.background-errors")?;
+        let mut retry = self.retry.lock();
+        if has_caught_up()? {
+            (retry.past_failures, retry.deadline) = (failures, None);
+        }
+        if failures <= retry.past_failures.max(Some(0)) {
+            return Ok(());
+        }
+        // The deadline stays until compaction has caught up, so a disk that really is too small makes commits wait only once.
+        let deadline = *retry.deadline.get_or_insert(Instant::now() + RETRY_WAIT);
+        drop(retry);
+        while Instant::now() < deadline && !has_caught_up()? && !self.health.is_damaged() {
             std::thread::sleep(Duration::from_millis(20));
         }
         Ok(())

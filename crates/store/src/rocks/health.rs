@@ -7,7 +7,6 @@
 use std::collections::HashMap;
 use std::fs;
 use std::io::Write;
-use std::ops::Bound;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -19,7 +18,7 @@ use crate::rocks::engine::Writes;
 use crate::rocks::keys::{self, Sink};
 use crate::rocks::log_files::{self, logs};
 use crate::rocks::tuning::Room;
-use crate::{Direction, Error, Result, Store};
+use crate::{Error, Result, Store};
 
 /// Left free, for the list of files and the other small things that RocksDB writes by itself.
 const RESERVED_BYTES: u64 = 256 << 10;
@@ -30,6 +29,9 @@ const SCRATCH_RESERVED_BYTES: u64 = 2 << 20;
 const RESERVED_INODES: u64 = 64;
 /// A scratch file is checked against the room that is left each time that it has grown by this much.
 const SCRATCH_STEP_BYTES: u64 = 64 << 10;
+
+/// How much of its keys and values [`Store::read_through`] reads with one cursor.
+const PIECE_BYTES: usize = 256 << 10;
 
 type Listener = Box<dyn Fn() + Send>;
 
@@ -175,12 +177,27 @@ impl Store {
     }
 
     /// Reads every key, which checks the checksum of every block that a query could need.
+    ///
+    /// A cursor keeps every file on disk that the database had when it was made. One cursor for all keys would keep the whole
+    /// database while compaction writes it anew, which a tight disk has no room for. So each piece has its own.
     pub fn read_through(&self) -> Result<()> {
-        let mut cursor = self
-            .snapshot()
-            .scan(Vec::new(), Bound::Unbounded, Direction::Forward, 0);
-        while cursor.advance()?.is_some() {}
+        let mut start = Vec::new();
+        while let Some(next) = self.read_piece(&start)? {
+            start = next;
+        }
         Ok(())
+    }
+
+    /// Reads about [`PIECE_BYTES`] from the key `start` on. Tells the key to go on from, unless there is no more.
+    fn read_piece(&self, start: &[u8]) -> Result<Option<Vec<u8>>> {
+        let (mut cursor, mut bytes) = (self.snapshot().scan_keys(start, &[u8::MAX]), 0);
+        while let Some((key, value)) = cursor.advance()? {
+            if bytes >= PIECE_BYTES {
+                return Ok(Some(key.to_vec()));
+            }
+            bytes += key.len() + value.len();
+        }
+        Ok(None)
     }
 
     /// A read can fail once and never again. This reads a damaged database through, and if all of it is sound then it no longer
