@@ -1,6 +1,6 @@
 # SCHEMA-50: an UPDATE from a copy erases a value that got past the lock, unlisted
 
-**How it shows.** One transaction copies a column, and later writes it back with an UPDATE. In between, a tablet delivers a row to that table and one to another.
+**How it showed, before the fix.** One transaction copies a column, and later writes it back with an UPDATE. In between, a tablet delivers a row to that table and one to another.
 If the transaction then calls a function of the user's, the UPDATE sees the late row, whose copy is NULL, and writes that over its value. Nothing is listed.
 A copy in another table likewise undoes a late update. 737ac3f has both, even without the function.
 
@@ -16,3 +16,4 @@ such a column loses goes to a cell of its own, and is listed as `schema` until i
 The commit fails with 40001 if the late value is a large one, or if that column of the row is listed in this way already.
 
 **What is left.** An UPDATE with constants or parameters, or in a later transaction, is an ordinary write, and the later of two writes of a column wins.
+The node cannot tell a migration from an operator who restores values from a backup on purpose, and PostgreSQL overwrites in both. `update_from_an_earlier_transactions_copy_undoes_a_late_update` is expected to fail.

@@ -133,7 +133,6 @@ def for_update_keeps_the_old_partner_from_a_lateral_union(f):
     f.expect(found == "2|2|south", f"row: {found} is not the job beside its new crew")
 
 
-@expected_failure
 @case("wrong", "SQL-173")
 def update_from_a_named_union_passes_a_changed_row_over(f):
     """A UNION ALL in WITH is run again for a row that changed while it was waited for, as one in FROM is."""
@@ -145,20 +144,41 @@ def update_from_a_named_union_passes_a_changed_row_over(f):
     f.expect(found == "south", f"rows: {found or 'none'}, not the job with its new crew's name")
 
 
-@expected_failure
 @case("wrong", "SQL-174")
 def polymorphic_function_has_no_variable_for_its_result(f):
-    """In PL/pgSQL, `$0` is a variable of a polymorphic function's result type."""
-    session(f, ("CREATE FUNCTION same(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN $0 := a; RETURN $0; END'", "CREATE FUNCTION"),
-            ("SELECT same(1)", "1"))
+    """PL/pgSQL's `$0`, a variable of a polymorphic function's result type, is refused as unsupported. What the hint suggests works."""
+    create = "CREATE FUNCTION same(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS '%s'"
+    session(f, (create % "BEGIN $0 := a; RETURN $0; END", "ERROR 0A000"),
+            (create % "DECLARE result ALIAS FOR $0; BEGIN RETURN a; END", "ERROR 0A000"),
+            create % "DECLARE result $1%TYPE := a; BEGIN RETURN result; /* $0 */ END", ("SELECT same(1), same('$0'::text)", "1|$0"))
 
 
-@expected_failure
 @case("wrong", "SQL-175")
 def view_over_a_temporary_sequence_is_temporary(f):
     """A view that only calls `nextval` on a temporary sequence is a permanent one."""
     session(f, "CREATE TEMP SEQUENCE numbers", "CREATE VIEW next AS SELECT nextval('numbers')",
             ("SELECT relpersistence FROM pg_class WHERE relname = 'next'", "p"))
+
+
+@case("wrong", "SQL-200")
+def default_draws_from_another_nodes_temporary_sequence(f):
+    """A default or a view that names a temporary sequence reaches a peer, where it has nothing to do with a session's own one."""
+    depot, tablet = f.pair("CREATE TEMP SEQUENCE numbers; CREATE TABLE jobs (id int DEFAULT nextval('numbers'))")
+    with connect(tablet.port) as conn:
+        script(f, conn, "CREATE TEMP SEQUENCE mine")
+        found = outcome(conn, "INSERT INTO jobs DEFAULT VALUES RETURNING id")
+        f.expect(found != "1", "default: it drew from the tablet's sequence")
+        script(f, conn, ("DROP SEQUENCE mine", "DROP SEQUENCE"))
+
+
+@expected_failure
+@case("wrong", "SQL-201")
+def view_outlasts_its_temporary_sequence(f):
+    """A view that calls `nextval` on a temporary sequence is dropped when the sequence's session ends."""
+    node = f.add("node")
+    with connect(node.port) as conn:
+        script(f, conn, "CREATE TEMP SEQUENCE numbers", "CREATE VIEW next AS SELECT nextval('numbers')")
+    f.expect(until(lambda: node.one("SELECT to_regclass('next') IS NULL"), 5), "dropped: the view is still there")
 
 
 @expected_failure
@@ -172,7 +192,6 @@ def cascade_spares_another_sessions_temporary_view(f):
         script(f, owner, ("CREATE TEMP VIEW mine AS SELECT 1", "CREATE VIEW"))
 
 
-@expected_failure
 @case("wrong", "SQL-162")
 def for_update_of_a_sorted_view_keeps_its_old_partner(f):
     """PostgreSQL locks the rows of a view with ORDER BY before it joins them, so a row that has changed meanwhile finds its new partner."""
@@ -894,7 +913,6 @@ def cubes_escape_the_memory_limit(f):
     stays_small(f, "sets", f"SELECT 1 FROM t GROUP BY GROUPING SETS ({', '.join([cube] * 10000)})", table)
 
 
-@expected_failure
 @case("wrong", "SQL-163")
 def drop_does_not_wait_for_the_drop_of_its_view(f):
     """Another session has dropped a table's only view, and has yet to commit. DROP TABLE must wait for that, and then succeed."""

@@ -28,7 +28,7 @@ mod twins;
 mod unique;
 mod validate;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -39,7 +39,7 @@ pub use change_type::Using;
 pub use constraints::PendingChecks;
 pub(crate) use conversions::source_of as source_of_conversion;
 pub(crate) use copies::{CopiedVectors, SessionCopies, cell_for_overwritten};
-pub use copies::{Copying, Flow, Showing};
+pub use copies::{Copying, Flow, Form, Showing};
 pub use locking::{Locked, LockedRow};
 pub(crate) use merges::LocalCommits;
 pub(crate) use parents::{KnownParents, REMEMBERED_MAX};
@@ -123,6 +123,8 @@ struct State {
     referred_to: Vec<siding_store::RowKey>,
     /// Where the cells were of the rows that it locked. A merge may have replaced them since.
     locked_cells: siding_store::DotSet,
+    /// The rows that had changed when it locked them, each with the store's sequence number at that time.
+    followed_rows: BTreeMap<siding_store::RowId, u64>,
     /// Whether the commit leaves work for the checker, as a merge does: a conflict, or a child that has to move.
     keeps_notes: bool,
     /// Whether the node is in a fleet with others, once that has been asked.
