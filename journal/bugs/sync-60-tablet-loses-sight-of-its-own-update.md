@@ -18,4 +18,7 @@ The first is the least harm. A scope that is given back [does wait](prom-77-scop
 the tablet is sent no heads of the old scope, and any of 40 depots can move the row at any later time, so every batch of every peer would have to prove that its makers had the update.
 [SYNC-19](sync-19-writer-that-knows-of-no-move.md) is the like for another node's write.
 
+**The argument was checked again.** The three cover all that the tablet can show. To show the row and only refuse a second update would save the lost step, but the read is as wrong. It would also take a record of every row that the tablet has ever written
+in a scope that it gave up, and would refuse those updates for good if the first depot is lost.
+
 **Test.** The case `tablet_that_changes_region_loses_sight_of_its_own_update`.
