@@ -18,3 +18,6 @@ In three runs the large values added 53 to 57 MB and the control 26 to 32 MB, so
 
 No fix of this remainder has been tried. The pins are about a quarter of it. To do without them, values would have to be kept by their records on disk. Those expire, and another batch can delete them,
 so a row could be applied without its photograph. Where the rest goes has not been found, nor whether it ends with the store's buffers.
+
+**Second reading.** The new test is stricter about values: it allows the same 5 MB for 39,000 of them as the old one did for 11,000. It no longer counts the rows' own memory, which is not this bug, and
+which the old one could never have passed with. Run again, it failed for the bug's reason, with 55 MB against the control's 32.
