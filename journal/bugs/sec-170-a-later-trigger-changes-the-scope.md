@@ -14,3 +14,5 @@ A depot's trigger that fired later then gave the row to another scope. The table
 
 **What belongs to other bugs.** The failure does not take back a `setval`, a `setseed` or a session's advisory lock, so these can still keep a number ([SEC-61](sec-61-what-limited-code-can-still-learn.md)).
 And the tablet can keep the depot's trigger from firing, by skipping the row first or by dropping that trigger ([SEC-40](sec-40-the-schema-decides-where-rows-go.md)).
+
+**Second reading.** The refusal held for `COPY`, `MERGE`, `UPDATE`, `ON CONFLICT DO NOTHING`, a child that is given another parent, a function in the trigger's `WHEN`, and a `DO` block that catches the error. Rows that stay were taken.

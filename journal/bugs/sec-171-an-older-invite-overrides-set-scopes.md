@@ -14,3 +14,7 @@ To carry the change over to the new invite was considered. It would have to be o
 **Cost.** Such a call reads the list of invites. It is refused even if the unused invite is meant for another node, or has expired.
 
 **What is unchanged.** A depot that has heard of neither the new invite nor its use cannot refuse. The two acts are then concurrent, and the invite wins on every node. docs/security.md states that rule.
+
+**Second reading.** No documented procedure is blocked by an unused invite. These were run with one: `distrust`, accepting a tablet's late work with its scopes in any order, the same for a depot
+by `set_all_scopes`, and changing the scopes of a name that has an old revoked key and a new good one. If all keys of a name are revoked and their scopes differ, each must be given by its key, as the error says.
+The way round STRICT-32 is for a node that has joined again, which is never refused.

@@ -9,4 +9,5 @@ in an unscoped table. A view by region 1's tablet could learn it too, by which f
 
 **Test.** `function_of_a_tablet_stores_nothing_that_another_tablets_function_has_read`.
 
-**Cost.** As in SEC-59, the function is refused for the rest of that statement, even if its own argument came from the client.
+**Cost.** As in SEC-59, the function is refused for the rest of that statement, even if its own argument came from the client. That includes an INSERT of several rows that calls it for each,
+once a tablet's trigger has read another scope for an earlier row.

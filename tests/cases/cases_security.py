@@ -768,6 +768,19 @@ def function_of_a_tablet_stores_nothing_that_another_tablets_function_has_read(f
     expect_no_loot(f, depot, "another tablet's function")
 
 
+@expected_failure
+@case("hole", "SEC-220")
+def default_of_a_tablet_stores_what_a_depots_function_reads(f):
+    """The tablet writes no code. It names a depot's honest function in the default of an unscoped table, which a depot's client fills."""
+    depot, tablet = schema_change_on_a_tablet(f)
+    depot.rows("CREATE FUNCTION note_of(int) RETURNS text LANGUAGE sql AS 'SELECT note FROM defects WHERE id = $1'")
+    f.sync(tablet)
+    tablet.rows("ALTER TABLE loot ALTER note SET DEFAULT note_of(2)")
+    f.sync(tablet)
+    depot.state("INSERT INTO loot DEFAULT VALUES")
+    expect_no_loot(f, depot, "the default")
+
+
 @case("hole", "SEC-113")
 def trigger_of_a_tablet_leaves_a_value_in_an_advisory_lock(f):
     """Its statement trigger would find the value by unlocking one key after another. A transaction's locks cannot be found so."""
