@@ -18,3 +18,7 @@ A salvage that finds the mark cannot tell what a peer has collected from what is
 
 **Second reading (cb4d717f).** The tests are stricter: the same verdict, from the files as they really are during the merge, with one more moment for the crash and two checks that the mark goes.
 The crash is still made by putting files back, so nothing shows that the mark is synced before the merge.
+
+**Attack on STORE-160 to 162.** A node mended from a salvaged depot in 192 combinations: rows updated or not, three kinds of loss on the depot, four kinds of damage on the node, and the node having the tombstones,
+having collected them, or having had a live set, with or without the mark. No live row was lost. Deleted rows showed only where both had lost the deletes, or where the mark had taken the surveys away.
+In the second case no further loss need be listed, and the rows could stay for good, which was [STORE-200](store-200-repair-spread-a-row-whose-delete-was-lost.md). With its fix they went in every combination, once the node that deleted them was met.
