@@ -24,7 +24,6 @@ use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
 use crate::session::overtaking::Requester;
 use crate::session::passing::{self, Passer};
-use crate::session::postponing::Postponement;
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
 use crate::session::resume::{self, Resumption};
@@ -121,7 +120,6 @@ pub(crate) struct RoundSetting {
     pub replica: Arc<Replica>,
     pub peer: NodeId,
     pub permissions: Permissions,
-    pub postponement: Postponement,
     pub follows: bool,
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
@@ -180,14 +178,11 @@ impl Round {
             replica,
             peer,
             permissions,
-            postponement,
             follows,
             is_alone,
             ..
         } = &setting;
-        let postponed = postponement.scopes();
-        let reads =
-            without_hidden(&permissions.fetches.intersection(&scopes), postponed).into_owned();
+        let reads = permissions.fetches.intersection(&scopes);
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -207,14 +202,11 @@ impl Round {
         }
         let (resumed, resume_point) = resumed.unzip();
         receiver.resumed.clone_from(&resumed);
-        receiver.may_postpone = *postponement == Postponement::Possible;
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            let offers_postponed = postponed.iter().any(|scope| transfer.offers(*scope));
-            if offers_postponed
-                || !inbox_view
-                    .transfers
-                    .may_be_counted_on(transfer, *peer, &reads)
+            if !inbox_view
+                .transfers
+                .may_be_counted_on(transfer, *peer, &reads)
             {
                 continue;
             }
@@ -517,19 +509,7 @@ impl Round {
     pub(crate) fn covers_shared_scopes(&self) -> bool {
         let Permissions { reads, shared, .. } = &self.setting.permissions;
         let is_sent = |sender: &Sender| is_within(shared, &sender.scopes);
-        let is_fetched = is_within(shared, reads) && self.setting.postponement.scopes().is_empty();
-        is_fetched && self.sender.as_ref().is_some_and(is_sent)
-    }
-
-    /// What a new round would begin with. If that is not this round's, one is due.
-    pub(crate) fn next_postponement(&self) -> Postponement {
-        match &self.setting.postponement {
-            Postponement::Possible if !self.receiver.to_postpone.is_empty() => {
-                Postponement::Of(self.receiver.to_postpone.clone())
-            }
-            Postponement::Of(_) if self.receiver.has_caught_up() => Postponement::Over,
-            unchanged => unchanged.clone(),
-        }
+        is_within(shared, reads) && self.sender.as_ref().is_some_and(is_sent)
     }
 
     /// Besides the regular ones there is an audit when the round first settles, since then the
