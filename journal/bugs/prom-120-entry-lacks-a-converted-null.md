@@ -12,3 +12,5 @@ A late write is still shown over that. Which rows are listed, and under whose na
 **Tests.** `entry_shows_what_a_using_made_of_a_null`, and `entry_lacks_a_converted_null`, which replays the seed.
 
 **Cost.** None.
+
+**Second reading.** Both depots, a newcomer and a tablet showed the same entries, also with a large value and after a restart. A later NULL was shown over the converted value. `siding.dismiss` and an update each ended the entry on all four.

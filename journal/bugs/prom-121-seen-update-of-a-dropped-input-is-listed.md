@@ -17,3 +17,7 @@ by its own copy, but not by the other's. In the other, a later rewrite has read 
 **Test.** `seen_update_of_a_dropped_input_is_listed` replays both seeds.
 
 **Cost.** None.
+
+**Second reading.** The entry is right. The winning rewrite lacks the update, which would otherwise go with its column, and conflicts.md says that a drop lists what a copy lacks. The new check was stricter than the old
+in demanding that, and looser in the two cases above, where it took any entry of the row. It now takes only one that has the dropped value, unless the row has another reason.
+Whether there is an entry still depends on which copies the dropping depot has heard of, which the check does not follow. `drop_goes_by_the_later_of_two_rewrites` fixes the outcome for each writer and dropper once both have synced.

@@ -2305,6 +2305,23 @@ def drop_destroys_what_a_function_or_a_using_missed(f):
     expect_all_listed(f, [(function + "; SELECT copy_{0}()", "DROP TABLE {}"), ("ALTER TABLE {} ALTER day TYPE bigint USING mm", "ALTER TABLE {} DROP mm")])
 
 
+@case("held", "PROM-121")
+def drop_goes_by_the_later_of_two_rewrites(f):
+    """Two depots rewrite a column from another, which one of them then updates. Whoever drops it lists the update, unless its depot made the later rewrite."""
+    tables = {f"t{writer}{dropper}": (writer, dropper) for writer in (0, 1) for dropper in (0, 1)}
+    rewrites = [f"ALTER TABLE {table} ALTER a TYPE text USING concat(a, b)" for table in tables]
+    nodes = apart(f, [f"CREATE TABLE {table} AS SELECT 'a' AS a, 'b' AS b" for table in tables], rewrites, rewrites)
+    f.settle()
+    for table, (writer, dropper) in tables.items():
+        nodes[writer].rows(f"UPDATE {table} SET b = 'new'")
+        f.settle()
+        nodes[dropper].rows(f"ALTER TABLE {table} DROP b")
+        f.settle()
+    for node in nodes:
+        got = answer(node, "SELECT table_name::text, row_data->>'b' FROM siding.conflicts ORDER BY 1")
+        f.expect(got == [("t00", "new"), ("t01", "new")], f"listed-unless-seen: {node.name} has {got}")
+
+
 @case("loss", "SCHEMA-28")
 def delete_destroys_what_an_export_missed(f):
     """One transaction reads a table with no lock, for a file, and deletes its rows. What a tablet delivers in between must be kept or listed."""

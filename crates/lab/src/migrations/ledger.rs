@@ -58,8 +58,8 @@ pub struct Ledger {
     /// For each column that rewrites of others have read, the nodes that ran them.
     copiers: BTreeMap<usize, BTreeSet<Name>>,
     uncopied: BTreeMap<Cell, Uncopied>,
-    /// The rows in which a drop has met such a write. They may be listed, but none of their values may differ.
-    pub dropped_uncopied: BTreeSet<i32>,
+    /// Those of them that a drop has met. Their rows may be listed, but only with such a value, and none of their values may differ.
+    pub dropped_uncopied: BTreeSet<Cell>,
     /// As `excused` and `forgiven`, for visits.
     pub excused_visits: BTreeSet<i32>,
     pub forgiven_visits: BTreeSet<i32>,
@@ -208,7 +208,7 @@ impl Ledger {
         }
         self.lost.retain(|(_, it)| *it != column);
         for (&cell, &write) in self.uncopied.iter().filter(|((_, it), _)| *it == column) {
-            self.dropped_uncopied.insert(cell.0);
+            self.dropped_uncopied.insert(cell);
             if write == Uncopied::MustBeListed && !self.excused.contains(&cell) {
                 self.lost.insert(cell);
                 self.late.insert(cell);

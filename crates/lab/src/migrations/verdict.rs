@@ -6,7 +6,7 @@ use anyhow::Result;
 
 use super::Run;
 use super::ledger::Cell;
-use super::nodes::{self, rows_by_id};
+use super::nodes::{self, Rows, rows_by_id};
 
 impl Run {
     pub(super) fn judge(&mut self) -> Result<()> {
@@ -68,12 +68,12 @@ impl Run {
         }
 
         let listed = self.listed("items")?;
-        let has_reason =
-            |row: i32| self.ledger.is_excused(row) || self.ledger.dropped_uncopied.contains(&row);
-        for row in listed.iter().filter(|row| !has_reason(**row)) {
-            self.problems.push(format!(
-                "item {row} is listed, though it could have been kept"
-            ));
+        for &row in &listed {
+            if !self.ledger.is_excused(row) && !self.shows_an_uncopied_write(row)? {
+                self.problems.push(format!(
+                    "item {row} is listed, though it could have been kept"
+                ));
+            }
         }
         let mut to_be_listed = self.ledger.lost.clone();
         to_be_listed.retain(|(row, _)| theirs.contains_key(row));
@@ -101,7 +101,7 @@ impl Run {
     }
 
     fn require_listed(&mut self, cell @ (row, column): Cell, is_listed: bool) -> Result<()> {
-        let name = &self.schema.columns[column].name;
+        let name = self.schema.columns[column].name.clone();
         if self.ledger.may_come_back.contains(&cell) {
             return Ok(());
         }
@@ -114,6 +114,30 @@ impl Run {
         if !self.ledger.late.contains(&cell) {
             return Ok(());
         }
+        let (shown, written) = self.shown_and_written(cell)?;
+        if shown != written {
+            self.problems.push(format!(
+                "item {row} is listed with {shown:?} for {name}, and not {written:?}"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Whether a row's entry has the value of a dropped column that a rewrite lacked.
+    fn shows_an_uncopied_write(&mut self, row: i32) -> Result<bool> {
+        let cells = self.ledger.dropped_uncopied.iter().copied();
+        for cell in Vec::from_iter(cells.filter(|(it, _)| *it == row)) {
+            let (shown, written) = self.shown_and_written(cell)?;
+            if shown == written {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// What the row's entry has for a cell, and what was last written there.
+    fn shown_and_written(&mut self, (row, column): Cell) -> Result<(Rows, Rows)> {
+        let name = &self.schema.columns[column].name;
         let query = format!("SELECT coalesce(to_jsonb(value), 'null') FROM copy_{row}_{column}");
         let written = nodes::rows(&mut self.oracle, &query)?;
         let query = format!(
@@ -121,12 +145,7 @@ impl Run {
             WHERE kind = 'schema' AND table_name = 'items' AND row_data->>'id' = '{row}'"
         );
         let shown = self.nodes.rows("depot", &query)?;
-        if shown != written {
-            self.problems.push(format!(
-                "item {row} is listed with {shown:?} for {name}, and not {written:?}"
-            ));
-        }
-        Ok(())
+        Ok((shown, written))
     }
 
     fn compare_visits(&mut self) -> Result<()> {
