@@ -2942,6 +2942,85 @@ def new_expressions_call_a_dropped_function(f):
     f.expect((state := nodes[0].state("CREATE TABLE unclear (mph int DEFAULT generic(1))")) == "42725", f"refused: {state}")
 
 
+def constant_function(name, parameters, value):
+    return f"CREATE FUNCTION {name}({parameters}) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {value}'"
+
+
+@case("wrong", "SCHEMA-241")
+def successors_defaults_are_written_out_wrongly(f):
+    """A successor's default may be a variadic list, or a literal of another type than its parameter. The call must be shown with it, for a dump."""
+    successors = [constant_function("listed", "n int, VARIADIC crews text[] DEFAULT '{}'", "20 + cardinality(crews)"),
+                  constant_function("typed", "n int, m bigint DEFAULT 0", 20), constant_function("typed", "n int, m int", 40),
+                  constant_function("rounded", "n int, m int DEFAULT 19.9", "m")]
+    names = ["listed", "typed", "rounded"]
+    north, _ = apart(f, [constant_function(name, "n int", 60) for name in names], ["CREATE VIEW limits AS SELECT listed(1), typed(1), rounded(1)"],
+                     [f"DROP FUNCTION {', '.join(names)}", *successors])
+    f.settle()
+    for n, call in enumerate(name + arguments for name in names for arguments in ["(1)", "(n => 1)"]):
+        got = answer(north, f"CREATE TABLE t{n} (mph int DEFAULT {call})") or answer(north, f"INSERT INTO t{n} DEFAULT VALUES RETURNING mph")
+        if f.expect(got == [("20",)], f"stays-replaced: {call} gives {got}"):
+            shown = north.one(f"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 't{n}'::regclass")
+            f.expect("," in shown and answer(north, f"SELECT {shown}") == got, f"dumps: {call} is shown as {shown}")
+
+
+@case("stuck", "SCHEMA-241")
+def deep_call_of_a_successor_ignores_its_timeout(f):
+    """Storing a default of 500 nested calls takes half a minute while their dropped namesake is kept."""
+    north, _ = apart(f, [constant_function("wider", "n int", 60)], ["CREATE VIEW limits AS SELECT wider(1)"],
+                     ["DROP FUNCTION wider", constant_function("wider", "n bigint", 20)])
+    f.settle()
+    state = north.state(f"SET statement_timeout = 500; CREATE TABLE deep (mph int DEFAULT {'wider(' * 500}1{')' * 500})")
+    f.expect(state == "57014", f"times-out: it gave {state}")
+
+
+@expected_failure
+@case("promise", "SCHEMA-243")
+def view_over_a_dropped_function_does_not_restore(f):
+    """The successor has one more parameter, with a default. A dump has both functions, and a new view must call the successor once it is restored."""
+    functions = [constant_function("longer", "n int", 60), constant_function("longer", "n int, m int DEFAULT 0", 20)]
+    north, _ = apart(f, functions[:1], ["CREATE VIEW limits AS SELECT longer(1)"], ["DROP FUNCTION longer", functions[1]])
+    f.settle()
+    definitions = [sql for sql, in north.rows("SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'longer'")]
+    restored = f.add("restored")
+    restored.run(definitions)
+    north.rows("CREATE VIEW later AS SELECT longer(1)")
+    restored.rows("CREATE VIEW later AS " + north.one("SELECT pg_get_viewdef('later'::regclass)"))
+    got = [answer(node, "TABLE later") for node in (north, restored)]
+    f.expect(got == [[("20",)]] * 2, f"restores: the view and its copy give {got}")
+
+
+def with_namesakes(f, *statements):
+    """Functions of one name are in two schemas. The statements find `metric` first, which later sessions do not have in their path."""
+    depot = f.add("depot")
+    depot.run(["CREATE SCHEMA metric", constant_function("public.speed_limit", "n int", 60), constant_function("metric.speed_limit", "n int", 100),
+               constant_function("metric.sqrt", "n int", 100), "SET search_path = metric, public", *statements])
+    return depot
+
+
+@case("wrong", "SCHEMA-240")
+def default_calls_a_namesake_in_another_schema(f):
+    """A default must call the function that it was written for, whatever the inserting session's search_path is."""
+    depot = with_namesakes(f, "CREATE DOMAIN public.speed AS int DEFAULT speed_limit(1)", constant_function("public.given", "mph int DEFAULT speed_limit(1)", "mph"),
+                           "CREATE TABLE public.lines (a int DEFAULT speed_limit(1), b speed, c int DEFAULT given(), d int DEFAULT sqrt(1) * sqrt(1.0))")
+    got = answer(depot, "INSERT INTO lines DEFAULT VALUES RETURNING *")
+    f.expect(got == [("100",) * 4], f"same-function: {got}")
+
+
+@case("wrong", "SCHEMA-240")
+def view_loses_a_function_that_has_a_namesake(f):
+    """The same for a view, and for a function's unquoted body."""
+    depot = with_namesakes(f, "CREATE VIEW public.limits AS SELECT speed_limit(1)", "CREATE FUNCTION public.bound() RETURNS int RETURN speed_limit(1)")
+    f.expect((got := answer(depot, "SELECT *, bound() FROM limits")) == [("100", "100")], f"same-function: {got}")
+
+
+@expected_failure
+@case("wrong", "SCHEMA-242")
+def view_calls_a_built_in_namesake(f):
+    """The same for a view that calls a function which has the name of a built-in one."""
+    depot = with_namesakes(f, "CREATE VIEW public.limits AS SELECT sqrt(1)::text")
+    f.expect((got := answer(depot, "TABLE limits")) == [("100",)], f"same-function: {got}")
+
+
 @case("wrong", "PROM-120")
 def entry_shows_what_a_using_made_of_a_null(f):
     """Two depots rewrite a column, and one does so again without the other's rows. Their entries must have the values that those rows last showed."""

@@ -66,7 +66,7 @@ impl Runner {
         let parameters = self.body_parameters(name, routine);
         let depends_on = self.dependencies_of(statements, &parameters)?;
         let pinned = |statement| {
-            self.pinned(statement, |statement| {
+            self.pinned_using(statement, Some(&depends_on), |statement| {
                 Prepared::new(self, statement, &parameters)
             })
         };

@@ -17,6 +17,8 @@ use crate::runner::Runner;
 /// Pins the names that it visits. One that means nothing is left for the binder to report.
 struct Pin<'a> {
     runner: &'a Runner,
+    /// The objects that the tree uses, if that is known. A call means none of their namesakes.
+    used: Option<&'a [Oid]>,
     /// The names that WITH clauses have defined so far, in or out of sight.
     common_tables: Vec<String>,
 }
@@ -96,7 +98,12 @@ impl Visitor for Pin<'_> {
             {
                 self.relation(sequence);
             }
-            let candidates = self.runner.functions_named(&call.name).unwrap_or_default();
+            let mut candidates = self.runner.functions_named(&call.name).unwrap_or_default();
+            if let Some(used) = self.used {
+                let catalog = self.runner.catalog();
+                candidates
+                    .retain(|it| used.contains(&it.oid) || catalog.function(it.oid).is_none());
+            }
             if let [first, rest @ ..] = &candidates[..]
                 && first.schema != "pg_catalog"
                 && rest.iter().all(|other| other.schema == first.schema)
@@ -241,10 +248,21 @@ pub fn collation(name: Option<&Name>, ty: &Type) -> Result<Option<String>> {
 impl Runner {
     /// A tree that `bind` accepts, as it is to be kept.
     pub(super) fn pinned<T: Tree, Bound>(&self, tree: &T, bind: impl Fn(&T) -> Result<Bound>) -> T {
+        self.pinned_using(tree, None, bind)
+    }
+
+    /// The same if it is known which objects the tree has `used`.
+    pub(super) fn pinned_using<T: Tree, Bound>(
+        &self,
+        tree: &T,
+        used: Option<&[Oid]>,
+        bind: impl Fn(&T) -> Result<Bound>,
+    ) -> T {
         let mut tree = tree.clone();
         self.pin_literals(&mut tree, bind);
         let mut pin = Pin {
             runner: self,
+            used,
             common_tables: Vec::new(),
         };
         tree.accept(&mut pin);

@@ -2,13 +2,15 @@
 //!
 //! A dropped function stays while a peer's view or default uses it, and stored SQL can still call it. So if
 //! `speed_limit(int)` has made way for `speed_limit(bigint)`, a new `speed_limit(1)` is stored as `speed_limit(1::bigint)`.
+//!
+//! A default is also read under each session's `search_path`. So a call whose name is in several schemas is stored with its schema.
 
 use std::sync::Arc;
 
-use siding_syntax::ast;
+use siding_syntax::ast::{self, ParameterMode};
 use siding_syntax::visit::{Visitor, walk_expression};
 use siding_tables::catalog::Routine;
-use siding_values::{Expr, ExprKind, Field, Function, Result, error};
+use siding_values::{Context, Expr, ExprKind, Field, Function, Result, error};
 
 use super::expression::type_name;
 use crate::procedural::is_input;
@@ -25,48 +27,72 @@ struct Redirect<'a> {
 }
 
 impl Redirect<'_> {
-    /// The function that a query would give this call to, if stored SQL would give it to a dropped one instead.
-    fn missed_successor(&self, call: &ast::Call) -> Option<Arc<Function>> {
-        let (runner, catalog) = (self.runner, self.runner.catalog());
-        let candidates = runner.functions_named(&call.name).ok()?;
-        if !candidates
-            .iter()
-            .any(|it| catalog.is_dropped_function(it.oid))
-        {
-            return None;
-        }
+    /// The function that a query would give this call to.
+    fn meant_by(&self, call: &ast::Call) -> Option<Arc<Function>> {
+        let call = ast::Expr::Call(Box::new(call.clone()));
+        let scope = (self.relation, self.columns);
+        function_of(siding_query::bind_new_expression(self.runner, &call, scope, PLACE, None).ok()?)
+    }
+
+    /// Whether stored SQL gives this call to `function`.
+    fn reaches(&self, call: &ast::Call, function: &Function) -> bool {
         let call = ast::Expr::Call(Box::new(call.clone()));
         let (relation, columns) = (self.relation, self.columns);
-        let stored = siding_query::bind_expression(runner, &call, relation, columns, PLACE);
-        let new =
-            siding_query::bind_new_expression(runner, &call, (relation, columns), PLACE, None);
-        let (stored, new) = (function_of(stored.ok()?)?, function_of(new.ok()?)?);
-        (catalog.is_dropped_function(stored.oid) && stored.oid != new.oid).then_some(new)
+        let bound = siding_query::bind_expression(self.runner, &call, relation, columns, PLACE);
+        let called = bound.ok().and_then(function_of);
+        called.is_some_and(|it| it.oid == function.oid)
+    }
+
+    fn redirect(&self, call: &mut ast::Call) -> Result<()> {
+        let catalog = self.runner.catalog();
+        let candidates = self.runner.functions_named(&call.name).unwrap_or_default();
+        let has_dropped = (candidates.iter()).any(|it| catalog.is_dropped_function(it.oid));
+        let has_several_schemas = (candidates.iter()).any(|it| it.schema != candidates[0].schema);
+        if !has_dropped && !has_several_schemas {
+            return Ok(());
+        }
+        // Each call is bound with all that is nested in it, which takes long if that is deep.
+        self.runner.check_interrupt()?;
+        let Some(meant) = self.meant_by(call) else {
+            return Ok(());
+        };
+        if has_several_schemas && (has_dropped || catalog.function(meant.oid).is_some()) {
+            call.name.schema = Some(meant.schema.clone());
+        }
+        if !has_dropped || self.reaches(call, &meant) {
+            return Ok(());
+        }
+        let mut with_defaults = call.clone();
+        cast_arguments(call, &meant);
+        if self.reaches(call, &meant) {
+            return Ok(());
+        }
+        if let Some(stored) = catalog.function(meant.oid) {
+            write_defaults_out(&mut with_defaults, &stored.routine);
+            cast_arguments(&mut with_defaults, &meant);
+            if self.reaches(&with_defaults, &meant) {
+                *call = with_defaults;
+                return Ok(());
+            }
+        }
+        // Nothing can choose a function that takes the same values as the dropped one, as any type or as a variadic list.
+        let error = error!(
+            AMBIGUOUS_FUNCTION,
+            "function {} cannot be told from a dropped one of that name", call.name.name
+        );
+        Err(error.with_hint(
+            "The dropped function stays while another object uses it. Rename one of the two.",
+        ))
     }
 }
 
 impl Visitor for Redirect<'_> {
     fn expression(&mut self, expr: &mut ast::Expr) {
         walk_expression(self, expr);
-        let ast::Expr::Call(call) = expr else { return };
-        let Some(successor) = self.missed_successor(call) else {
-            return;
-        };
-        cast_arguments(call, &successor);
-        if self.missed_successor(call).is_some()
-            && let Some(stored) = self.runner.catalog().function(successor.oid)
+        if let ast::Expr::Call(call) = expr
+            && self.outcome.is_ok()
         {
-            write_defaults_out(call, &stored.routine);
-        }
-        // Nothing can choose a function that takes the same values as the dropped one, as any type or as a variadic list.
-        if self.missed_successor(call).is_some() {
-            let error = error!(
-                AMBIGUOUS_FUNCTION,
-                "function {} cannot be told from a dropped one of that name", call.name.name
-            );
-            self.outcome = Err(error.with_hint(
-                "The dropped function stays while another object uses it. Rename one of the two.",
-            ));
+            self.outcome = self.redirect(call);
         }
     }
 }
@@ -112,6 +138,8 @@ fn write_defaults_out(call: &mut ast::Call, routine: &Routine) {
         let Some(Ok(default)) = default.map(siding_syntax::parse_expression) else {
             continue;
         };
+        // The default of a variadic parameter is the whole list.
+        call.variadic |= input.mode == ParameterMode::Variadic;
         if call.named_arguments.is_empty() {
             call.arguments.push(default);
         } else if let Some(name) = &input.name

@@ -6,7 +6,7 @@
 use siding_syntax::ast::{self, IsTest, Literal, Name, Position, Quantifier};
 use siding_syntax::{Brackets, parse_expression};
 use siding_tables::Table;
-use siding_tables::catalog::{Column, is_unfit};
+use siding_tables::catalog::{Column, Routine, is_unfit};
 use siding_values::{
     Comparison, Expr, ExprKind, Field, Function, Subscript, Test, Type, Value, oid,
 };
@@ -347,9 +347,12 @@ impl Deparser<'_> {
         let is_default = |index: usize| {
             index >= required && function.defaults.get(index - required) == arguments.get(index)
         };
-        let given = (0..arguments.len())
+        let mut given = (0..arguments.len())
             .rfind(|index| !is_default(*index))
             .map_or(0, |last| last + 1);
+        if given < arguments.len() && self.has_rival(function, given) {
+            given = arguments.len();
+        }
         let is_variadic = function.variadic || own.is_some_and(|own| own.is_variadic());
         let variadic = is_variadic
             && given == arguments.len()
@@ -372,6 +375,24 @@ impl Deparser<'_> {
             special_syntax,
             ..ast::Call::default()
         }))
+    }
+
+    /// Whether another function of this name could take a call with only the first `given` arguments, as well as this one.
+    fn has_rival(&self, function: &Function, given: usize) -> bool {
+        let catalog = &self.reader.catalog;
+        let Some(own) = catalog.function(function.oid) else {
+            return false;
+        };
+        let leading_types = |routine: &Routine| {
+            Vec::from_iter(routine.inputs().take(given).map(|it| it.data_type.oid()))
+        };
+        let mut namesakes = catalog.functions_named(own.schema, &own.name).iter();
+        namesakes.any(|other| {
+            let mut rest = other.routine.inputs().skip(given);
+            other.oid != own.oid
+                && leading_types(&other.routine) == leading_types(&own.routine)
+                && rest.all(|it| it.default.is_some())
+        })
     }
 
     /// PostgreSQL turns a list into an array, of `varchar` if that is what the operand is.
