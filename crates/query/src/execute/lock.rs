@@ -6,31 +6,19 @@ use siding_values::{Result, Value};
 use super::buffer::Overwritten;
 use super::scan::as_row_id;
 use super::{Input, Operator, Run};
-use crate::plan::{Lock, Node, Recheck, Step, TableSlots, reads_any};
+use crate::plan::{Lock, Recheck, TableSlots, reads_any};
 
 pub struct LockRows<'p> {
     input: Input<'p>,
     lock: &'p Lock,
-    /// For each of [`Lock::all_tables`], the columns that the statement reads.
-    read: Vec<Vec<usize>>,
     overwritten: Overwritten,
 }
 
 impl<'p> LockRows<'p> {
-    pub fn new(input: Input<'p>, lock: &'p Lock, node: &Node) -> Self {
-        let read = lock.all_tables().map(|slots| {
-            let mut read = node.columns_read(slots.first);
-            node.walk(&mut |node| {
-                if let Step::Lock(lock) = &node.step {
-                    read.extend(supplied_positions(lock, slots));
-                }
-            });
-            read
-        });
+    pub fn new(input: Input<'p>, lock: &'p Lock) -> Self {
         Self {
             input,
             lock,
-            read: read.collect(),
             overwritten: Overwritten::default(),
         }
     }
@@ -38,19 +26,14 @@ impl<'p> LockRows<'p> {
     /// Locks the rows that make up the current row, and says whether it is still wanted.
     fn lock_current(&mut self, run: &Run, frame: &mut [Value]) -> Result<bool> {
         let mut has_changed = false;
-        for ((slots, mode, wait), read) in self.lock.tables.iter().zip(&self.read) {
+        for (slots, mode, wait) in &self.lock.tables {
             let Some(id) = as_row_id(&frame[slots.row_id()]) else {
                 continue;
             };
             let transaction = run.session().transaction();
+            let shown = run.shown_of(slots.first);
             if self.lock.only_watches {
-                transaction.see_in(
-                    &run.shared.snapshot,
-                    &slots.table,
-                    id,
-                    read,
-                    &self.lock.shown,
-                )?;
+                transaction.see_in(&run.shared.snapshot, &slots.table, id, shown)?;
                 continue;
             }
             let locked =
@@ -58,7 +41,7 @@ impl<'p> LockRows<'p> {
             if let Locked::Same(row) | Locked::Changed(row) = &locked
                 && !self.lock.is_early
             {
-                transaction.keep_as_seen(row, read, &self.lock.shown)?;
+                transaction.keep_as_seen(row, shown)?;
             }
             match locked {
                 Locked::Same(mut row) => {
@@ -79,15 +62,13 @@ impl<'p> LockRows<'p> {
 
     /// Tells the transaction that the rows which early locks have taken are in the result.
     fn see_rows_locked_below(&self, run: &Run, frame: &[Value]) -> Result<()> {
-        let reads = &self.read[self.lock.tables.len()..];
-        for (slots, read) in self.lock.locked_below.iter().zip(reads) {
+        for slots in &self.lock.locked_below {
             if let Some(id) = as_row_id(&frame[slots.row_id()]) {
                 run.session().transaction().keep_as_seen_in(
                     &run.shared.snapshot,
                     &slots.table,
                     id,
-                    read,
-                    &self.lock.shown,
+                    run.shown_of(slots.first),
                 )?;
             }
         }

@@ -24,6 +24,7 @@ use crate::replica::Replica;
 use crate::replica::task::ScopeDrop;
 use crate::session::overtaking::Requester;
 use crate::session::passing::{self, Passer};
+use crate::session::postponing::Postponement;
 use crate::session::questions::{Questions, Ticket};
 use crate::session::receiver::Receiver;
 use crate::session::resume::{self, Resumption};
@@ -42,7 +43,7 @@ pub(crate) struct Permissions {
     /// The scopes whose heads may be compared.
     pub scopes: ScopeSet,
     reads: ScopeSet,
-    /// Those, and the scopes that this node fetches only to pass them on (`Wants::scopes_to_carry`).
+    /// Those, and the scopes that this node fetches because a peer waits for them (`Wants::scopes_to_carry`).
     fetches: ScopeSet,
     pub peer_reads: ScopeSet,
     /// The scopes that both nodes have the right to, even if one of them does not fetch them now.
@@ -70,11 +71,13 @@ impl Permissions {
         let to_carry = to_carry.intersection(&ours.read);
         let snapshot = store.snapshot();
         let involved = snapshot.holdings().union(&ours.read);
-        // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew.
+        // A hidden scope has fallen behind. If it is given back, it is handed over and fetched anew. But a
+        // mate's word is not enough to drop it, so a mate that stands in for the depots brings it up to date.
         let hidden = snapshot.hidden_scopes();
-        let still_lost = hidden.iter().copied().filter(|it| !ours.read.contains(*it));
-        let still_lost = ScopeSet::only(still_lost);
-        if !hidden.is_empty() {
+        let is_peer_trusted = authority.is_trusted(peer);
+        let is_given_back = hidden.iter().any(|scope| ours.read.contains(*scope));
+        let may_catch_up = is_given_back && !is_peer_trusted && authority.may_take_over(peer);
+        if !hidden.is_empty() && !may_catch_up {
             // No set says "all but these". A depot can take them over at once, and any other peer has few scopes.
             let wanted = match (&ours.read, &theirs.read) {
                 (ScopeSet::Everything, ScopeSet::Everything) => snapshot.holdings().clone(),
@@ -87,11 +90,10 @@ impl Permissions {
             .intersection(&ours.write)
             .intersection(&theirs.write);
         let peer_may_go_back = authority.may_go_back(peer);
-        let is_peer_trusted = authority.is_trusted(peer);
         let keep = if is_peer_trusted {
             ours.read.clone()
         } else {
-            ours.read.union(&still_lost)
+            ours.read.union(&ScopeSet::Only(hidden.clone()))
         };
         let may_hand_over =
             !is_within(&involved, &keep) && authority.may_take_over(peer) && !peer_may_go_back;
@@ -119,6 +121,7 @@ pub(crate) struct RoundSetting {
     pub replica: Arc<Replica>,
     pub peer: NodeId,
     pub permissions: Permissions,
+    pub postponement: Postponement,
     pub follows: bool,
     pub is_alone: bool,
     /// Whether the peer may send batches in this round.
@@ -177,11 +180,14 @@ impl Round {
             replica,
             peer,
             permissions,
+            postponement,
             follows,
             is_alone,
             ..
         } = &setting;
-        let reads = permissions.fetches.intersection(&scopes);
+        let postponed = postponement.scopes();
+        let reads =
+            without_hidden(&permissions.fetches.intersection(&scopes), postponed).into_owned();
         // An earlier connection may be half way through checking a frame, which is then not asked
         // for again.
         let mut inbox = replica.inbox.lock_after_loans(|_, sender| sender == *peer);
@@ -201,9 +207,15 @@ impl Round {
         }
         let (resumed, resume_point) = resumed.unzip();
         receiver.resumed.clone_from(&resumed);
+        receiver.may_postpone = *postponement == Postponement::Possible;
         let (mut counted_on, mut staged) = (Vec::new(), Vec::new());
         for transfer in inbox_view.transfers.iter() {
-            if !inbox_view.transfers.may_be_counted_on(transfer, *peer) {
+            let offers_postponed = postponed.iter().any(|scope| transfer.offers(*scope));
+            if offers_postponed
+                || !inbox_view
+                    .transfers
+                    .may_be_counted_on(transfer, *peer, &reads)
+            {
                 continue;
             }
             let is_stuck = transfer.is_interrupted() || transfer.is_held_back();
@@ -221,7 +233,7 @@ impl Round {
         }
         (receiver.counted_on, receiver.setbacks) = (counted_on, setbacks);
         let pending = resumed.as_ref().map_or(&[][..], |it| &it.manifest.spans);
-        let gains = !is_within(&reads, inbox_view.snapshot.holdings());
+        let gains = !is_within(&reads, &inbox_view.shown_scopes);
         let applies = Some(permissions.reads.intersection(&scopes)).filter(|it| *it != reads);
         let heads = HeadSet::new(SharedSnapshot::new(inbox_view.snapshot, &scopes)?, pending)?;
         Ok(Self {
@@ -505,7 +517,19 @@ impl Round {
     pub(crate) fn covers_shared_scopes(&self) -> bool {
         let Permissions { reads, shared, .. } = &self.setting.permissions;
         let is_sent = |sender: &Sender| is_within(shared, &sender.scopes);
-        is_within(shared, reads) && self.sender.as_ref().is_some_and(is_sent)
+        let is_fetched = is_within(shared, reads) && self.setting.postponement.scopes().is_empty();
+        is_fetched && self.sender.as_ref().is_some_and(is_sent)
+    }
+
+    /// What a new round would begin with. If that is not this round's, one is due.
+    pub(crate) fn next_postponement(&self) -> Postponement {
+        match &self.setting.postponement {
+            Postponement::Possible if !self.receiver.to_postpone.is_empty() => {
+                Postponement::Of(self.receiver.to_postpone.clone())
+            }
+            Postponement::Of(_) if self.receiver.has_caught_up() => Postponement::Over,
+            unchanged => unchanged.clone(),
+        }
     }
 
     /// Besides the regular ones there is an audit when the round first settles, since then the
@@ -632,7 +656,7 @@ impl Round {
 
     /// Goes on with handing over the scopes that this node is no longer to hold, and has the
     /// replica give them up once this peer has all of them. On the word of a peer that is not trusted
-    /// they are only hidden, unless they have been given back and must make way for a new copy.
+    /// they are only hidden.
     pub(crate) fn hand_over(&mut self) -> Result<Option<Body>> {
         let is_applied = self
             .sender
