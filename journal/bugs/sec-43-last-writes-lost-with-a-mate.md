@@ -32,7 +32,7 @@ To wait for a depot would leave an honest crew behind a regional depot without i
 (`unmet_by_gaining` in `sync/src/apply/readiness.rs`). The merge goes through all of its rows, and so indexes them and forwards what they have missed (`show_again` in `store/src/gc/forget.rs`).
 What the mate has left out reaches a depot by repair. The mate can still delete those rows, as it can any in its scopes.
 
-`the_last_writes_in_a_scope_that_is_given_back_outlive_such_a_mate` shows it. The simulation's `hidden.rs` has a second kind of run, with photographs and with rows that are collected while their scope is hidden. The case `hidden_region_catches_up_with_all_that_it_has_missed` has migrations.
+`a_hidden_scope_comes_back_with_the_row_that_a_mate_leaves_out` shows the lost row. `the_last_writes_in_a_scope_that_is_given_back_outlive_such_a_mate` looks at the dropped heads, since its honest mate sends the row back. The simulation's `hidden.rs` has a second kind of run, with photographs and with rows that are collected while their scope is hidden. The case `hidden_region_catches_up_with_all_that_it_has_missed` has migrations.
 
 **Its cost.** That merge reads every row of the scope, and a change of the schema waits for it. Less crosses the link than before. No format changed.
 

@@ -1,5 +1,6 @@
 //! Batches that must wait for other scopes, and scopes that come and go.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use siding_store::{Location, Publication, RowKey, WriterId};
@@ -499,6 +500,35 @@ fn a_scope_that_comes_back_does_not_wait_with_another() {
     pass_time(&mut fleet);
     assert_eq!(fleet.rows(tablet), 3002);
     assert!(fleet.status(link, 0).in_sync);
+}
+
+/// The mate takes the tablet's row whenever it is sent, and passes only its head on.
+#[test]
+fn a_hidden_scope_comes_back_with_the_row_that_a_mate_leaves_out() {
+    let (depot, mate, tablet) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "ab"]);
+    let way_to_depot = (fleet.id(mate), Arc::downgrade(&fleet.nodes[&depot].store));
+    *fleet.nodes[&tablet].membership.regional_depot.lock() = Some(way_to_depot);
+    let key = fleet.insert(tablet, "a", 1)[0];
+    fleet.sync(tablet, mate);
+    fleet.store(mate).lose_rows([key].into()).unwrap();
+    fleet.sync(mate, depot);
+
+    for (names, rows) in [("b", 0), ("ab", 1)] {
+        fleet.set_scopes(tablet, names);
+        fleet.inform(tablet);
+        fleet.inform(mate);
+        fleet.connect(tablet, mate);
+        while fleet.store(tablet).snapshot().shown_scopes() != holdings(names) {
+            assert!(fleet.flight().unwrap(), "the tablet is to show {names}");
+            fleet.store(mate).lose_rows([key].into()).unwrap();
+        }
+        fleet.links.clear();
+        assert_eq!(fleet.rows(tablet), rows, "with {names}");
+    }
+    assert_eq!(fleet.rows(depot), 0);
+    fleet.sync(tablet, depot);
+    assert_eq!(fleet.rows(depot), 1);
 }
 
 /// The tablet has long hidden scope a, and a mate once waited for something in b. The tablet then loses b too, while it holds back a batch with rows there.
