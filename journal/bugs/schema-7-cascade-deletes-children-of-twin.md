@@ -35,6 +35,12 @@ A child is taken for its writer's own row's only in the second case, or if it ha
 `tablet_cascade_takes_a_child_that_was_written_in_sight_of_both_twins`, `tablet_cascade_takes_a_mates_child_of_an_unseen_twin`, and the control `tablet_cascade_reaches_children_that_were_written_before_their_parents`.
 It costs a cell for each child that is written before its parent or in sight of twins, and a tablet about 15 µs more for each child with no cell that a cascade reaches.
 
-**What is left.** A child in doubt, such as one that was written in sight of both twins, follows a new key of the last twin, and is that one's from then on.
-Nothing says which twin its writer meant, and no fix has been tried. `child_in_doubt_follows_the_last_twin` is expected to fail.
+**Fourth fix.** A child that was written in sight of both twins followed a new key of the last one, and was that one's from then on, so a later cascade deleted it unlisted.
+It still follows, but its cell goes on saying that it is in doubt. A delete spares it while another row lives that has had one of its parent's keys (`is_in_doubt` in `twins.rs`), and no depot's upkeep
+names a parent for it meanwhile. A tablet, which may not see that row, always spares it. An UPDATE of the child's own key ends the doubt.
+The tests are `child_in_doubt_follows_the_last_twin`, `child_stays_in_doubt_through_new_keys` and `child_stays_in_doubt_on_other_nodes`.
+
+It costs a look-up for each child that an action reaches, in tables with a renumbered row. One statement that deletes both twins may spare such a child, depending on their order. It is then listed as an orphan.
+
+**What is left.** Where nothing says that a child was written in sight of twins, it goes with a new key of the row that it is under. That is one with no cell, or one that takes its scope from its parent and so was put under one twin.
 The children of a twin that is renumbered with no cascade point to the other twin, as documented, and are listed only when that one goes.

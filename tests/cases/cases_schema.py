@@ -2591,7 +2591,6 @@ def renumbered_twin_keeps_its_children_in_every_order(f):
         f.expect(kept == ([(7,)], 1), f"kept-and-listed: {form} gives {kept}")
 
 
-@expected_failure
 @case("loss", "SCHEMA-7")
 def child_in_doubt_follows_the_last_twin(f):
     """A remark is written in sight of two defects with its key. Both are renumbered, and the second is then deleted. The remark may be the first one's."""
@@ -2601,6 +2600,48 @@ def child_in_doubt_follows_the_last_twin(f):
     north.run(["INSERT INTO remarks VALUES (7)", "UPDATE defects SET id = 8 WHERE note = 'north'", "UPDATE defects SET id = 9 WHERE note = 'south'",
                "DELETE FROM defects WHERE note = 'south'"])
     f.expect(north.rows("TABLE remarks") or listed(north), "kept-or-listed: the remark is gone, and nothing is listed")
+
+
+@case("loss", "SCHEMA-7")
+def child_stays_in_doubt_through_new_keys(f):
+    """However the twins are renumbered, such a remark follows, and a delete spares it. Not so once it is given a parent, or the other twin is gone."""
+    renumber = "UPDATE {{0}} SET id = {1} WHERE note = '{0}'".format
+    first, last, delete = renumber("north", 8), renumber("south", 9), "DELETE FROM {0} WHERE id = 9"
+    spared = [[first, renumber("south", 20), last, delete], [f"{first}; {renumber('south', 20)}; {last}; {delete}"], [first, f"{last}; {delete}"],
+              ["UPDATE {0} SET id = CASE note WHEN 'north' THEN 8 ELSE 9 END", "UPDATE {0} SET id = 9 + 100 * (id - (SELECT defect FROM {0}_remarks))", delete],
+              [first, last, f"{renumber('north', 30)}; {delete}"]]
+    no_twin = "DELETE FROM {0} WHERE note = 'north'"
+    taken = [[no_twin, last, delete], [f"{no_twin}; {last}", delete], [first, last, no_twin, delete], [first, last, f"{no_twin}; {delete}"],
+             [last + "; UPDATE {0}_remarks SET defect = 9", first, delete], [first, renumber("south", 20), "UPDATE {0}_remarks SET defect = 8", renumber("north", 9), delete]]
+    tables = {f"t{n}": steps for n, steps in enumerate(spared + taken)}
+    schema = "CREATE TABLE {0} (id int PRIMARY KEY, note text); CREATE TABLE {0}_remarks (defect int REFERENCES {0} ON DELETE CASCADE ON UPDATE CASCADE)"
+    nodes = apart(f, [schema.format(table) for table in tables], *([f"INSERT INTO {table} VALUES (7, '{name}')" for table in tables] for name in ("north", "south")))
+    f.settle()
+    for table, steps in tables.items():
+        nodes[0].run([sql.format(table) for sql in ["INSERT INTO {0}_remarks VALUES (7)", *steps]])
+    f.settle()
+    for node in nodes:
+        got = [node.rows(f"TABLE {table}_remarks") for table in tables]
+        f.expect(got == [[(9,)]] * len(spared) + [[]] * len(taken), f"spared-in-doubt: {node.name} has {got}")
+        arrives(f, node, "SELECT table_name::text FROM siding.conflicts ORDER BY 1", [(f"t{n}_remarks",) for n in range(len(spared))])
+
+
+@case("loss", "SCHEMA-7")
+def child_stays_in_doubt_on_other_nodes(f):
+    """The twins are in two regions. Another depot's upkeep must not settle the doubt, and neither may a tablet that sees only the last twin."""
+    north, tablet = f.pair(*SCOPED_DEFECTS, "CREATE TABLE orders (defect int)", ORDERS_KEY)
+    south = f.add("south", [north])
+    f.settle()
+    north.rows("INSERT INTO defects VALUES (1, 2), (2, 2), (3, 2)")
+    tablet.rows("INSERT INTO defects VALUES (1, 1), (2, 1), (3, 1)")
+    f.settle()
+    north.run(["INSERT INTO orders VALUES (1), (2), (3)", "UPDATE defects SET id = id + 10 WHERE region = 2", "UPDATE defects SET id = id + 20 WHERE region = 1"])
+    f.settle()
+    south.rows("DELETE FROM defects WHERE id = 21")
+    tablet.run(["DELETE FROM defects WHERE id = 22", "UPDATE defects SET id = 33 WHERE id = 23", "DELETE FROM defects WHERE id = 33"])
+    f.settle()
+    got = north.rows("TABLE orders ORDER BY 1")
+    f.expect(got == [(21,), (22,), (33,)] and len(listed(north)) == 3, f"kept-and-listed: {got}, {listed(north)}")
 
 
 @case("held", "SCHEMA-7")

@@ -148,6 +148,11 @@ impl FormerKeys {
         alias == self.alias || Some(alias) == self.first().map(alias_by_first_key)
     }
 
+    /// All but [`NO_KEY`].
+    pub fn all(&self) -> impl Iterator<Item = KeyHash> {
+        self.hashes.iter().copied().filter(|it| *it != NO_KEY)
+    }
+
     pub fn first(&self) -> Option<KeyHash> {
         self.hashes.first().copied()
     }

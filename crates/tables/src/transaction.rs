@@ -106,6 +106,8 @@ struct State {
     definitions: Vec<(Tick, Oid, Cells)>,
     /// The children that an action of each foreign key has left to its parent's twin.
     left_to_twins: foldhash::HashSet<(Oid, siding_store::RowId)>,
+    /// Those in doubt that a cascade is about to give a new key, which says nothing of whose they are.
+    following_in_doubt: foldhash::HashSet<(Oid, siding_store::RowId)>,
     /// When each statement of DDL ran, in the order of their ends.
     ddl_statements: Vec<std::ops::Range<Tick>>,
     /// The catalog with `definitions`, and the version of the one that it was made from.

@@ -19,7 +19,7 @@
 //! and then says where the child belongs.
 //!
 //! Where nothing names the parent, times and authors may. If they leave it in doubt, a delete spares the
-//! child, which is then listed as an orphan.
+//! child, which is then listed as an orphan. A new key takes it along, and it stays in doubt.
 
 use std::collections::BTreeSet;
 
@@ -35,7 +35,7 @@ use crate::catalog::{Catalog, Oid, ReferentialAction, ScopeRule, Table, stored};
 use crate::errors::{from_members, from_store};
 use crate::keys::{Link, Reference};
 use crate::layout::{CellSource, LazyRow};
-use crate::renumbering::{self, Parentage};
+use crate::renumbering::{self, FormerKeys, Parentage};
 use crate::snapshot::Snapshot;
 use crate::writes::{RowVersion, push_change};
 
@@ -279,6 +279,33 @@ impl Snapshot {
         Ok(None)
     }
 
+    /// Whether a row lives that had, before the transaction, one of the keys that `parent` had by then.
+    fn has_former_twin(&self, link: &Link, parent: RowId) -> Result<bool> {
+        let committed = Snapshot::committed(self.stored.clone(), &self.reader.interrupt, None);
+        let referenced = link.referenced_key();
+        let Some(values) = committed.row(link.parent, parent, &referenced.positions)? else {
+            return Ok(false);
+        };
+        let Some(current) = referenced.hash(&values) else {
+            return Ok(false);
+        };
+        let mut twins = committed.parents(link, &link.key_of(&link.referenced(&values)))?;
+        let (former_keys, table) = (committed.former_keys(link, parent)?, link.parent.oid);
+        for hash in former_keys
+            .iter()
+            .flat_map(FormerKeys::all)
+            .chain([current])
+        {
+            twins.extend(renumbering::former_holders(&self.stored, table, hash)?);
+        }
+        for twin in twins {
+            if twin != parent && self.version(link.parent, twin)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What a child that names no parent should name. `holders` are the rows with its `key` that it
     /// may have been written under. There is at least one.
     fn unnoted_parent(
@@ -292,7 +319,11 @@ impl Snapshot {
             return Ok(IN_DOUBT);
         }
         if let [only] = holders {
-            return Ok(*only);
+            let version = self.version(link.child, child)?.unwrap_or_default();
+            let stays_in_doubt = has_renumbered
+                && link.note_in(&version)? == Some(IN_DOUBT)
+                && self.has_former_twin(link, *only)?;
+            return Ok(if stays_in_doubt { IN_DOUBT } else { *only });
         }
         let twin = self.twin_of_child(link, key, child)?;
         Ok(twin.filter(|it| holders.contains(it)).unwrap_or(IN_DOUBT))
@@ -442,9 +473,11 @@ impl Transaction {
                     push_change(&mut changes, link.parent_cell(), |_| {});
                 }
             } else if link.parent_key(new, &mut key) == Reference::Key && self.has_peers() {
+                let child = (link.constraint.oid, change.row);
+                let stays_in_doubt = self.state.lock().following_in_doubt.remove(&child);
                 let parent = match self.latest().parents(&link, &key)?[..] {
-                    [] => YET_TO_COME,
-                    [only] => only,
+                    [] if !stays_in_doubt => YET_TO_COME,
+                    [only] if !stays_in_doubt => only,
                     _ => IN_DOUBT,
                 };
                 let note = link.note_of(&version, parent)?;
@@ -548,6 +581,24 @@ impl Transaction {
     fn has_peers(&self) -> bool {
         let look = || Roster::new(&self.database().store().snapshot()).is_larger_than(1);
         *self.state.lock().has_peers.get_or_insert_with(look)
+    }
+
+    /// Whether a child was written in sight of twins, and may be that of another than `actor` which lives on.
+    pub(super) fn is_in_doubt(&self, link: Link, child: RowId, actor: RowId) -> Result<bool> {
+        if !self.has_renumbered_rows(link.parent.oid)? {
+            return Ok(false);
+        }
+        let latest = self.latest();
+        let version = latest.version(link.child, child)?.unwrap_or_default();
+        if link.note_in(&version)? != Some(IN_DOUBT) {
+            return Ok(false);
+        }
+        // It has followed a new key, and the other twin may be in a scope that this node lacks.
+        let sees_all_parents = link.parent.scope == ScopeRule::Global || self.holds_everything();
+        if !sees_all_parents && link.child_key().acknowledged_parent(&version)?.is_some() {
+            return Ok(true);
+        }
+        latest.has_former_twin(&link, actor)
     }
 
     /// Whether the action of `actor` must leave a child to one of its `twins`, from which this same
