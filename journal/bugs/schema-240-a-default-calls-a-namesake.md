@@ -6,7 +6,7 @@ could not take the call. A view or a function's unquoted body failed with 42883.
 **Cause.** A call was stored with its schema only if all functions of its name were in one.
 
 **Fix.** In a default, a check or an index, such a call is bound by itself and stored with the schema of its function (`sql/src/ddl/successors.rs`). In a view or an unquoted body, only the functions
-that it uses now count (`Pin` in `sql/src/ddl/expression.rs`). What that leaves is [SCHEMA-242](schema-242-a-view-calls-a-built-in-namesake.md).
+that it uses now count (`Pin` in `sql/src/ddl/expression.rs`). That left [SCHEMA-242](schema-242-a-view-calls-a-built-in-namesake.md), whose fix has replaced this part.
 
 **Tests.** `default_calls_a_namesake_in_another_schema` and `view_loses_a_function_that_has_a_namesake`.
 

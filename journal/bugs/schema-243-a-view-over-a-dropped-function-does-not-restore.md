@@ -1,13 +1,19 @@
-# SCHEMA-243: a view does not restore if a kept function and its successor both fit its call (open)
+# SCHEMA-243: a view does not restore if a kept function and its successor both fit its call (open for PostgreSQL)
 
 This came with the fix of [SCHEMA-110](schema-110-column-of-a-dropped-type.md), by which a view keeps a dropped function. The case passes on 737ac3f.
 
-**How it shows.** One depot replaces `speed_limit(int)` by `speed_limit(int, int DEFAULT 0)`, while another calls the first in a view. A view that is written afterwards calls the successor. A dump has both functions.
-Restored here, the later view calls the dropped one. In PostgreSQL both views fail with "function is not unique". Rename one of the functions before the dump.
+**How it showed.** One depot replaces `speed_limit(int)` by `speed_limit(int, int DEFAULT 0)`, while another calls the first in a view. A view that is written afterwards calls the successor. A dump has both functions.
+Restored here, the later view called the dropped one. In PostgreSQL both views failed with "function is not unique".
 
 **Cause.** Siding chooses by the functions that the view has used, and a dump has only the view's text.
 
-**Not fixed.** No fix was tried. A view's calls cannot be rewritten as a default's are, for the reason in [SCHEMA-242](schema-242-a-view-calls-a-built-in-namesake.md).
-And no call in PostgreSQL can reach the shorter function of such a pair, so the dump would have to rename it.
+**Fix.** With [SCHEMA-242](schema-242-a-view-calls-a-built-in-namesake.md), the binder says which function each call means. Where a dropped one has its name, the catalogs show a view's or an unquoted body's call
+with all of its arguments, each cast to its parameter's type (`spell_calls_out` in `sql/src/ddl/successors.rs`).
 
-**Test.** `view_over_a_dropped_function_does_not_restore`, which is expected to fail.
+**Tests.** `view_over_a_dropped_function_does_not_restore` and `each_call_of_a_dropped_function_or_its_successor_restores`.
+
+**Cost.** One more binding when such a definition is shown. A restored call no longer follows a later change of the parameter's default.
+
+**What is left.** PostgreSQL refuses the view that calls the shorter function of such a pair, with an error. No call there can reach it, since every list of arguments that fits it fits the longer one too.
+So no text of the view can mend that, and a dump would have to show the function under a name that it does not have. Rename one of the two before the dump.
+`view_over_a_dropped_function_does_not_restore_in_postgresql` is expected to fail.

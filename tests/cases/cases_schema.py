@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import psycopg
+from cases_photos import postgres
 from rig import LAN, Link, Profile, answer, by_hand, case, connect, expected_failure, fleet, listed, skewed, until
 
 EPOCH_TO_TIME = "ALTER TABLE visits ALTER seen TYPE timestamptz USING to_timestamp(seen)"
@@ -3014,7 +3015,6 @@ def deep_call_of_a_successor_ignores_its_timeout(f):
     f.expect(state == "57014", f"times-out: it gave {state}")
 
 
-@expected_failure
 @case("promise", "SCHEMA-243")
 def view_over_a_dropped_function_does_not_restore(f):
     """The successor has one more parameter, with a default. A dump has both functions, and a new view must call the successor once it is restored."""
@@ -3028,6 +3028,38 @@ def view_over_a_dropped_function_does_not_restore(f):
     restored.rows("CREATE VIEW later AS " + north.one("SELECT pg_get_viewdef('later'::regclass)"))
     got = [answer(node, "TABLE later") for node in (north, restored)]
     f.expect(got == [[("20",)]] * 2, f"restores: the view and its copy give {got}")
+
+
+@case("promise", "SCHEMA-243")
+def each_call_of_a_dropped_function_or_its_successor_restores(f):
+    """The same for other pairs, for the view that keeps the dropped function, and for a function's unquoted body."""
+    pairs = {"longer": ("n int", "n int, m bigint DEFAULT 0"), "shorter": ("n int, m int DEFAULT 0", "n int"), "wider": ("n int", "n bigint"),
+             "narrower": ("n bigint", "n int"), "listing": ("n int", "n int, VARIADIC m text[] DEFAULT '{}'")}
+    query = "SELECT " + ", ".join(f"{name}(1) AS {name}" for name in pairs) + " GROUP BY wider(1)"
+    north, _ = apart(f, [constant_function(name, old, 60) for name, (old, _) in pairs.items()], [f"CREATE VIEW limits AS {query}"],
+                     [f"DROP FUNCTION {name}; {constant_function(name, new, 20)}" for name, (_, new) in pairs.items()])
+    f.settle()
+    north.run([f"CREATE VIEW later AS {query}", "CREATE FUNCTION total() RETURNS int RETURN longer(1) + wider(n => 1)"])
+    restored = f.add("restored")
+    restored.run([sql for sql, in north.rows("SELECT pg_get_functiondef(oid) FROM pg_proc WHERE pronamespace = 'public'::regnamespace ORDER BY proname = 'total'")])
+    restored.run([f"CREATE VIEW {name} AS {sql}" for name, sql in north.rows("SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'")])
+    for node in north, restored:
+        got = [node.rows(sql) for sql in ("TABLE limits", "TABLE later", "SELECT total()")]
+        f.expect(got == [[(60,) * 5], [(20,) * 5], [(40,)]], f"restores: {node.name} has {got}")
+
+
+@expected_failure
+@case("promise", "SCHEMA-243")
+def view_over_a_dropped_function_does_not_restore_in_postgresql(f):
+    """PostgreSQL has no call that reaches the shorter function of such a pair, and the dump has the view that calls it."""
+    north, _ = apart(f, [constant_function("longer", "n int", 60)], ["CREATE VIEW limits AS SELECT longer(1)"],
+                     ["DROP FUNCTION longer", constant_function("longer", "n int, m int DEFAULT 0", 20)])
+    f.settle()
+    with postgres() as (_, restored):
+        for sql, in north.rows("SELECT pg_get_functiondef(oid) FROM pg_proc WHERE pronamespace = 'public'::regnamespace"):
+            restored.execute(sql)
+        got = ask(restored, "CREATE VIEW limits AS " + north.one("SELECT pg_get_viewdef('limits'::regclass)"))
+    f.expect(got == "CREATE VIEW", f"restores: {got}")
 
 
 def with_namesakes(f, *statements):
@@ -3054,12 +3086,44 @@ def view_loses_a_function_that_has_a_namesake(f):
     f.expect((got := answer(depot, "SELECT *, bound() FROM limits")) == [("100", "100")], f"same-function: {got}")
 
 
-@expected_failure
 @case("wrong", "SCHEMA-242")
 def view_calls_a_built_in_namesake(f):
     """The same for a view that calls a function which has the name of a built-in one."""
     depot = with_namesakes(f, "CREATE VIEW public.limits AS SELECT sqrt(1)::text")
     f.expect((got := answer(depot, "TABLE limits")) == [("100",)], f"same-function: {got}")
+
+
+@case("wrong", "SCHEMA-242")
+def stored_calls_of_one_name_keep_their_own_functions(f):
+    """A view, its definition and an unquoted body call several namesakes. Each call means the same under every search_path."""
+    calls = "concat_ws(' ', sqrt(1), sqrt(4.0)::int, speed_limit(1), public.speed_limit(1))"
+    depot = with_namesakes(f, f"CREATE VIEW public.limits AS SELECT {calls} FROM sqrt(1) GROUP BY sqrt(1) ORDER BY sqrt(1)", f"CREATE FUNCTION public.body() RETURNS text RETURN {calls}",
+                           "RESET search_path", "CREATE VIEW plain AS SELECT concat_ws(' ', metric.sqrt(1), sqrt(4), metric.speed_limit(1), speed_limit(1))")
+    depot.run([f"CREATE VIEW {name}_again AS " + depot.one(f"SELECT pg_get_viewdef('{name}')") for name in ("limits", "plain")])
+    for path in "public", "metric, public", "metric, pg_catalog, public":
+        with connect(depot.port) as conn:
+            conn.execute(f"SET search_path = {path}")
+            got = conn.execute("SELECT (TABLE limits), (TABLE plain), (TABLE limits_again), (TABLE plain_again), body()").fetchone()
+        f.expect(got == ("100 2 100 60",) * 5, f"same-function: {got} under {path}")
+
+
+@case("wrong", "SCHEMA-242")
+def trigger_condition_calls_a_namesake(f):
+    """The same for a trigger's WHEN."""
+    depot = with_namesakes(f, "CREATE TABLE public.tracks (mph int)", "CREATE FUNCTION public.halt() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.mph = 0; RETURN NEW; END $$",
+                           "CREATE TRIGGER halt BEFORE INSERT ON tracks FOR EACH ROW WHEN (NEW.mph > sqrt(1) OR NEW.mph > speed_limit(1)) EXECUTE FUNCTION halt()")
+    f.expect((got := depot.rows("INSERT INTO tracks VALUES (80), (120) RETURNING mph")) == [(80,), (0,)], f"same-function: {got}")
+
+
+@case("wrong", "SCHEMA-280")
+def later_namesake_takes_a_stored_call_of_a_built_in(f):
+    """A default, a check, a generated column and a WHEN call the built-in `sqrt`. They must go on doing so when a user's fits better."""
+    depot = f.add("depot")
+    depot.run(["CREATE TABLE tracks (a int DEFAULT sqrt(16), b int GENERATED ALWAYS AS (sqrt(a)) STORED, CHECK (sqrt(a) < 50))",
+               "CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$",
+               "CREATE TRIGGER skip BEFORE INSERT ON tracks FOR EACH ROW WHEN (sqrt(NEW.a) > 50) EXECUTE FUNCTION skip()", constant_function("public.sqrt", "n int", 100),
+               "ALTER TABLE tracks ADD c int DEFAULT sqrt(16) CHECK (sqrt(c) = 100), ADD d int DEFAULT sqrt(16.0)"])
+    f.expect((got := answer(depot, "INSERT INTO tracks DEFAULT VALUES RETURNING *")) == [("4", "2", "100", "4")], f"same-function: {got}")
 
 
 @case("wrong", "PROM-120")

@@ -25,7 +25,7 @@ mod with;
 mod write;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use siding_syntax::ast::{self, Position};
@@ -93,7 +93,11 @@ pub struct Uses {
     pub held_everything: Option<bool>,
     /// The functions in FROM and the operands of `.*` that give the rows of a table: the [place](crate::record_offset) of each, and the table.
     pub row_functions: Vec<(u32, Oid)>,
+    pub calls: Calls,
 }
+
+/// The functions that a statement's own text calls, by the places of their names in it.
+pub type Calls = BTreeMap<u32, Arc<siding_values::Function>>;
 
 /// A bound query whose select list is not yet in slots: its user decides what types it needs, and where.
 struct Output {

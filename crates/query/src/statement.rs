@@ -223,6 +223,10 @@ impl Prepared {
         &self.bound.uses.row_functions
     }
 
+    pub fn calls(&self) -> &crate::Calls {
+        &self.bound.uses.calls
+    }
+
     /// Whether its latest run may read or write a table, itself or through views. A part that the planner dropped
     /// does not count.
     pub fn uses_table(&self, table: Oid) -> bool {

@@ -3,7 +3,7 @@
 //! Unlike a body in quotes, such a one is bound when it is created. It is kept as a view is: as pinned SQL, beside the
 //! objects that its names meant.
 
-use siding_query::{Parameters, Prepared};
+use siding_query::{Calls, Parameters, Prepared};
 use siding_syntax::ast::{self, DataStatement, FunctionBody};
 use siding_tables::Oid;
 use siding_tables::catalog::{BoundBody, Routine, ViewQuery};
@@ -64,9 +64,9 @@ impl Runner {
             );
         }
         let parameters = self.body_parameters(name, routine);
-        let depends_on = self.dependencies_of(statements, &parameters)?;
+        let (depends_on, calls) = self.dependencies_of(statements, &parameters)?;
         let pinned = |statement| {
-            self.pinned_using(statement, Some(&depends_on), |statement| {
+            self.pinned_using(statement, &calls, |statement| {
                 Prepared::new(self, statement, &parameters)
             })
         };
@@ -85,18 +85,19 @@ impl Runner {
         &self,
         statements: &[DataStatement],
         parameters: &Parameters,
-    ) -> Result<Vec<Oid>> {
-        let mut all = Vec::new();
+    ) -> Result<(Vec<Oid>, Calls)> {
+        let (mut all, mut calls) = (Vec::new(), Calls::new());
         for statement in statements {
             let mut plan = Prepared::new(self, statement, parameters)?;
             while !plan.lock(self)? {
                 plan = Prepared::new(self, statement, parameters)?;
             }
             all.extend(plan.dependencies());
+            calls.extend(plan.calls().clone());
         }
         all.sort_unstable();
         all.dedup();
-        Ok(all)
+        Ok((all, calls))
     }
 
     /// Gives something a new name, unless stored SQL would then mean something else. Bound bodies are not rewritten, and neither
@@ -151,7 +152,7 @@ impl Runner {
                 },
             ),
         };
-        self.dependencies_of(&statements(sql).ok()?, &parameters)
-            .ok()
+        let found = self.dependencies_of(&statements(sql).ok()?, &parameters);
+        found.ok().map(|(dependencies, _)| dependencies)
     }
 }

@@ -3,6 +3,9 @@
 //! They are kept as SQL, and read again by other sessions on other nodes. So before one is stored it is *pinned*:
 //! users' types and functions get their schemas, and a sequence that is named in a string is named by its OID.
 
+use std::collections::BTreeSet;
+
+use siding_query::Calls;
 use siding_syntax::ast::{self, Literal, Name, TypeName};
 use siding_syntax::visit::{Visitor, walk_expression, walk_query, walk_source, walk_statement};
 use siding_tables::catalog::{Column, Expression, TEMPORARY_SCHEMA};
@@ -17,8 +20,10 @@ use crate::runner::Runner;
 /// Pins the names that it visits. One that means nothing is left for the binder to report.
 struct Pin<'a> {
     runner: &'a Runner,
-    /// The objects that the tree uses, if that is known. A call means none of their namesakes.
-    used: Option<&'a [Oid]>,
+    /// What the tree's calls mean, as far as that is known.
+    calls: &'a Calls,
+    /// The names of the users' functions among those.
+    users_functions: BTreeSet<&'a str>,
     /// The names that WITH clauses have defined so far, in or out of sight.
     common_tables: Vec<String>,
 }
@@ -48,6 +53,21 @@ impl Pin<'_> {
             && let Ok(Some(Found::Stored(relation))) = self.runner.find_relation(name)
         {
             name.schema = self.runner.schema_name(catalog.schema_of(&relation));
+        }
+    }
+
+    /// A built-in function needs its schema only if the tree calls a user's of that name too. It sees no others.
+    fn function(&self, name: &mut Name) {
+        if let Some(meant) = name.position.0.and_then(|it| self.calls.get(&it)) {
+            if self.users_functions.contains(&*meant.name) {
+                name.schema = Some(meant.schema.clone());
+            }
+        } else if let [first, rest @ ..] =
+            &self.runner.functions_named(name).unwrap_or_default()[..]
+            && first.schema != "pg_catalog"
+            && rest.iter().all(|other| other.schema == first.schema)
+        {
+            name.schema = Some(first.schema.clone());
         }
     }
 
@@ -98,18 +118,7 @@ impl Visitor for Pin<'_> {
             {
                 self.relation(sequence);
             }
-            let mut candidates = self.runner.functions_named(&call.name).unwrap_or_default();
-            if let Some(used) = self.used {
-                let catalog = self.runner.catalog();
-                candidates
-                    .retain(|it| used.contains(&it.oid) || catalog.function(it.oid).is_none());
-            }
-            if let [first, rest @ ..] = &candidates[..]
-                && first.schema != "pg_catalog"
-                && rest.iter().all(|other| other.schema == first.schema)
-            {
-                call.name.schema = Some(first.schema.clone());
-            }
+            self.function(&mut call.name);
         } else if matches!(expr, ast::Expr::Cast { .. }) {
             self.relation(expr);
         }
@@ -248,21 +257,26 @@ pub fn collation(name: Option<&Name>, ty: &Type) -> Result<Option<String>> {
 impl Runner {
     /// A tree that `bind` accepts, as it is to be kept.
     pub(super) fn pinned<T: Tree, Bound>(&self, tree: &T, bind: impl Fn(&T) -> Result<Bound>) -> T {
-        self.pinned_using(tree, None, bind)
+        self.pinned_using(tree, &Calls::new(), bind)
     }
 
-    /// The same if it is known which objects the tree has `used`.
+    /// The same if it is known what the tree's `calls` mean.
     pub(super) fn pinned_using<T: Tree, Bound>(
         &self,
         tree: &T,
-        used: Option<&[Oid]>,
+        calls: &Calls,
         bind: impl Fn(&T) -> Result<Bound>,
     ) -> T {
         let mut tree = tree.clone();
         self.pin_literals(&mut tree, bind);
+        let catalog = self.catalog();
+        let own = calls
+            .values()
+            .filter(|it| catalog.function(it.oid).is_some());
         let mut pin = Pin {
             runner: self,
-            used,
+            calls,
+            users_functions: own.map(|it| &*it.name).collect(),
             common_tables: Vec::new(),
         };
         tree.accept(&mut pin);

@@ -469,7 +469,7 @@ impl Runner {
         table: Oid,
     ) -> Result<String> {
         let row_type = siding_query::row_type(&self.catalog(), table).unwrap_or(Type::RECORD);
-        let used = self.rows_in_condition(condition, &row_type)?;
+        let (used, calls) = self.rows_in_condition(condition, &row_type)?;
         for (name, absent) in [("new", create.on_delete), ("old", create.on_insert)] {
             if used.contains(&name) && (absent || !create.for_each_row) {
                 bail!(
@@ -496,11 +496,27 @@ impl Runner {
                 );
             }
         }
+        let mut condition = condition.clone();
+        QualifyCalls(&calls).expression(&mut condition);
         Ok(self
-            .pinned(condition, |condition| {
+            .pinned(&condition, |condition| {
                 self.rows_in_condition(condition, &row_type)
             })
             .to_string())
+    }
+}
+
+/// Gives each call the schema of its function. A WHEN is run as a query, and would see the namesakes in each session's path.
+struct QualifyCalls<'a>(&'a siding_query::Calls);
+
+impl Visitor for QualifyCalls<'_> {
+    fn expression(&mut self, expr: &mut ast::Expr) {
+        if let ast::Expr::Call(call) = expr
+            && let Some(meant) = call.name.position.0.and_then(|it| self.0.get(&it))
+        {
+            call.name.schema = Some(meant.schema.clone());
+        }
+        walk_expression(self, expr);
     }
 }
 

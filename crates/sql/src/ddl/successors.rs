@@ -7,9 +7,11 @@
 
 use std::sync::Arc;
 
+use siding_query::{Calls, Parameters, Prepared};
 use siding_syntax::ast::{self, ParameterMode};
 use siding_syntax::visit::{Visitor, walk_expression};
-use siding_tables::catalog::Routine;
+use siding_tables::Oid;
+use siding_tables::catalog::{Catalog, Routine};
 use siding_values::{Context, Expr, ExprKind, Field, Function, Result, error};
 
 use super::expression::type_name;
@@ -97,6 +99,34 @@ impl Visitor for Redirect<'_> {
     }
 }
 
+/// Gives each call that could be taken for a dropped function's, or its successor's, exactly the arguments of its own.
+struct SpellOut<'a> {
+    catalog: &'a Catalog,
+    calls: &'a Calls,
+}
+
+impl Visitor for SpellOut<'_> {
+    fn expression(&mut self, expr: &mut ast::Expr) {
+        walk_expression(self, expr);
+        if let ast::Expr::Call(call) = expr
+            && let Some(meant) = call.name.position.0.and_then(|it| self.calls.get(&it))
+            && let Some(stored) = self.catalog.function(meant.oid)
+            && shares_name_with_dropped(self.catalog, meant.oid)
+        {
+            write_defaults_out(call, &stored.routine);
+            cast_arguments(call, meant);
+        }
+    }
+}
+
+/// Whether a user's function is one of several of its name, of which one has been dropped.
+fn shares_name_with_dropped(catalog: &Catalog, function: Oid) -> bool {
+    catalog.function(function).is_some_and(|own| {
+        let all = catalog.functions_named(own.schema, &own.name);
+        all.len() > 1 && all.iter().any(|it| catalog.is_dropped_function(it.oid))
+    })
+}
+
 fn function_of(bound: Expr) -> Option<Arc<Function>> {
     match bound.kind {
         ExprKind::Call { function, .. } => Some(function),
@@ -151,6 +181,22 @@ fn write_defaults_out(call: &mut ast::Call, routine: &Routine) {
 }
 
 impl Runner {
+    /// For a dump, which has the dropped functions too: writes a stored statement so that it calls those that it has `used`.
+    pub(crate) fn spell_calls_out(&self, statement: &mut ast::DataStatement, used: &[Oid]) {
+        let catalog = &self.catalog();
+        if !used.iter().any(|it| shares_name_with_dropped(catalog, *it)) {
+            return;
+        }
+        let parameters = Parameters {
+            used: Some(used.to_vec()),
+            ..Parameters::default()
+        };
+        if let Ok(plan) = Prepared::new(self, statement, &parameters) {
+            let calls = plan.calls();
+            SpellOut { catalog, calls }.statement(statement);
+        }
+    }
+
     /// A new expression over a relation's columns, written so that it calls what a query would, each time that it is read.
     pub(super) fn past_dropped_functions(
         &self,

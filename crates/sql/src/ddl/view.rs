@@ -109,7 +109,7 @@ impl Runner {
         columns
             .iter()
             .try_for_each(|(name, ty)| check_storable(name, ty))?;
-        let pinned = self.pinned_using(&statement, Some(&plan.dependencies()), |statement| {
+        let pinned = self.pinned_using(&statement, plan.calls(), |statement| {
             Prepared::new(self, statement, &Parameters::default())
         });
         let query = ViewQuery {

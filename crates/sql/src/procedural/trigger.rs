@@ -336,12 +336,12 @@ impl Runner {
         Ok(value.is_true())
     }
 
-    /// Checks a WHEN condition, and says which of `new` and `old` it uses.
+    /// Checks a WHEN condition, and says which of `new` and `old` it uses, and what it calls.
     pub fn rows_in_condition(
         &self,
         condition: &ast::Expr,
         row_type: &Type,
-    ) -> Result<Vec<&'static str>> {
+    ) -> Result<(Vec<&'static str>, siding_query::Calls)> {
         let bind = |variables: Vec<Variable>| {
             let parameters = siding_query::Parameters {
                 types: vec![row_type.clone(); 2],
@@ -350,7 +350,7 @@ impl Runner {
             };
             siding_query::Prepared::expression(self, condition, &parameters, Some(&Type::BOOL))
         };
-        bind(row_variables())?;
+        let calls = bind(row_variables())?.calls().clone();
         let is_needed = |name: &&str| {
             bind(
                 row_variables()
@@ -360,7 +360,8 @@ impl Runner {
             )
             .is_err()
         };
-        Ok(VARIABLES[..2].iter().copied().filter(is_needed).collect())
+        let rows = VARIABLES[..2].iter().copied().filter(is_needed);
+        Ok((rows.collect(), calls))
     }
 }
 
