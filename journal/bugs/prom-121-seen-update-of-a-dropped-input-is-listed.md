@@ -21,3 +21,6 @@ by its own copy, but not by the other's. In the other, a later rewrite has read 
 **Second reading.** The entry is right. The winning rewrite lacks the update, which would otherwise go with its column, and conflicts.md says that a drop lists what a copy lacks. The new check was stricter than the old
 in demanding that, and looser in the two cases above, where it took any entry of the row. It now takes only one that has the dropped value, unless the row has another reason.
 Whether there is an entry still depends on which copies the dropping depot has heard of, which the check does not follow. `drop_goes_by_the_later_of_two_rewrites` fixes the outcome for each writer and dropper once both have synced.
+
+**Second reading of that change** (2cdc0227). It is at least as strict as bd71f943. It accepts a listed row only if that did, and the row's entry has the dropped value too. What it demands is unchanged.
+The value comes from the same query as for a demanded entry, and each write that can be such a reason has its copy in PostgreSQL. The seeds of CI, 1 to 12, pass.

@@ -16,4 +16,12 @@ such a column loses goes to a cell of its own, and is listed as `schema` until i
 The commit fails with 40001 if the late value is a large one, or if that column of the row is listed in this way already.
 
 **What is left.** An UPDATE with constants or parameters, or in a later transaction, is an ordinary write, and the later of two writes of a column wins.
-The node cannot tell a migration from an operator who restores values from a backup on purpose, and PostgreSQL overwrites in both. `update_from_an_earlier_transactions_copy_undoes_a_late_update` is expected to fail.
+`update_from_an_earlier_transactions_copy_undoes_a_late_update` is expected to fail. No fix can be right in both of these histories:
+
+1. A migration runs `CREATE TABLE scratch AS TABLE readings` and commits. A tablet's correction arrives. The migration sets `mm = s.mm * 10` from `scratch`. Its author would want the correction kept or listed.
+2. An operator makes the same copy as a backup. A tablet's faulty gauge writes a value. The operator sees it, and puts the old readings back with the same statement. That value must be overwritten,
+   and [conflicts.md](../../docs/conflicts.md) promises that "in one column, the later write wins and nothing is listed".
+
+The node gets the same statements and the same rows in the same order. Whether anybody looked at the value, perhaps on another node, is not among them. Listing it would serve the first and break the promise to the second.
+Nor is the write late for the UPDATE: it was committed before that transaction began, and is in its snapshot. PostgreSQL overwrites it too, at every isolation level.
+So this breaks no rule of merging, and stays a known issue because it can still surprise a migration's author. A `DROP` after a copy is different, since it writes no value that could win.
