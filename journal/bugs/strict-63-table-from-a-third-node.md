@@ -10,4 +10,6 @@
 
 **Cost.** Such DDL is also refused if the link is lost within a round trip of a change of the schema by the peer itself.
 
-**What is left.** Merges are remembered for one run. A strict node reaches its peers at each start, so this matters only if it loses them again before they have caught up.
+**After a restart.** Merges are remembered for one run. So the DDL still succeeded if the node was restarted, reached its peer, and lost it again before that had the table.
+Now a peer counts only once it has caught up in this run (`peers_lacking` in `net/src/strict/gate.rs`). The case is `strict_ddl_finds_a_table_that_a_third_node_made_before_a_restart`.
+Until then such DDL waits for the peer, or gets `58000`, also for a table that the peer has.

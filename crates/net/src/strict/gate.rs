@@ -107,7 +107,7 @@ impl StrictGate {
         for dial in peers.dials.iter().filter(|dial| !dial.is_itself()) {
             let connection = peers.connection_for(dial).cloned();
             let met = dial.node.and_then(|node| peers.met.get(&node));
-            let last_applied = met.and_then(Peer::last_applied).unwrap_or(0);
+            let last_applied = met.and_then(Peer::last_applied);
             required.push((dial.address.clone(), dial.node, connection, last_applied));
         }
         drop(peers);
@@ -142,10 +142,12 @@ impl StrictGate {
                     && it.status().peer_applied >= Some(snapshot.sequence())
             });
             // An application that makes sure of its tables at each start must be able to start offline. The peer
-            // has them if it has this node's commits, and the schema that others have brought here.
+            // has them if it has this node's commits, and the schema that others have brought here. Merges are
+            // remembered for one run, so the peer must have caught up at least once in this one.
             let is_old_schema = unchanged.attempt == Attempt::Schema
                 && node.store.unsynced(&|it| it == member.node).is_none()
-                && !snapshot.merged_since(last_applied).any(TableId::is_schema);
+                && last_applied
+                    .is_some_and(|last| !snapshot.merged_since(last).any(TableId::is_schema));
             if fits && (has_applied || is_old_schema) {
                 showing.insert(member.node);
             } else {
