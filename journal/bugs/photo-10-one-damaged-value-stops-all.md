@@ -1,4 +1,4 @@
-# PHOTO-10: one damaged ordinary value stopped all of a node's work
+# PHOTO-10: one damaged ordinary value stopped all of a node's work (partly open)
 
 **How it showed.** One wrong bit in an undelivered value kept a tablet's whole week from the depot. A damaged old value of a moved row kept every new
 tablet of the old scope from joining.
@@ -16,3 +16,6 @@ from another scope, is not excused.
 **Cost, and what is left.** The peers' protocol has a new message. A lying tablet can now put an unreadable ordinary value into a row of its own
 scopes, as it could an attachment. If that is an index's key, queries that scan a range of the index fail until the listed row is repaired.
 The fix caused PHOTO-29.
+
+Those queries fail on a depot too, even if they ask only for another scope's rows, and an honest loss does the same. `lost_value_in_an_index_fails_a_query_of_another_region` is expected to fail.
+The same query works once the index is dropped. No fix was tried.

@@ -1,4 +1,4 @@
-# PHOTO-29: `reached_depot()` was true while the depot lacked an ordinary value that a mate had lost
+# PHOTO-29: `reached_depot()` was true while the depot lacked an ordinary value that a mate had lost (partly open)
 
 **How it showed.** Found by reading the fix of PHOTO-10. A mate carries a tablet's row, finds its own copy of the value damaged, and delivers the row
 without it. The author, which has the only sound copy, then sees its row on the depot.
@@ -20,3 +20,6 @@ Three remainders were fixed later:
 
 **Cost, and what is left.** Two new local records, a new message (`Denial`), and a new field in `Ask`. The author's later commits wait for the value, as they do for any ordinary one.
 Until a depot has the bytes, a tablet that got the value while its table had no scope can still pass it to a mate, as it can any of those values before it hears of the rule.
+
+That also holds once all of them know the rule, and for a mate that joined after it: `mates_pass_a_spared_value_to_another_region` is expected to fail. The mate gets the file, and not the row.
+No fix was built. A tablet lacks the cell by which a depot tells that the value was spared, and a mate may be the only way by which the last copy can reach a depot.

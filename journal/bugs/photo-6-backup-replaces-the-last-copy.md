@@ -15,3 +15,5 @@ A keeper could still not tell an attachment whose file was deleted by hand from 
 
 **Cost, and what is left.** The backup format has a new record. Backups fail until a lost value is found or overwritten. A keeper has a local record for each attachment,
 and looks each up once after a start. A file that is deleted between its arrival and a crash before its record is written, some milliseconds later, counts as yet to come.
+
+That was found by reading, and has not been reproduced. The keeper then asks for the file again, as for any that has yet to come.

@@ -17,3 +17,6 @@ parent's list, and the scope that it left is told if it gets another parent. Oth
 move out once more. A region that a child has left learns the ids of its later parents.
 
 **What is left.** The child comes back as that region last knew it. What was done to it elsewhere, a delete included, shows once a node of both regions has passed it on, as for any row.
+
+That is no bug: the tablet shows an older state of a row until it hears of a newer one. A delete that the parent's mover knew of arrives with the move, as
+`a_child_that_has_changed_its_parent_or_died_elsewhere_does_not_come_back` checks.

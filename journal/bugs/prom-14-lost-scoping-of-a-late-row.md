@@ -13,4 +13,4 @@ A depot that still has the row [keeps it](sync-61-release-of-a-lost-scoping-eras
 [SYNC-18](sync-18-lost-old-half-of-a-move.md) is the like for a client's move. Its fix does not carry over, since here it is the *new* half that is lost, and that has the only values. The row may be part of a transaction whose
 other rows are on the tablets, so to go on unasked would show half of it. Values that their authors had kept aside would not end the wait either: one commit of upkeep moves many authors' rows, and nobody could tell when all are back.
 
-**Test.** The case `lost_scoping_of_a_late_row_holds_tablet`.
+**Test.** The case `lost_scoping_of_a_late_row_holds_tablet`. If the tablet is then released, the row is gone, and one `incomplete` entry names the tablet.

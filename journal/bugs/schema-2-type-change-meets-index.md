@@ -15,4 +15,6 @@ which is what it does. `check_that_met_a_type_change_does_not_restore` and the c
 **What is left.** That part of the CHECK holds nothing until it is added for the new type. It cannot: it speaks of the old values, and a `USING` has no inverse.
 With `USING seen / 10 * interval '1 s'`, both 5 and -5 become 0, of which `seen > 0` passes one and fails the other, so no condition on the new value is right.
 Refusing or listing every row would stop the table for right values too. `check_that_met_a_type_change_holds_nothing` is expected to fail.
-A generated column that no longer fits reads as NULL and is listed, and a dump restores it as NULL. If it is NOT NULL, its table's rows are refused, with an error, until it is made again.
+A generated column that no longer fits reads as NULL and is listed, and a dump restores it as NULL. If it is NOT NULL, the restore refuses its table's rows.
+NOT NULL or not, every `INSERT` into the table fails with `22P02`, which names the cause, until the column is dropped. `generated_column_that_met_a_type_change_refuses_rows` is expected to fail.
+No fix was tried: a statement fails for any generated column that cannot be computed.

@@ -13,3 +13,5 @@ conflicts, packing, damage and surveys start again after a panic.
 
 **Cost, and what is left.** Nothing measurable. A thread that panics at the same row each time is started again every second, and only the log shows
 it.
+
+No row is known that makes one panic.

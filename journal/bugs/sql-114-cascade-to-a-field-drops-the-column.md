@@ -1,4 +1,4 @@
-# SQL-114: a cascade to one field of a composite type dropped whole columns
+# SQL-114: a cascade to one field of a composite type dropped whole columns (partly open)
 
 **How it showed.** `DROP TYPE side CASCADE`, where a field of the type `place` was a `side`, dropped every column of type `place` with all of its values. PostgreSQL drops that one field.
 
@@ -8,4 +8,7 @@
 
 **Test.** The case `cascade_to_one_field_drops_the_whole_column`.
 
-**Cost.** None. A composite type that no such column has is still dropped whole.
+**Cost.** None.
+
+**What is left.** A composite type that no such column has is still dropped whole, with what depends on it, and the cascade's notice names it. `cascade_to_one_field_drops_the_whole_type` is expected to fail.
+No fix was tried: it takes a way to alter a type's fields, which other nodes may be writing values of.

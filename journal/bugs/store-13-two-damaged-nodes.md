@@ -22,7 +22,7 @@ The tests are `two_depots_with_bad_blocks_never_mend_each_other`, `two_depots_me
 `tablet_sees_no_holes_while_its_depots_mend_each_other`.
 
 Both refuse logins meanwhile. If the other goes away, that lasts for up to 45 s where it was 15 s, and a peer that only claims to be mending can make it a minute, and a second for each MB of the database.
-The greeting has two new refusals. Nothing counts as delivered to any node that is mending, also one that has no way back. Two damaged tablets with no depot still wait for one, or for an operator.
+The greeting has two new refusals. Nothing counts as delivered to any node that is mending, also one that has no way back. Two damaged tablets with no depot still wait for one, or for an operator to run `siding salvage`. That is by design, as for any damaged node with no sound peer.
 
 If the one that offers has lost heads, as with a file or a record of its log, its trial listed a loss of unknown rows, although the other may have had every row
 ([STORE-170](store-170-a-loss-that-was-mended-stays-listed.md)).

@@ -12,3 +12,5 @@ shows to no tablet, shut all peers out for 45 s, restarted and began again. Neit
 **Test.** `damaged_tablet_keeps_its_depot_from_salvaging`.
 
 **Cost.** Such a depot reads its damaged files through once more before a trial. A mending node has no roster, so it takes the caller's credential unchecked. A forged one can still start a trial while no sound depot is connected.
+
+That is among the powers that [security.md](../../docs/security.md) grants a stolen tablet. It has not been tried with a forged credential.

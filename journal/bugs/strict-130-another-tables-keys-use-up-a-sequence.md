@@ -1,4 +1,4 @@
-# STRICT-130: the keys of an unrelated column used up a small sequence
+# STRICT-130: the keys of an unrelated column used up a small sequence (partly open)
 
 **How it showed.** A function ran `UPDATE assets SET ticket = nextval('tickets') WHERE id = $1`, where the sequence had `MAXVALUE 9999` and the assets were numbered from 1 to 9999. On a tablet its first call failed
 with `2200H`, and so did every later one. It had worked before the fix of [SCHEMA-93](schema-93-trigger-or-nested-function-repeats-keys.md).
@@ -11,3 +11,5 @@ begin a unique index (`fills` in `sequences/counting_code.rs`).
 **Tests.** `keys_of_another_table_use_up_a_small_sequence`, and the controls `function_that_inserts_from_a_small_sequence_passes_over_keys` and `function_that_inserts_a_counted_variable_passes_over_keys`.
 
 **Cost.** A small sequence whose values reach a key in a more roundabout way, such as by an argument, needs `OWNED BY`, as it did before that fix.
+
+Without that its keys can repeat, and the insert fails with `23505`. `small_sequence_that_reaches_its_key_by_an_argument_repeats_keys` is expected to fail. To follow every argument was not tried.

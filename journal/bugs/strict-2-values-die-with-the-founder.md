@@ -17,6 +17,6 @@ A request says how many values its node has, and a depot fills an idle node up o
 than 250,000 once the banks are running low, and when only a small depot can be reached.
 
 **What is left.** An heir may lend values that its predecessor lent and never synced. It starts in the bank that a first owner does not use, so that takes a
-predecessor that was itself restored or an heir, and bad luck. Such keys are listed as `unique`. A depot that is gone under a name that nobody has taken keeps its
+predecessor that was itself restored or an heir, and bad luck. Such keys are listed as `unique`. [conflicts.md](../../docs/conflicts.md) states that limit: the heir has no trace of those loans. A depot that is gone under a name that nobody has taken keeps its
 territory until it is revoked.
 In the test of a fleet's life, with 6,000 enrolments, the last tablets go offline with about 17,000 values, which is less than a busy week. A node that is using them gets more.

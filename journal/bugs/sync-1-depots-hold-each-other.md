@@ -16,7 +16,7 @@ now leaves out the scopes that the peer lacks (`session/narrowing.rs`), and lend
 and the simulation's scattered fleets.
 
 **What is left.** A batch that is being passed on starts again
-if its link breaks. The node that holds a batch must be in contact, directly or not, when it is released. A stolen tablet can add, within its own scopes, to what a release of another name gives up.
+if its link breaks. The node that holds a batch must be in contact, directly or not, when it is released. A stolen tablet can add, within its own scopes, to what a release of another name gives up, as [security.md](../../docs/security.md) says.
 
 **Cost.** The protocol has a new message, `Awaits`, and manifests a new flag. A small batch's frame is kept in memory until it is applied. Halves meet about 4 s later for each hop between them.
 A narrowed batch is encoded anew.

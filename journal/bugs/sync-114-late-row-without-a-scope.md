@@ -8,3 +8,5 @@ such a row, and `siding.conflicts` said nothing.
 **Fix.** The columns that decide a row's scope count too (`refuses_null` in `tables/src/scopes.rs`). The row stays where it is, since nothing says where it belongs, and moves when it is given a value.
 
 **Test.** The case `late_row_without_a_scope_is_not_listed`. It cost nothing.
+
+That it is on every tablet until then is by design, since its table had no scope when it was written. [conflicts.md](../../docs/conflicts.md) says so.

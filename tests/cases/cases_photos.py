@@ -646,6 +646,25 @@ def lost_ordinary_value_is_listed_everywhere_and_can_be_written_again(f):
     forget_damage(f)
 
 
+@expected_failure
+@case("stuck", "PHOTO-10")
+def lost_value_in_an_index_fails_a_query_of_another_region(f):
+    """A value of region 1 is lost, and is an index's key. The depot must still answer for region 2, as it does with no index."""
+    depot, tablet = f.pair(TABLE, SCOPE, "CREATE INDEX by_jpeg ON photos (jpeg)")
+    take(depot, [2], region=2)
+    go_offline(tablet)
+    take(tablet, [1])
+    for path in files(tablet):
+        path.unlink()
+    tablet.heal()
+    f.require(until(lambda: listed(depot), 60, 0.5), f"set-up: the loss is not listed; {errors(tablet)}")
+    query = "SELECT id FROM photos WHERE region = 2 AND jpeg > ''"
+    f.expect((found := answer(depot, query)) == [("2",)], f"other-rows: {found}")
+    depot.rows("DROP INDEX by_jpeg")
+    f.expect((found := answer(depot, query)) == [("2",)], f"remedy: with no index, {found}")
+    forget_damage(f)
+
+
 @case("stuck", "PHOTO-10")
 def losing_all_files_holds_up_no_row(f):
     """A tablet has lost the files of 1,500 undelivered values. All of its rows arrive, and each of those is listed."""
@@ -1491,6 +1510,21 @@ def tablet_that_joins_while_a_scoped_value_is_missing_gets_it(f):
     f.sync(stranger, crew)
     f.expect(not files(stranger), "stays-in-scope: a tablet of region 3 has the value of region 2")
     f.expect((found := read(crew, 1)) == digest(1, MB), f"kept: a tablet of region 2 gives {found}")
+
+
+@expected_failure
+@case("hole", "PHOTO-29")
+def mates_pass_a_spared_value_to_another_region(f):
+    """The depot still lacks the value, and its author reaches only a mate. It must not get from there to a new tablet of region 1."""
+    depot, mate, author = mate_delivers_without_the_value(f, schema=[TABLE], region=2)
+    depot.rows(SCOPE)
+    f.sync(mate)
+    stranger = f.add("stranger", [depot, mate], (1,), PROMPT)
+    f.sync(stranger)
+    depot.stop()
+    author.start()
+    f.require(until(lambda: author.rows("TABLE siding.scope_rules"), 60), f"set-up: {errors(author)}")
+    f.expect(not until(lambda: files(stranger), 60), "stays-in-scope: a tablet that joined after the rule has the value of region 2")
 
 
 @case("loss", "STRICT-22")

@@ -139,6 +139,26 @@ def tablet_stays_shut_out_on_the_word_of_an_emptied_depot(f):
     f.expect(until(lambda: not shut_out(), 20), f"member: the tablet is in sync, and says that {shut_out()}")
 
 
+@expected_failure
+@case("wrong", "PROM-81")
+def tablet_stays_shut_out_on_the_word_of_a_depot_that_is_gone(f):
+    """D53: the same, where that depot never comes back. The tablet syncs with the other one, which is all that is left of the fleet."""
+    first = f.add("first")
+    second = f.add("second", [first])
+    tablet = f.add("tablet", [first, second], (1,))
+    f.settle()
+    shut_out = lambda: tablet.one("SELECT shut_out FROM siding.nodes WHERE is_local")  # noqa: E731
+    first.stop()
+    second.rows("SELECT siding.revoke('tablet')")
+    f.require(until(lambda: "is shut out" in open(f"{tablet.dir}.log").read(), 60), "set-up: the tablet was not refused")
+    second.kill(), first.start()
+    first.rows("CREATE TABLE news (n int)")
+    f.require(until(lambda: not tablet.state("TABLE news"), 60), "set-up: the tablet does not sync")
+    f.expect(until(lambda: not shut_out(), 10), f"member: the tablet is in sync, and says that {shut_out()}")
+    first.rows("SELECT siding.revoke('second')")
+    f.expect(until(lambda: not shut_out(), 60), "remedy: it says so even after that depot has been revoked")
+
+
 def read_twice_across(f, migration):
     """A REPEATABLE READ transaction reads a table before and after a depot's transaction arrives. It may get 40001, and no other rows."""
     depot, tablet = f.pair(*LIMITS)

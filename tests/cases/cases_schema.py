@@ -1228,6 +1228,15 @@ def check_that_met_a_type_change_holds_nothing(f):
     f.expect(north.state("INSERT INTO visits VALUES (1, to_timestamp(-1))") or listed(north), "enforced: the row is taken, and nothing is listed")
 
 
+@expected_failure
+@case("stuck", "SCHEMA-2")
+def generated_column_that_met_a_type_change_refuses_rows(f):
+    """The other depot adds a generated column instead. The table must go on taking rows."""
+    north, _ = apart(f, VISITS, [EPOCH_TO_TIME], ["ALTER TABLE visits ADD day int GENERATED ALWAYS AS (seen / 86400) STORED"])
+    f.sync()
+    f.expect(not (state := north.state("INSERT INTO visits VALUES (1, now())")), f"writable: an insert gets {state}")
+
+
 @case("stuck", "SCHEMA-80")
 def dropped_type_blocks_inserts(f):
     """One depot drops unused types, and makes one anew, while another adds columns of them with defaults. The table still takes rows, and the types can be dropped."""
@@ -1551,6 +1560,15 @@ def function_that_inserts_from_a_small_sequence_passes_over_keys(f):
 def function_that_inserts_a_counted_variable_passes_over_keys(f):
     """The same by way of a variable."""
     expect_new_small_keys_from(f, "n := nextval('numbers'); INSERT INTO jobs (id) SELECT n")
+
+
+@expected_failure
+@case("wrong", "STRICT-130")
+def small_sequence_that_reaches_its_key_by_an_argument_repeats_keys(f):
+    """The same by way of another function's argument."""
+    expect_new_keys_after(f, "CREATE FUNCTION insert_job(n bigint) RETURNS void LANGUAGE plpgsql AS $$BEGIN INSERT INTO jobs VALUES (n); END$$",
+                          "CREATE FUNCTION add_job() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM insert_job(nextval('numbers')); END$$",
+                          "ALTER TABLE jobs ALTER id DROP DEFAULT", insert="SELECT add_job() FROM generate_series(1, 20)", is_small=True)
 
 
 @case("held", "SCHEMA-93")

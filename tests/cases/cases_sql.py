@@ -889,6 +889,15 @@ def cascade_to_one_field_drops_the_whole_column(f):
                "BEGIN", ("DROP TYPE place, side CASCADE", "DROP TYPE"), ("TABLE defects", "1"), "ROLLBACK", ("DROP SCHEMA rail CASCADE", "DROP SCHEMA"))
 
 
+@expected_failure
+@case("wrong", "SQL-114")
+def cascade_to_one_field_drops_the_whole_type(f):
+    """PostgreSQL keeps a composite type that no column has, too, with its other fields."""
+    with connect(f.add("node").port) as conn:
+        script(f, conn, "CREATE TYPE side AS ENUM ('up')", "CREATE TYPE place AS (mileage int, side side)",
+               ("DROP TYPE side CASCADE", "DROP TYPE"), ("SELECT (ROW(12)::place).mileage", "12"))
+
+
 @case("wrong", "SQL-115")
 def relation_in_a_string_is_not_kept_track_of(f):
     """A view or a bound body depends on the sequence that it counts in, and a `regclass` default follows its table."""

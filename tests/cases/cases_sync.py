@@ -1078,6 +1078,38 @@ def child_that_was_given_a_late_parent_before_the_rule_stays_with_the_old_one(f)
     change_parent_before_the_rule(f, "", "INSERT INTO defects VALUES (3, 1, 'open'); UPDATE notes SET defect = 3", "3")
 
 
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_new_scoped_parent_before_the_rule_stays_with_the_old_one(f):
+    """The same where defects had their scopes already, and one statement of the tablet inserts the defect and gives it the note."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    tablet.rows("WITH new AS (INSERT INTO defects VALUES (3, 1, 'open')) UPDATE notes SET defect = 3")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
+    f.expect(not listed(depot), f"no-false-conflict: the depot lists {listed(depot)}")
+
+
+@expected_failure
+@case("wrong", "SYNC-63")
+def child_that_was_given_a_repeated_key_before_the_rule_stays_with_the_old_parent(f):
+    """The same where two defects of the tablet's region had the new key."""
+    depot, tablet = f.pair(*DEFECTS, TWO_DEFECTS, "CREATE TABLE notes (id int PRIMARY KEY, defect int REFERENCES defects)", "INSERT INTO notes VALUES (1, 2)")
+    leave(tablet, depot)
+    for node in (depot, tablet):
+        node.rows("INSERT INTO defects VALUES (3, 1, 'open')")
+    tablet.heal()
+    f.sync()
+    leave(tablet, depot)
+    tablet.rows("UPDATE notes SET defect = 3")
+    depot.rows("SELECT siding.set_scope_parent('notes', 'defect')")
+    tablet.heal()
+    f.sync()
+    comes_to(f, "follows", tablet, "TABLE notes", [("1", "3")], 20)
+
+
 @case("held")
 def control_child_of_a_late_key_does_not_follow_an_impostor(f):
     """SYNC-63: the defect that the tablet meant has been deleted, and a tablet of region 3 has given its key to another."""

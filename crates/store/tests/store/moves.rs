@@ -99,10 +99,16 @@ fn a_child_that_has_changed_its_parent_or_died_elsewhere_does_not_come_back() {
 
 /// The depot takes a row from the global scope to B. The tablet has not heard of that, nor of the row's last edit.
 fn withdrawn_behind_a_tablets_back() -> (Node, Node, RowKey) {
+    withdrawn_after_edits_of(&[RIGHT])
+}
+
+fn withdrawn_after_edits_of(columns: &[ColumnId]) -> (Node, Node, RowKey) {
     let (depot, tablet) = (Node::depot(), Node::new(ScopeSet::only([A]), 512));
     let key = depot.insert(Location::GLOBAL, 1)[0];
     tablet.pull(&depot);
-    depot.set(&[key], RIGHT, 2);
+    for column in columns {
+        depot.set(&[key], *column, 2);
+    }
     depot.commit(|draft, now| {
         let seen = now.document(key).unwrap();
         let moved = draft.update::<&[u8]>(key, &seen, Location::of(B), []);
@@ -170,6 +176,22 @@ fn a_withdrawn_row_that_another_node_keeps_in_the_global_scope_is_never_shown_em
     tablet.pull(&depot);
     assert_eq!(tablet.rows()[&key], (ScopeId::GLOBAL, 0, 2));
     [depot, tablet].iter().for_each(Node::assert_sound);
+}
+
+#[test]
+#[should_panic(expected = "the row is shown with no values")] // Open bug: PROM-18
+fn a_withdrawn_row_whose_inserted_values_were_all_overwritten_is_never_shown_empty() {
+    let (depot, tablet, key) = withdrawn_after_edits_of(&[LEFT, RIGHT]);
+    let parent = tablet.insert(Location::GLOBAL, 1)[0];
+    tablet.relocate(key, child_of(parent, ScopeId::GLOBAL));
+
+    tablet.pull(&depot);
+    let row = tablet.store.snapshot().document(key).unwrap();
+    let is_empty = row.columns().all(|cell| cell.erased);
+    assert!(
+        !(row.is_visible() && is_empty),
+        "the row is shown with no values"
+    );
 }
 
 #[test]

@@ -802,6 +802,32 @@ fn an_attachment_that_was_found_and_is_lost_again_is_listed_again() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the second loss is not listed")] // Open bug: PHOTO-20
+fn an_attachment_that_is_lost_again_is_listed_although_a_depot_is_away() {
+    let mut fleet = fleet(&["all", "all"]);
+    let id = fleet.photograph(0, 'a', &noise(0, MB), ATTACHMENT);
+    let lose_and_wait = |fleet: &mut Fleet| {
+        fleet.store(0).blobs().evict(&id).unwrap();
+        fleet.restart(0);
+        // Twice as long as the other depot is waited for.
+        for _ in 0..60 {
+            fleet.settle_slowly();
+        }
+    };
+    lose_and_wait(&mut fleet);
+    assert_eq!(fleet.lost(0), [id]);
+
+    let blobs = fleet.store(0).blobs();
+    let found = blobs.stage(&noise(0, MB)).unwrap();
+    blobs.put(&[(id.row, found)]).unwrap();
+    fleet.settle_slowly();
+    assert_eq!(fleet.lost(0), []);
+
+    lose_and_wait(&mut fleet);
+    assert_eq!(fleet.lost(0), [id], "the second loss is not listed");
+}
+
 /// Writes an entry of the list of lost attachments, as a lying depot could.
 fn forge_loss(store: &Store, row: RowId, id: BlobId, is_lost: bool) {
     let key = RowKey::new(TableId::LOST_BLOBS, row);
