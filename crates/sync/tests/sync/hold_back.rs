@@ -580,3 +580,30 @@ fn short_connections_add_up_while_a_scope_that_comes_back_waits() {
     }
     assert_eq!(fleet.rows(tablet), 1, "the tablet's own scope goes on");
 }
+
+/// The row is born in scope a after the tablet has hidden that, so the tablet only ever has its fragment in b.
+#[test]
+fn a_row_that_returns_to_a_hidden_scope_is_given_no_root_there() {
+    let (depot, tablet, mate, relay) = (0, 1, 2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "a", "b"]);
+    fleet.set_scopes(tablet, "b");
+    fleet.inform(tablet);
+    let hidden = [scope('a')].into();
+    fleet.store(tablet).hide_scopes(&hidden).unwrap();
+    let key = fleet.insert(depot, "a", 1)[0];
+    for to in ['b', 'a'] {
+        let (store, snapshot) = (fleet.store(depot), fleet.store(depot).snapshot());
+        let (mut draft, seen) = (store.draft(&snapshot), snapshot.document(key).unwrap());
+        draft
+            .update(key, &seen, Location::of(scope(to)), [(VALUE, b"moved")])
+            .unwrap();
+        store.commit(draft).unwrap();
+        fleet.sync(relay, depot);
+        fleet.sync(tablet, relay);
+        assert_eq!(fleet.rows(tablet), u64::from(to == 'b'));
+    }
+    fleet.sync(tablet, mate);
+    assert_eq!(fleet.rows(mate), 0, "the row is shown without its values");
+    fleet.sync(mate, depot);
+    assert!(fleet.agree(depot, mate, "a"));
+}
