@@ -273,7 +273,8 @@ impl Snapshot {
     }
 
     /// A transaction that reaches beyond the peer's scopes is left out. Its part there would
-    /// go ahead with nothing to say that there is more.
+    /// go ahead with nothing to say that there is more. So is one in a hidden scope, since
+    /// its rows do not show what has overwritten it there.
     fn pending(&self, peer: &PeerView<'_>, after: u64) -> Result<Vec<Pending>> {
         let mut pending = Vec::new();
         let mut cursor = self.scan_between(&key(after + 1, 0), &key(u64::MAX, u32::MAX));
@@ -283,7 +284,7 @@ impl Snapshot {
             let (mut is_lacking, mut is_shared) = (false, true);
             for ((scope, writer), _, to) in places.ranges() {
                 is_lacking |= peer.lacks(scope, Dot::new(writer, to));
-                is_shared &= peer.scopes.contains(scope);
+                is_shared &= peer.scopes.contains(scope) && !self.hidden_scopes().contains(&scope);
             }
             if is_lacking && is_shared && self.covers(&places)? {
                 pending.push(Pending {

@@ -607,3 +607,42 @@ fn a_row_that_returns_to_a_hidden_scope_is_given_no_root_there() {
     fleet.sync(mate, depot);
     assert!(fleet.agree(depot, mate, "a"));
 }
+
+/// The rows were born in scope a, which the tablet still shows. The mate lacks the rest of the depot's overwrite, in c.
+#[test]
+fn what_is_left_of_a_transaction_in_a_hidden_scope_does_not_overtake() {
+    let (depot, tablet, mate) = (0, 1, 2);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "ab", "bc"]);
+    let keys = fleet.insert(depot, "a", 2);
+    let other = fleet.insert(depot, "c", 1)[0];
+    let (store, snapshot) = (fleet.store(depot), fleet.store(depot).snapshot());
+    let mut draft = store.draft(&snapshot);
+    for &key in &keys {
+        let (seen, location) = (snapshot.document(key).unwrap(), Location::of(scope('b')));
+        draft
+            .update(key, &seen, location, [(VALUE, b"moved")])
+            .unwrap();
+    }
+    store.commit(draft).unwrap();
+    fleet.sync(tablet, depot);
+    fleet.sync(mate, depot);
+    fleet.update(tablet, &keys, b"tablet");
+    fleet.sync(tablet, depot);
+    fleet.update(depot, &[keys[0], other], b"depot");
+    fleet.sync(tablet, depot);
+    fleet.set_scopes(tablet, "a");
+    fleet.inform(tablet);
+    let hidden = [scope('b')].into();
+    fleet.store(tablet).hide_scopes(&hidden).unwrap();
+
+    let link = fleet.connect(tablet, mate);
+    for _ in 0..10 {
+        fleet.settle();
+        fleet.pass(Duration::from_secs(1));
+    }
+    assert!(fleet.status(link, 1).holding_back);
+    for key in keys {
+        let row = fleet.store(mate).snapshot().document(key).unwrap();
+        assert_eq!(row.value(VALUE), Some(&b"moved"[..]), "half is shown");
+    }
+}
