@@ -475,7 +475,7 @@ pub(crate) fn reach(lane: Lane, applied: Seq, transfers: &[&Transfer]) -> Seq {
 }
 
 /// The scopes that are on offer in `group` from peers which have `lane` up to `position`. Those peers have seen to its fellow
-/// copies there, perhaps with another node's.
+/// copies there, perhaps with another node's, unless they have hidden the lane's scope.
 fn offers_that_cover(group: &[&Transfer], lane: Lane, position: Seq) -> ScopeSet {
     let mut peers = BTreeSet::new();
     for transfer in group.iter().filter(|it| !it.manifest.is_relayed) {
@@ -486,7 +486,9 @@ fn offers_that_cover(group: &[&Transfer], lane: Lane, position: Seq) -> ScopeSet
     }
     let mut scopes = ScopeSet::only([]);
     for transfer in group.iter().filter(|it| peers.contains(&it.peer)) {
-        if let Some(offered) = transfer.manifest.shown_in() {
+        if let Some(offered) = transfer.manifest.shown_in()
+            && offered.contains(lane.0)
+        {
             scopes = scopes.union(&offered);
         }
     }

@@ -412,8 +412,10 @@ impl Payload {
                 let scopes = &mut addition.requirements.scopes_to_copy_from;
                 scopes.extend(sources.map(|need| need.scope));
             } else {
-                addition.fellow_copies.append(&mut fellow_copies);
-                addition.fellow_copies.extend(&head.redoable);
+                let copies = fellow_copies.iter().chain(&head.redoable);
+                addition
+                    .fellow_copies
+                    .extend(copies.map(|copy| (scope, *copy)));
             }
         }
         addition

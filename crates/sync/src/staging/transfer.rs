@@ -156,8 +156,8 @@ pub(crate) struct Addition {
     pub requirements: Requirements,
     /// The ordinary large values that the frame refers to, until they are asked for.
     pub blob_ids: Vec<BlobId>,
-    /// The copies in other scopes that its heads' forwarded cells go with, until they are required.
-    pub fellow_copies: Vec<Dependency>,
+    /// The copies in other scopes that its heads' forwarded cells go with, each after its head's scope, until they are required.
+    pub fellow_copies: Vec<(ScopeId, Dependency)>,
     /// Where the frame ends in the transfer's file, if it was written there.
     pub file_length: u64,
     /// About the room that it takes, as a frame and as items.
@@ -172,7 +172,7 @@ pub(crate) struct Addition {
 
 impl Addition {
     /// Requires the fellow copies in the scopes that the batch's maker lacks. It has seen to the
-    /// others itself, perhaps with another node's copies.
+    /// others itself, perhaps with another node's copies, unless it has hidden the scope of their head.
     pub(crate) fn require_fellow_copies(
         &mut self,
         authority: &dyn Authority,
@@ -182,10 +182,10 @@ impl Addition {
             return;
         }
         let seen_to = scopes_of_maker(&transfer.manifest, transfer.peer, authority);
-        for copy in self.fellow_copies.drain(..) {
+        for (scope, copy) in self.fellow_copies.drain(..) {
             if copy.scope == ScopeId::GLOBAL {
                 self.requirements.list_writers.insert(copy.writer);
-            } else if !seen_to.contains(copy.scope) {
+            } else if !seen_to.contains(copy.scope) || !seen_to.contains(scope) {
                 self.requirements.dependencies.insert(copy);
                 self.requirements.scopes_of_copies.insert(copy.scope);
             }

@@ -993,3 +993,48 @@ fn a_node_that_hides_the_new_scope_gains_the_old_one_only_with_the_old_half() {
     scene.fleet.sync(HalfKnownMove::HIDER, IN_A);
     scene.assert_whole_on(HalfKnownMove::HIDER);
 }
+
+/// One transaction moves a row out of a, and another out of b. A peer takes the half in b, hides b, and then gains a from before the move.
+/// The reader held `names` at first.
+fn meet_a_peer_that_hides_one_old_half_and_lacks_the_other(names: &str) {
+    let (depot, hider, in_a, reader) = (0, 1, 2, 3);
+    let mut fleet = Fleet::new(Tuning::REAL, &["all", "b", "a", names]);
+    let keys = fleet.insert(depot, "ab", 1);
+    fleet.sync(in_a, depot);
+    fleet.sync(reader, depot);
+    let (store, snapshot) = (fleet.store(depot), fleet.store(depot).snapshot());
+    let mut draft = store.draft(&snapshot);
+    for key in keys {
+        let seen = snapshot.document(key).unwrap();
+        draft
+            .update::<&[u8]>(key, &seen, Location::of(scope('c')), [])
+            .unwrap();
+    }
+    store.commit(draft).unwrap();
+    fleet.sync(hider, depot);
+    if names == "b" {
+        fleet.sync(reader, depot);
+    }
+    fleet.set_scopes(hider, "a");
+    fleet.set_scopes(reader, "ab");
+    (depot..=reader).for_each(|node| fleet.inform(node));
+    let hidden = [scope('b')].into();
+    fleet.store(hider).hide_scopes(&hidden).unwrap();
+    fleet.sync(hider, in_a);
+    assert_eq!(fleet.rows(hider), 1);
+
+    fleet.sync(reader, hider);
+    assert_ne!(fleet.rows(reader), 1, "torn");
+    fleet.sync(reader, depot);
+    assert_eq!(fleet.rows(reader), 0);
+}
+
+#[test]
+fn a_peer_has_seen_to_nothing_for_a_head_in_a_scope_that_it_hides() {
+    meet_a_peer_that_hides_one_old_half_and_lacks_the_other("ab");
+}
+
+#[test]
+fn a_scope_is_not_gained_on_the_word_of_a_peer_that_hides_the_head() {
+    meet_a_peer_that_hides_one_old_half_and_lacks_the_other("b");
+}
