@@ -2240,6 +2240,16 @@ def update_from_an_earlier_transactions_copy_undoes_a_late_update(f):
     expect_listed_unless_copied(f, [("CREATE TABLE scratch_{0} AS TABLE {0}", write_back)], [])
 
 
+@case("loss", "SCHEMA-260")
+def backup_hides_what_a_migration_with_an_earlier_input_missed(f):
+    """A migration takes some values from a report or an earlier pass. A backup just before the DROP must not stand in for it."""
+    new = "CREATE TABLE early_{0} AS TABLE {0}; COMMIT; CREATE TABLE new_{0} (LIKE {0} INCLUDING ALL); INSERT INTO new_{0} "
+    join = new + "SELECT id, t.mm, e.note FROM {0} t JOIN early_{0} e USING (id)"
+    union = new + "TABLE early_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM early_{0})"
+    backups = ["CREATE TABLE old_{0} (LIKE {0} INCLUDING ALL); INSERT INTO old_{0} TABLE {0}; COMMIT; ", "CREATE TABLE old_{0} AS TABLE {0}; "]
+    expect_listed_unless_copied(f, [(first, backup + "DROP TABLE {0}") for first in (join, union) for backup in backups], [])
+
+
 @case("loss", "SCHEMA-200")
 def later_removal_erases_what_an_earlier_one_would_have_listed(f):
     """A transaction drops a column that was copied, and then empties or rebuilds its table. What the copy has missed must still be listed."""

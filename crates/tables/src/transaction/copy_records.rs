@@ -36,9 +36,10 @@ pub(super) struct CopyRecord {
     pub target: Oid,
     /// The columns that may be in the copy, and the table itself unless it has given only its key.
     pub objects: BTreeSet<Oid>,
-    /// Those of them that a statement has certainly written there. The others were only shown to a client or a function.
+    /// Those of them that a statement has certainly written there. The others were only shown to a client or a function,
+    /// or may have come from an earlier copy. Only these can supersede another copy.
     pub traced: BTreeSet<Oid>,
-    /// Whether one transaction wrote as many rows as the table had, and took no values from an earlier copy.
+    /// Whether one transaction wrote as many rows as the table had.
     pub is_whole: bool,
     /// Whether the copying statements themselves wrote that many anew, and did not just top up an earlier copy.
     pub is_fresh: bool,
