@@ -11,3 +11,4 @@ So a rebuild by way of a temporary table lists nothing, and a statement need no 
 **Tests.** `temporary_copy_in_the_dropping_transaction_hides_what_a_migration_missed`, and the case after it.
 
 **Cost.** After a backup, a rebuild by way of a temporary table lists what the backup lacks if it leaves rows or columns out in its second step, or takes that step in a later transaction.
+So does a transaction that rebuilds one table three times, or twice with a column left out.

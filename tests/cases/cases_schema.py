@@ -2250,6 +2250,19 @@ def backup_hides_what_a_migration_with_an_earlier_input_missed(f):
     expect_listed_unless_copied(f, [(first, backup + "DROP TABLE {0}") for first in (join, union) for backup in backups], [])
 
 
+@case("loss", "SCHEMA-261")
+def top_up_from_a_staging_table_hides_what_a_migration_missed(f):
+    """A staging table goes with the original. Before that it is read, but it is empty, or only fills gaps, or the statement is undone."""
+    first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
+    gaps, mark = "SELECT * FROM staged_{0} WHERE id NOT IN (SELECT id FROM new_{0}); ", "UPDATE new_{0} SET note = 'migrated'; "
+    drop = "DROP TABLE staged_{0}, {0}; COMMIT"
+    missed = ["TRUNCATE staged_{0}; COMMIT; INSERT INTO new_{0} TABLE staged_{0}; ", "INSERT INTO new_{0} " + gaps + mark,
+              "CREATE TABLE newer_{0} AS TABLE new_{0} UNION ALL " + gaps, "BEGIN; SAVEPOINT s; INSERT INTO new_{0} TABLE staged_{0}; ROLLBACK TO s; " + mark,
+              "UPDATE new_{0} n SET mm = coalesce(n.mm, s.mm), note = coalesce(n.note, s.note) FROM staged_{0} s WHERE s.id = n.id; "]
+    copied = ["TRUNCATE new_{0}; INSERT INTO new_{0} TABLE staged_{0}; " + mark, "UPDATE new_{0} n SET mm = s.mm, note = s.note FROM staged_{0} s WHERE s.id = n.id; "]
+    expect_listed_unless_copied(f, *([(first, staging, step + drop) for step in steps] for steps in (missed, copied)))
+
+
 @case("loss", "SCHEMA-200")
 def later_removal_erases_what_an_earlier_one_would_have_listed(f):
     """A transaction drops a column that was copied, and then empties or rebuilds its table. What the copy has missed must still be listed."""
