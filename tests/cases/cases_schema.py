@@ -2228,7 +2228,9 @@ def second_copy_that_has_lost_the_update_hides_what_a_migration_missed(f):
     """A second copy has a key and a row for each row. But it has since lost the updated row or column, or never had more than a test of that."""
     first, staging = "CREATE TABLE new_{0} AS TABLE {0}", "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE {0}"
     report = "CREATE TABLE staged_{0} AS SELECT id, mm > 0 AS is_worn, note FROM {0}; CREATE INDEX ON staged_{0} (id)"
-    seconds = [(staging, "DELETE FROM staged_{0} WHERE id < 5"), (staging, "ALTER TABLE staged_{0} DROP mm"), (report,)]
+    top_up = "CREATE TABLE staged_{0} (LIKE {0} INCLUDING ALL); INSERT INTO staged_{0} TABLE third_{0} UNION ALL SELECT * FROM {0} WHERE id > 9"
+    seconds = [(staging, "DELETE FROM staged_{0} WHERE id < 5"), (staging, "ALTER TABLE staged_{0} DROP mm"), (report,),
+               ("CREATE TABLE third_{0} AS TABLE new_{0}; DROP TABLE new_{0}", top_up)]
     expect_listed_unless_copied(f, [(first, *second, "DROP TABLE {0}") for second in seconds], [])
 
 
@@ -2261,6 +2263,16 @@ def top_up_from_a_staging_table_hides_what_a_migration_missed(f):
               "UPDATE new_{0} n SET mm = coalesce(n.mm, s.mm), note = coalesce(n.note, s.note) FROM staged_{0} s WHERE s.id = n.id; "]
     copied = ["TRUNCATE new_{0}; INSERT INTO new_{0} TABLE staged_{0}; " + mark, "UPDATE new_{0} n SET mm = s.mm, note = s.note FROM staged_{0} s WHERE s.id = n.id; "]
     expect_listed_unless_copied(f, *([(first, staging, step + drop) for step in steps] for steps in (missed, copied)))
+
+
+@case("loss", "SCHEMA-262")
+def top_up_through_a_third_table_hides_what_the_first_copy_missed(f):
+    """The second pass takes the first one's values from a copy of those, which an earlier transaction has made, or its own."""
+    first, drop = "CREATE TABLE new_{0} AS TABLE {0}", "DROP TABLE {0}"
+    newer = "CREATE TABLE newer_{0} (LIKE {0} INCLUDING ALL); INSERT INTO newer_{0} TABLE "
+    top_up = newer + "third_{0} UNION ALL SELECT * FROM {0} WHERE id NOT IN (SELECT id FROM third_{0})"
+    thirds = [f"CREATE {kind} TABLE third_{{0}} AS TABLE new_{{0}}; {end}" for kind in ("", "TEMP") for end in ("", "COMMIT; ")]
+    expect_listed_unless_copied(f, [(first, third + top_up, drop) for third in thirds], [(first, thirds[0] + newer + "{0}", drop)])
 
 
 @case("loss", "SCHEMA-200")
